@@ -436,6 +436,9 @@ impl Publisher {
 
     fn start_offers(&mut self, now: Instant) {
         let is_live = matches!(self.phase, Phase::Live(_));
+        if is_live && self.queue.is_saturated() && self.spool.can_defer_offers(now) {
+            return;
+        }
         let is_behind = is_live && self.queue.is_behind(now);
         let budget = is_live.then(|| self.queue.budget_mut());
         self.spool

@@ -121,3 +121,20 @@ fn every_link_to_a_home_or_substitute_is_authenticated() {
     );
     assert!(links.len() >= HOME_COUNT && !links.contains(&false));
 }
+
+#[test]
+fn a_saturated_uplink_is_not_flooded_with_further_copies() {
+    for (outage_seconds, uplink_eighths) in [(0, 3), (20, 6)] {
+        let mut encoder = Encoder::start();
+        encoder.stream_for(5);
+        encoder.network.set_behaviour(0..20, Behaviour::Silent);
+        encoder.stream_for(outage_seconds);
+        encoder.network.set_behaviour(0..20, Behaviour::Honest);
+        let rate = STREAM_BYTES_PER_SECOND * uplink_eighths / 8;
+        encoder.network.uplink_bytes_per_second = rate;
+        encoder.network.sent_messages.clear();
+        encoder.stream_for(20);
+        let sent_seconds = encoder.network.count_sent_bytes() as u64 / rate;
+        assert!(sent_seconds < 24, "{sent_seconds} s of uplink in 20 s");
+    }
+}

@@ -39,6 +39,8 @@ const MAX_DELAY: Duration = Duration::from_millis(1000);
 const MAX_ACTIVE_COUNT: usize = 3;
 /// Unacknowledged bytes that one link may always have: a keyframe of a 20 Mbit/s stream.
 const MIN_WINDOW_BYTES: usize = 512 * 1024;
+/// The same while uploads are slow, so that parts do not expire in a socket.
+const SATURATED_WINDOW_BYTES: usize = 128 * 1024;
 /// Above that, the window is what the link acknowledged in this time, which exceeds a round trip.
 const WINDOW_DURATION: Duration = Duration::from_millis(400);
 
@@ -615,7 +617,11 @@ impl ReplicationQueue {
                 _ => {}
             }
         }
-        unacknowledged_bytes < MIN_WINDOW_BYTES.max(acknowledged_bytes)
+        let min_bytes = match self.upload_time >= 2 * STEP_TIMEOUT {
+            true => SATURATED_WINDOW_BYTES,
+            false => MIN_WINDOW_BYTES,
+        };
+        unacknowledged_bytes < min_bytes.max(acknowledged_bytes)
     }
 
     /// Returns whether `home` had been the primary at `instant` for as long as the other homes take

@@ -36,6 +36,8 @@ const WARNING_DELAY: Duration = Duration::from_secs(5);
 const MAX_REFUSAL_COUNT: u32 = 15;
 /// A saved segment that still lacks five receipts after this long is left to the relays' repair.
 const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
+/// Offers wait at most this long for an uplink that live parts saturate.
+const MAX_OFFER_DELAY: Duration = Duration::from_secs(10);
 /// Delay before a spool file is read again after an error.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this many failed reads in a row a stopping publisher leaves the file to the next run.
@@ -62,6 +64,8 @@ pub(super) struct Spool {
     /// Segments that this run has given up without saving them.
     lost_count: usize,
     last_receipt_at: Instant,
+    /// When offers last had a turn.
+    offered_at: Instant,
     has_warned: bool,
     /// Refusals since the last receipt.
     refusal_count: u32,
@@ -90,6 +94,7 @@ impl Spool {
             highest_saved: None,
             lost_count: 0,
             last_receipt_at: now,
+            offered_at: now,
             has_warned: false,
             refusal_count: 0,
         };
@@ -306,6 +311,11 @@ impl Spool {
         }
     }
 
+    /// Returns whether offers may wait for live parts.
+    pub fn can_defer_offers(&self, now: Instant) -> bool {
+        now - self.offered_at < MAX_OFFER_DELAY && self.byte_count <= self.max_bytes / 2
+    }
+
     /// Starts the offers that are due, one at a time while live delivery `is_behind`. Spare copies
     /// need `budget`, if there is one.
     pub fn start_offers(
@@ -319,6 +329,7 @@ impl Spool {
         // Only its last receipt frees a segment, so a filling spool completes the oldest ones first.
         let is_filling = self.byte_count > self.max_bytes / 2;
         budget.take_if(|_| is_filling);
+        self.offered_at = now;
         self.offers.adjust_window(is_behind);
         while let Some(sequence) = self.offers.start_offer(
             now,
