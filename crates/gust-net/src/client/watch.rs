@@ -20,6 +20,8 @@ use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Queued events are returned for at most this long before the connections are read again.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A live head that has waited longer for the records is queried again, since a raid notice names it.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 
 /// Watches one channel at a time, and yields its verified parts in order.
 ///
@@ -190,10 +192,12 @@ pub async fn query_status(
     config: ViewerConfig,
     channel: ChannelId,
 ) -> Result<ChannelStatus, StatusError> {
-    let (status, records) = tokio::try_join!(
-        run_status_query(config.clone(), channel, &[]),
-        query_channel_records(&config, channel)
-    )?;
+    let timed_status = async {
+        let status = run_status_query(config.clone(), channel, &[]).await?;
+        Ok((status, tokio::time::Instant::now()))
+    };
+    let ((status, answered_at), records) =
+        tokio::try_join!(timed_status, query_channel_records(&config, channel))?;
     let is_missed = |record: &ControlRecord| match record.key().kind {
         RecordKind::Floor => record.version() > status.revocation_floor,
         RecordKind::Conflict => {
@@ -201,7 +205,9 @@ pub async fn query_status(
         }
         _ => false,
     };
-    match records.iter().any(is_missed) {
+    let is_stale =
+        status.state == gust_viewer::ChannelState::Live && answered_at.elapsed() > MAX_STATUS_AGE;
+    match is_stale || records.iter().any(is_missed) {
         true => run_status_query(config, channel, &records).await,
         false => Ok(status),
     }

@@ -185,3 +185,34 @@ fn an_exported_seed_list_replaces_the_bootstrap_relays_of_every_command() {
     ));
     assert_success(cluster.run(REVOKE));
 }
+
+#[test]
+fn a_status_that_waited_for_a_silent_relay_reports_a_current_head() {
+    let cluster = Cluster::start(4, 4);
+    let publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    publisher.wait_for_events("saved", 1);
+    let (mut network, silent) = (
+        read_network(&cluster),
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
+    network
+        .bootstrap
+        .push(silent.local_addr().unwrap().to_string().parse().unwrap());
+    network.write_file(&cluster.path("client.toml")).unwrap();
+    let sequence = publisher.wait_for_events("published", 1)["sequence"]
+        .as_u64()
+        .unwrap();
+    let output = cluster.run(&[
+        "status",
+        &cluster.channel,
+        "--network",
+        "client.toml",
+        "--json",
+    ]);
+    let status: serde_json::Value = serde_json::from_str(&assert_success(output)).unwrap();
+    // The wait lasts at least 3 s.
+    assert!(
+        status["head_sequence"].as_u64() >= Some(sequence + 2),
+        "{status}"
+    );
+}

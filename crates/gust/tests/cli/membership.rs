@@ -87,9 +87,9 @@ fn a_change_of_authority_drops_no_record_that_the_ledger_lacks_unless_told_to() 
     assert_failure(
         run_command(&cluster, &format!("{replace} keep")),
         1,
-        "302 records",
+        "301 records",
     );
-    for (policy, expected) in [("keep", [3, 300, 2]), ("drop", [3, 0, 0])] {
+    for (policy, expected) in [("drop", [3, 0, 1]), ("keep", [3, 300, 2])] {
         run(format!("{replace} {policy} --unlisted {policy}"));
         assert_eq!(
             count_entries(&cluster, &format!("--authority {policy}/authority.key")),

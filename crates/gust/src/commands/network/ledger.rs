@@ -50,7 +50,7 @@ impl std::fmt::Display for Subject {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Action {
     Certify(RelayCertificate),

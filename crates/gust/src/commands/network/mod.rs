@@ -129,7 +129,7 @@ async fn create_network(args: InitArgs) -> anyhow::Result<()> {
             authorities: network.authorities,
             ..old.clone()
         };
-        let old_ledger_path = (args.ledger)
+        let old_ledger_path = (args.ledger.clone())
             .unwrap_or_else(|| derive_ledger_path(&old_path.with_file_name(AUTHORITY_FILE_NAME)));
         match std::fs::read(&old_ledger_path) {
             Ok(bytes) => ledger_bytes = bytes,
@@ -139,7 +139,12 @@ async fn create_network(args: InitArgs) -> anyhow::Result<()> {
                 ledger_path.display()
             ),
         }
-        imported = import_unlisted(old, &Ledger::open(&old_ledger_path)?, args.unlisted).await?;
+        let old_ledger = Ledger::open(&old_ledger_path)?;
+        imported = import_unlisted(old, &old_ledger, args.unlisted).await?;
+        // `GUST_LEDGER` makes the following commands read that ledger instead of the copy.
+        if args.ledger.is_some() && !imported.is_empty() {
+            old_ledger.record_actions(imported.clone());
+        }
     }
     network.bootstrap.extend(args.bootstrap);
     network.seeds.extend(args.seed);
