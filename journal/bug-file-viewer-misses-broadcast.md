@@ -8,4 +8,6 @@
   Cost: it then polls the archive while it waits.
 - **Attempts:** A stale head alone was not enough. The seeded test found restarts within the outage, and relays with
   no head.
+  A longer search found a broadcast that reached only the archive, so a recording also goes back after 60 s on an
+  offline channel. It then searches at growing intervals of up to a minute.
 - **Test:** `waiting_recording_gets_a_broadcast_that_fell_within_its_outage`.

@@ -423,8 +423,14 @@ fn review_revoked(
         revoked_range.record_skip(now, timeline.next_position()?);
         return None;
     }
-    let is_vouched = matches!(item, FetchItem::Segment(segment) if fetch.fetcher.control().is_revoked(segment.id.serial));
-    let position = revoked_range.poll_return(now, sequence, has_successor, is_vouched);
+    // A relay announces a new segment without its vouch, which only the next listing carries.
+    let needs_recheck = match item {
+        FetchItem::Segment(segment) => {
+            !timeline.is_rewinding() || fetch.fetcher.control().is_revoked(segment.id.serial)
+        }
+        FetchItem::Missing(_) => false,
+    };
+    let position = revoked_range.poll_return(now, sequence, has_successor, needs_recheck);
     if matches!(item, FetchItem::Segment(_)) {
         revoked_range.record_play();
     }

@@ -30,20 +30,20 @@ impl RevokedRange {
 
     /// Takes an item after the range that ends at `sequence`, and returns where to search again first.
     /// While no later video exists (`has_successor`), passes become rarer, since each is a download.
-    /// If the item plays only because it `is_vouched`, vouches for the range may have come with that one.
+    /// With `needs_recheck`, even a recent verdict is not the basis of a gap.
     pub fn poll_return(
         &mut self,
         now: Instant,
         sequence: u64,
         has_successor: bool,
-        is_vouched: bool,
+        needs_recheck: bool,
     ) -> Option<Position> {
         let (_, started_at) = self.origin?;
         let delay = MAX_VERDICT_AGE.max((now - started_at) / 4 * u32::from(!has_successor));
         let is_new = self.trigger_sequence != Some(sequence);
         let (first, _) = self
             .pass
-            .take_if(|(_, skipped_at)| is_new && (is_vouched || now - *skipped_at >= delay))?;
+            .take_if(|(_, skipped_at)| is_new && (needs_recheck || now - *skipped_at >= delay))?;
         self.trigger_sequence = Some(sequence);
         Some(first)
     }

@@ -211,6 +211,17 @@ impl Session {
         if may_play && !is_checking_sources && !self.is_query {
             let newest = self.diagnosis.newest_header().map(|header| &**header);
             self.timeline.enter_missed_broadcast(now, newest);
+            if matches!(
+                self.diagnosis.reason(),
+                Some(
+                    StallReason::NotLiveYet
+                        | StallReason::Ended
+                        | StallReason::StreamerOffline
+                        | StallReason::Revoked
+                )
+            ) {
+                self.timeline.enter_offline_channel(now, newest);
+            }
             self.release_parts(context);
         }
         if is_maintenance_due {

@@ -614,3 +614,34 @@ fn return_of_the_publisher_is_not_blamed_on_the_link_or_the_relays() {
         assert_eq!(show.harness.find_event(&ViewerEvent::Stall(reason)), None);
     }
 }
+
+#[test]
+fn spool_of_a_revoked_key_is_played_although_it_is_announced_before_its_vouch() {
+    [508, 634, 953].into_iter().for_each(run_random_faults);
+}
+
+#[test]
+fn waiting_recording_gets_a_broadcast_that_reaches_only_the_archive() {
+    let mut show = start_recording(25..=30);
+    show.outage_ms = 25_000..35_000;
+    show.assert_complete(90_000);
+}
+
+#[test]
+fn recording_that_has_waited_for_minutes_starts_at_once() {
+    for has_earlier_broadcast in [false, true] {
+        let mut parts = Vec::new();
+        if has_earlier_broadcast {
+            append_broadcast(&mut parts, &create_key(1), 0..=5, true);
+        }
+        append_broadcast(&mut parts, &create_key(1), 200..=210, true);
+        let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+        show.run_until(200_600);
+        assert_eq!(show.harness.viewer.state(), ViewerState::Live);
+        assert_eq!(show.harness.list_gaps(), []);
+        assert_eq!(
+            show.harness.list_plays()[0].1.part.header.position,
+            Position::new(BASE + 200, 0)
+        );
+    }
+}

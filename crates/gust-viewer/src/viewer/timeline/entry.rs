@@ -73,6 +73,19 @@ impl Timeline {
         }
     }
 
+    /// The same once the channel has seemed offline for longer than the clock can be wrong, since no relay
+    /// announces a broadcast that reached only the archive. Nothing up to `newest` was missed.
+    pub fn enter_offline_channel(&mut self, now: Now, newest: Option<&SignedHeader>) {
+        if self.is_waiting_recording()
+            && self.next.is_none()
+            && (now.instant - self.started_at).as_secs() > gust_log::CLOCK_TOLERANCE_SECONDS
+        {
+            let start = self.get_session_start(now, self.clock.get_unix_ms(now.instant));
+            self.next = Some(start).max(newest.map(|header| header.next_position()));
+            self.uncovered = self.next;
+        }
+    }
+
     fn is_waiting_recording(&self) -> bool {
         self.playback == Playback::Lossless && !self.is_rewinding && self.uncovered.is_none()
     }
