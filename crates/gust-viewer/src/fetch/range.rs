@@ -44,6 +44,8 @@ pub struct RangeFetcher {
     waiting_since: Instant,
     /// When it last released a segment or received a new part.
     released_at: Instant,
+    /// When most holders were last busy.
+    busy_at: Instant,
     /// The wait for further branches of the sequence at the cursor has timed out.
     is_rival_wait_over: bool,
     /// That sequence is unreachable so far, and the relays are polled for it.
@@ -73,6 +75,7 @@ impl RangeFetcher {
             started_at: now,
             waiting_since: now.instant,
             released_at: now.instant,
+            busy_at: now.instant,
             is_rival_wait_over: false,
             is_retrying: false,
             upload_deadline: now.instant,
@@ -256,6 +259,9 @@ impl RangeFetcher {
             return;
         };
         let is_late = self.excuse_own_delay(now, due_at);
+        if self.is_busy(now) {
+            self.busy_at = now;
+        }
         self.search.handle_timeout(now, outbox, is_late);
         self.window.invalidate_requests();
         self.enforce_rival_timeout(now, outbox);
@@ -489,15 +495,14 @@ impl RangeFetcher {
     /// Relays that say they are busy are waited for longer than silent ones.
     fn compute_retry_deadline(&self, now: Instant) -> Instant {
         let duration = self.search.config().retry_duration;
-        let is_busy = self.search.answers().is_overloaded(now);
-        self.released_at
-            + if self.is_retry_exhausted {
-                Duration::ZERO
-            } else if is_busy {
-                BUSY_TIMEOUT.max(duration * 20)
-            } else {
-                duration
-            }
+        let busy_deadline = self.released_at + BUSY_TIMEOUT.max(duration * 20);
+        if self.is_retry_exhausted {
+            self.released_at
+        } else if self.is_busy(now) {
+            busy_deadline
+        } else {
+            busy_deadline.min(self.released_at.max(self.busy_at) + duration)
+        }
     }
 
     /// Version 0.4.0, whose keys have no added fields, saved fragments without a seal. One ends where the

@@ -112,3 +112,21 @@ fn holders_that_share_a_slow_link_are_not_unreachable() {
         assert!(collect_parts(&network.finish_fetch()) == parts);
     }
 }
+
+#[test]
+fn time_spent_on_busy_holders_does_not_count_against_the_retry_duration() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
+    for relay in &mut relays[..5] {
+        relay.store_parts(&parts);
+        (relay.behaviour, relay.downtime_ms) =
+            (Behaviour::Busy { delay_ms: 25_000 }, 20_000..30_000);
+    }
+    let config = FetchConfig {
+        retry_duration: Duration::from_secs(15),
+        ..configure_fetch(FIRST..=FIRST)
+    };
+    assert_eq!(
+        collect_parts(&ModelNetwork::new(&relays, config, 0).finish_fetch()),
+        parts
+    );
+}
