@@ -6,15 +6,17 @@
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
-use gust_log::{BroadcastId, MAX_SEQUENCE};
+use gust_log::{BroadcastId, MAX_SEQUENCE, SignedHeader};
 use gust_wire::Now;
 
 use super::search::Search;
-use super::types::{Bound, FetchedSegment};
+use super::types::{Bound, FetchedSegment, MissingRange, MissingReason};
 use super::window::Window;
 
 /// Sequences that are listed for one probe, which is the last of them.
 const PROBE_PAGE_LENGTH: u64 = 128;
+/// After a revocation, a publisher continues at most this many sequences later.
+const MAX_HANDOVER_SEQUENCES: u64 = 2;
 
 #[derive(Debug)]
 pub(super) struct Locator {
@@ -23,6 +25,10 @@ pub(super) struct Locator {
     broadcast: Option<BroadcastId>,
     /// The lowest sequence that is known to belong to the show.
     first_sequence: Option<u64>,
+    /// The first header of the show's earliest broadcast so far.
+    first_header: Option<SignedHeader>,
+    /// The unfinished broadcast before the show, if an earlier run of the publisher signed it.
+    pub earlier_run: Option<MissingRange>,
     /// The highest sequence of which a segment was retrieved.
     highest_sequence: u64,
     /// The indices of the holders that claimed the probed sequence, and whether each called it valid.
@@ -42,6 +48,8 @@ impl Locator {
             bounds,
             broadcast: None,
             first_sequence: None,
+            first_header: None,
+            earlier_run: None,
             highest_sequence: 0,
             claimants: Vec::new(),
             claim_floor: 0,
@@ -84,7 +92,8 @@ impl Locator {
         ControlFlow::Break(first_sequence..=last_sequence)
     }
 
-    /// A show is the newest valid segment's broadcast and those that it links to, back to an end marker.
+    /// A show is the newest valid segment's broadcast and those that it links to, back to an end marker
+    /// or a restart of the publisher.
     fn find_next_probe(&mut self, window: &Window, search: &Search) -> Option<u64> {
         let (sequence, segment) = (window.cursor(), window.choose_branch(search));
         self.judge_claimants(segment.as_ref(), window, search);
@@ -93,15 +102,27 @@ impl Locator {
                 .get_branches(sequence)
                 .iter()
                 .map(FetchedSegment::first_header);
-            let link = headers
-                .find(|header| header.broadcast == broadcast)?
-                .previous?;
-            return Some(link.position.sequence);
+            self.first_header = headers
+                .find(|header| header.broadcast == broadcast)
+                .cloned();
+            return Some(self.first_header.as_ref()?.previous?.position.sequence);
         }
         if let Some(segment) = segment {
             self.highest_sequence = self.highest_sequence.max(sequence);
             let (header, is_predecessor) = (segment.last_header(), self.first_sequence.is_some());
             if is_predecessor && header.flags.is_end {
+                return None;
+            } else if let Some(next) = self
+                .first_header
+                .as_ref()
+                .filter(|next| !may_be_same_run(header, next))
+            {
+                self.first_sequence = Some(next.position.sequence);
+                self.earlier_run = Some(MissingRange {
+                    first_sequence: header.broadcast.first_sequence,
+                    last_sequence: sequence,
+                    reason: MissingReason::EarlierRun,
+                });
                 return None;
             } else if is_predecessor || !segment.is_revoked {
                 self.broadcast = Some(header.broadcast);
@@ -166,4 +187,17 @@ impl Locator {
         self.claim_floor = search.control().floor();
         Some(highest)
     }
+}
+
+/// A running publisher changes its key at once if that is revoked. Before a pause it completes its
+/// segment, and afterwards it keeps its key if that is still valid.
+fn may_be_same_run(last: &SignedHeader, next: &SignedHeader) -> bool {
+    let sequence = next.position.sequence;
+    let is_key_valid = last.delegation.covers_sequence(sequence)
+        && last.serial() >= next.delegation.revocation_floor;
+    last.delegation_hash == next.delegation_hash
+        || last.flags.is_last && !is_key_valid
+        || next.previous.is_some_and(|link| {
+            !is_key_valid && sequence <= link.position.sequence + MAX_HANDOVER_SEQUENCES
+        })
 }

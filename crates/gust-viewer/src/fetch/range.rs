@@ -15,7 +15,7 @@ use super::locator::Locator;
 use super::missing::Evidence;
 use super::search::{Holder, POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
 use super::types::{
-    FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
+    Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
 };
 use super::window::{LIVE_SEQUENCE_COUNT, Window};
 
@@ -34,6 +34,8 @@ pub struct RangeFetcher {
     /// Present until the bounds are resolved. Meanwhile the window holds the probed sequence.
     locator: Option<Locator>,
     sequences: RangeInclusive<u64>,
+    /// The item that precedes those of the range.
+    earlier_run: Option<MissingRange>,
     history: ReleaseHistory,
     /// The cursor at which the relays were last asked again for records and vouches.
     refreshed_sequence: Option<u64>,
@@ -68,6 +70,7 @@ impl RangeFetcher {
             window: Window::new(&sequences),
             locator: config.bounds.map(Locator::new),
             sequences,
+            earlier_run: None,
             history: ReleaseHistory::default(),
             refreshed_sequence: None,
             is_retry_exhausted: false,
@@ -397,6 +400,9 @@ impl RangeFetcher {
         let sequences = match locator.handle_probe(self.started_at, &self.window, &self.search) {
             ControlFlow::Continue(sequence) => sequence..=sequence,
             ControlFlow::Break(sequences) => {
+                let starts_with_show =
+                    matches!(self.search.config().bounds, Some([Bound::LastBroadcast, _]));
+                self.earlier_run = locator.earlier_run.filter(|_| starts_with_show);
                 (self.locator, self.sequences) = (None, sequences.clone());
                 sequences
             }
@@ -422,6 +428,9 @@ impl RangeFetcher {
 
     /// Removes the item at the cursor, unless it is unreachable and may still be retried.
     fn take_item(&mut self, now: Instant, outbox: &mut Outbox) -> Option<FetchItem> {
+        if let Some(range) = self.earlier_run.take() {
+            return Some(FetchItem::Missing(range));
+        }
         let cursor = self.window.cursor();
         let mut segment = self.window.choose_branch(&self.search);
         if let Some(segment) = segment.as_mut().filter(|segment| !segment.is_sealed) {

@@ -58,7 +58,7 @@ pub enum Bound {
     Sequence(u64),
     /// An age by the relays' clocks.
     SecondsAgo(u64),
-    /// The start or end of the newest show with a valid segment. Only an end marker separates two shows.
+    /// The start or end of the newest show with a valid segment. An end marker or a restart separates shows.
     LastBroadcast,
 }
 
@@ -177,6 +177,8 @@ pub enum MissingReason {
     /// They were signed at the end of an interrupted broadcast, and enough relays deny holding them. Only
     /// a range with [`Bound::LastBroadcast`] has this reason; in any other they are unreachable.
     NotStored,
+    /// They precede a range that starts with [`Bound::LastBroadcast`], and may belong to the same show.
+    EarlierRun,
 }
 
 impl fmt::Display for MissingRange {
@@ -193,6 +195,9 @@ impl fmt::Display for MissingRange {
             }
             MissingReason::NotStored => {
                 "are not stored: their publisher signed them, but no relay holds them"
+            }
+            MissingReason::EarlierRun => {
+                "are left out: they are an unfinished broadcast from before the publisher's restart, which --from can include"
             }
             MissingReason::Revoked => {
                 "were signed by a revoked key, and the streamer has not vouched for them"

@@ -29,7 +29,12 @@ fn sign_broadcast(
     segment_count: usize,
     has_end: bool,
 ) -> Vec<Part> {
-    let key = create_session_key(&derive_key("channel", 0), serial, FIRST..=FIRST + 7200);
+    // A key expires with its broadcast.
+    let key = create_session_key(
+        &derive_key("channel", 0),
+        serial,
+        FIRST..=FIRST + offset + segment_count as u64 - 1,
+    );
     let broadcast = BroadcastId {
         first_sequence: FIRST + offset,
         nonce: 0,
@@ -460,4 +465,16 @@ fn colluders_change_neither_the_start_nor_the_end_of_the_last_show() {
             "seed {seed}: {failure:?}"
         );
     }
+}
+
+#[test]
+fn run_that_crashed_before_the_last_show_is_named() {
+    let earlier = sign_broadcast(&[], 1, 0, 3, false);
+    let parts = sign_broadcast(&earlier[..5], 2, 10, 3, true);
+    let relays = store_on_homes(&[&earlier[..5], &parts].concat(), 0);
+    let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
+    assert!(
+        matches!(items[0], FetchItem::Missing(range) if (range.first_sequence, range.reason) == (FIRST, MissingReason::EarlierRun))
+    );
+    assert!(collect_output(items) == Some(parts));
 }

@@ -185,8 +185,10 @@ impl Summary {
     }
 
     pub fn add_missing(&mut self, range: MissingRange) {
-        self.progress
-            .dec_length(range.last_sequence - range.first_sequence + 1);
+        if range.reason != MissingReason::EarlierRun {
+            self.progress
+                .dec_length(range.last_sequence - range.first_sequence + 1);
+        }
         let ranges = match range.reason {
             MissingReason::Unreachable => &mut self.unavailable,
             _ => &mut self.omitted,
