@@ -194,16 +194,16 @@ impl<'a> Answers<'a> {
         is_needed: impl Fn(SegmentId) -> bool,
     ) -> bool {
         let find_answer = |holder: &'a Holder| holder.find_full_answer(&sequences, &is_needed);
-        // A substitute that has kept running is rebuilding only because it takes over from a silent home.
-        let shows_absence = |rank: usize, listing: &Listing| {
+        // A relay that has kept running rebuilds only what it never acknowledged.
+        let shows_absence = |listing: &Listing| {
             listing.shows_absence_of(*sequences.start())
-                || rank >= HOME_COUNT && listing.started_at_sequence <= Some(*sequences.start())
+                || listing.started_at_sequence <= Some(*sequences.start())
         };
         let (mut domains, mut has_silent_relay) = (Vec::new(), false);
-        for (rank, relay) in self.order.iter().take(WIDE_SEARCH_DEPTH).enumerate() {
+        for relay in self.order.iter().take(WIDE_SEARCH_DEPTH) {
             let holder = self.find_holder(relay);
             match holder.and_then(find_answer) {
-                Some(listing) if shows_absence(rank, listing) => continue,
+                Some(listing) if shows_absence(listing) => continue,
                 None if holder.is_some_and(Holder::is_banned) => continue,
                 answer => has_silent_relay |= answer.is_none(),
             }

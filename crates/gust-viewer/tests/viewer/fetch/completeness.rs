@@ -478,3 +478,12 @@ fn run_that_crashed_before_the_last_show_is_named() {
     );
     assert!(collect_output(items) == Some(parts));
 }
+
+#[test]
+fn home_that_repairs_without_a_restart_still_counts_while_two_are_silent() {
+    let parts = sign_broadcast(&[], 1, 0, 3, true);
+    let mut relays = store_on_homes(&parts, 0);
+    silence_relays(&mut relays[..2]);
+    relays[2].rebuilding_through_sequence = Some(FIRST + 2);
+    assert_output(&relays, LAST_SHOW, Some(&parts));
+}
