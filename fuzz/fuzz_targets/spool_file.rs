@@ -16,6 +16,9 @@ mod state_directory;
 #[path = "../../crates/gust-net/src/client/journal_files.rs"]
 mod journal_files;
 
+#[path = "../../crates/gust-net/src/client/sync_thread.rs"]
+mod sync_thread;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
