@@ -117,6 +117,10 @@ pub enum PublisherWarning {
     )]
     OtherEncoder { serial: u64 },
     #[error(
+        "too few relays answer to tell whether the other encoder has stopped; waiting for them. If it has stopped, restart this command"
+    )]
+    OtherEncoderUnobservable,
+    #[error(
         "another encoder (key serial {serial}) signed part {position} of this channel. If it is not yours, run `gust key revoke`"
     )]
     ForeignHeader { serial: u64, position: Position },
@@ -181,6 +185,8 @@ pub enum PublisherPhase {
 pub struct PublisherStatus {
     /// What the publisher is doing.
     pub phase: PublisherPhase,
+    /// The start waits for another encoder that was seen running.
+    pub has_other_encoder: bool,
     /// The newest signed position.
     pub head: Option<Position>,
     /// The highest saved sequence below which no segment awaits saving.

@@ -207,3 +207,17 @@ async fn a_transcoded_rendition_keeps_every_frame_of_open_groups_of_pictures() {
         120
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transcode_leaves_the_manifest_when_the_source_becomes_smaller() {
+    let mut server = Server::start_transcoding(vec![60]).await;
+    let mut tags = read_tags(&encode_clip("-an -t 2"));
+    for mut tag in read_tags(&encode_clip("-an -t 2 -s 80x46")) {
+        tag.timestamp_ms += 2000;
+        tags.push(tag);
+    }
+    server.publish_tags(tags).await;
+    let chunks = server.receive_stream().await.unwrap();
+    assert_eq!(list_names(&chunks[0]), ["90p", "60p"]);
+    assert_eq!(list_names(chunks.last().unwrap()), ["46p"]);
+}

@@ -53,6 +53,20 @@ impl Server {
         )
     }
 
+    /// Sends `tags` on a new connection, and half-closes it.
+    pub async fn publish_tags(&self, tags: Vec<Tag>) {
+        let encode_tag =
+            |tag: Tag| encode_message(8 + tag.kind as u8, tag.timestamp_ms, &tag.body, &[]);
+        let mut stream = encode_publish_request();
+        stream.extend(tags.into_iter().flat_map(encode_tag));
+        let mut socket = TcpStream::connect(self.address).await.unwrap();
+        tokio::spawn(async move {
+            socket.write_all(&stream).await?;
+            socket.shutdown().await?;
+            socket.read_to_end(&mut Vec::new()).await
+        });
+    }
+
     async fn receive_event(&mut self) -> IngestEvent {
         tokio::time::timeout(Duration::from_secs(60), self.events.recv())
             .await

@@ -64,7 +64,6 @@ impl Publisher {
         ) else {
             return;
         };
-        self.spool.finish_head_check();
         let starts_at = plan.clock.to_instant(plan.first_sequence);
         if now.instant < starts_at {
             self.next_part_at = Some(starts_at);

@@ -242,6 +242,7 @@ impl Publisher {
                 Phase::Saving { .. } => PublisherPhase::Saving,
                 Phase::Stopped => PublisherPhase::Stopped,
             },
+            has_other_encoder: matches!(&self.phase, Phase::Starting(startup) if startup.has_seen_running_encoder()),
             head: self.head.as_ref().map(|head| head.position),
             saved_through: self.spool.saved_through(),
             unsaved_segment_count: self.spool.unsaved_count(),
@@ -338,6 +339,10 @@ impl Publisher {
         self.profile
             .send_record(now, &self.homes, &mut self.output.outbox);
         self.spool.mark_skipped(now, self.queue.resumed_sequence());
+        if self.discovery.is_confirmed() {
+            self.spool
+                .seal_unchecked(now, &self.homes, &mut self.output);
+        }
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool
             .handle_tick(now, is_in_handover, &mut self.homes, &mut self.output);

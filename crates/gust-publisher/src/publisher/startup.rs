@@ -7,7 +7,9 @@
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
-use gust_log::{CLOCK_TOLERANCE_SECONDS, HOME_COUNT, Link, SAVED_DOMAIN_COUNT, SignedHeader};
+use gust_log::{
+    CLOCK_TOLERANCE_SECONDS, HOME_COUNT, Link, RelayId, SAVED_DOMAIN_COUNT, SignedHeader,
+};
 use gust_wire::{IngestMessage, Instant, Now, Outbox};
 
 use super::OUTAGE_WARNING_DELAY;
@@ -52,6 +54,8 @@ pub(super) struct Startup {
     is_own_head: bool,
     /// When the homes last could not have shown another encoder's parts.
     cut_off_at: Option<Instant>,
+    /// The relays that were responsive when the head last advanced.
+    observers: Vec<RelayId>,
     /// When a head was first seen, and when it last advanced.
     head_times: Option<(Instant, Instant)>,
     next_poll_at: Instant,
@@ -65,6 +69,7 @@ impl Startup {
             head: None,
             is_own_head: false,
             cut_off_at: None,
+            observers: Vec::new(),
             head_times: None,
             next_poll_at: now,
             reported_warnings: Vec::new(),
@@ -126,7 +131,21 @@ impl Startup {
         state: &PublisherState,
         output: &mut Output,
     ) -> Option<StartPlan> {
-        if !self.can_observe_head(now.instant, discovery, homes) {
+        if self
+            .head_times
+            .is_some_and(|(_, advanced_at)| advanced_at == now.instant)
+        {
+            self.observers = homes
+                .iter_responsive(now.instant)
+                .map(|home| home.relay.id())
+                .collect();
+        }
+        if self.has_seen_running_encoder()
+            && let Some(serial) = self.head.as_ref().map(SignedHeader::serial)
+        {
+            self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
+        }
+        if !self.can_observe_head(now.instant, discovery, homes, output) {
             if self.head.is_some() || now.instant - self.started_at >= OUTAGE_WARNING_DELAY {
                 self.cut_off_at = Some(now.instant);
             }
@@ -144,7 +163,7 @@ impl Startup {
             return None;
         }
         let clock = self.choose_clock(now, discovery, connected_for, output)?;
-        if self.is_other_encoder_possible(now.instant, clock, output) {
+        if self.is_other_encoder_possible(now.instant, clock) {
             return None;
         }
         let current_sequence = clock.to_sequence(now.instant);
@@ -203,30 +222,41 @@ impl Startup {
         consensus
     }
 
-    fn has_seen_running_encoder(&self) -> bool {
+    pub fn has_seen_running_encoder(&self) -> bool {
         self.head_times.is_some_and(|(first_seen_at, advanced_at)| {
             advanced_at - first_seen_at >= HEAD_SETTLING_TIME
         }) && !self.head.as_ref().is_some_and(|head| head.flags.is_end)
     }
 
-    /// Substitutes get nothing from an encoder on the homes' side of a partition, so only most of the
-    /// homes can show that a running encoder has stopped.
-    fn can_observe_head(&self, now: Instant, discovery: &Discovery, homes: &Homes) -> bool {
+    /// New substitutes get nothing from an encoder beyond a partition. Only most of the homes, or of the
+    /// relays through which it was seen, can show that a running encoder has stopped.
+    fn can_observe_head(
+        &mut self,
+        now: Instant,
+        discovery: &Discovery,
+        homes: &Homes,
+        output: &mut Output,
+    ) -> bool {
         let mut responsive = homes.iter_responsive(now);
         if !self.has_seen_running_encoder() {
             return responsive.next().is_some();
         }
         let home_count = HOME_COUNT.min(discovery.directory.order().len());
-        discovery.is_confirmed()
-            && responsive.filter(|home| !home.is_substitute()).count() > home_count / 2
+        let observers = responsive
+            .clone()
+            .filter(|home| self.observers.contains(&home.relay.id()));
+        let has_majority = observers.count() > self.observers.len().min(HOME_COUNT) / 2
+            || responsive.filter(|home| !home.is_substitute()).count() > home_count / 2;
+        let is_still = self
+            .head_times
+            .is_some_and(|(_, advanced_at)| now - advanced_at >= RUNNING_ENCODER_TIMEOUT);
+        if !has_majority && is_still {
+            self.warn_once(PublisherWarning::OtherEncoderUnobservable, output);
+        }
+        has_majority && discovery.is_confirmed()
     }
 
-    fn is_other_encoder_possible(
-        &mut self,
-        now: Instant,
-        clock: BroadcastClock,
-        output: &mut Output,
-    ) -> bool {
+    fn is_other_encoder_possible(&mut self, now: Instant, clock: BroadcastClock) -> bool {
         let Some((_, advanced_at)) = self.head_times else {
             return false;
         };
@@ -236,12 +266,8 @@ impl Startup {
                 .is_some_and(|instant| now - instant < duration)
         };
         if self.has_seen_running_encoder() {
-            let is_possible = now - advanced_at < RUNNING_ENCODER_TIMEOUT
+            return now - advanced_at < RUNNING_ENCODER_TIMEOUT
                 || was_cut_off_within(2 * RUNNING_ENCODER_TIMEOUT);
-            if let Some(serial) = self.head.as_ref().map(SignedHeader::serial) {
-                self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
-            }
-            return is_possible;
         }
         self.head.as_ref().is_some_and(|head| {
             let signed_by =

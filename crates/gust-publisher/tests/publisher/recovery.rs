@@ -150,3 +150,31 @@ fn a_restored_backup_does_not_seal_a_prefix_of_a_segment_of_an_earlier_broadcast
     let names_prefix = |event: &PublisherEvent| matches!(event, PublisherEvent::Stated(statement) if statement.names_segment(prefix));
     assert!(!encoder.events.iter().any(names_prefix));
 }
+
+#[test]
+fn a_restart_saves_its_open_segment_while_it_waits_for_another_encoder() {
+    let mut encoder = start_with_open_segment();
+    encoder
+        .network
+        .advance_to(encoder.network.now.instant + Duration::from_secs(5));
+    encoder.restart_publisher();
+    crate::standby::run_primary(&mut encoder, 10);
+    let status = encoder.publisher.status();
+    assert_eq!(
+        (status.phase, status.unsaved_segment_count),
+        (PublisherPhase::Starting, 0)
+    );
+}
+
+#[test]
+fn an_open_segment_is_saved_although_a_second_kill_preceded_its_check() {
+    let mut encoder = start_with_open_segment();
+    let mut disk = encoder.disk.clone();
+    encoder.disk = MemoryDisk::default();
+    encoder.restart_publisher();
+    encoder.stream_for(5);
+    disk.execute_request(DiskRequest::WriteState(encoder.disk.load_state().state));
+    encoder.disk = disk;
+    encoder.restart_publisher();
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+}

@@ -9,7 +9,7 @@ use crate::encoder::{Encoder, PART_DURATION};
 use crate::network::get_identity;
 use crate::relay::Behaviour;
 
-fn run_primary(standby: &mut Encoder, seconds: u64) {
+pub fn run_primary(standby: &mut Encoder, seconds: u64) {
     let first_sequence = standby.network.now.unix_ms / 1000;
     let sequences = first_sequence..=first_sequence + seconds - 1;
     let key = create_session_key(&get_identity(), 7, sequences.clone());
@@ -90,4 +90,36 @@ fn an_encoder_with_a_copy_of_the_primary_state_waits() {
         }
         assert_eq!(copy.parts.len(), 0, "start_index {start_index}");
     }
+}
+
+#[test]
+fn a_standby_takes_over_through_the_relays_that_showed_it_the_primary() {
+    let mut standby = Encoder::start();
+    standby.network.set_behaviour([0, 1, 3], Behaviour::Silent);
+    run_primary(&mut standby, 15);
+    assert_eq!(
+        standby.list_warnings(),
+        [PublisherWarning::OtherEncoder { serial: 7 }]
+    );
+    standby.run_for(Duration::from_secs(7));
+    assert_eq!(standby.publisher.status().phase, PublisherPhase::Live);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two encoders")]
+fn known_issue_two_encoders_that_start_in_the_same_second_conflict() {
+    let [mut first, mut second] = [(); 2].map(|()| Encoder::start());
+    second.restart_publisher();
+    for _ in 0..300 {
+        first.run_for(Duration::from_millis(10));
+        for part in &first.parts {
+            second.network.insert_part(2, part.clone());
+        }
+        second.run_for(Duration::from_millis(10));
+    }
+    assert!(!first.parts.is_empty());
+    assert!(
+        second.parts.is_empty(),
+        "known issue: two encoders sign at once"
+    );
 }

@@ -38,3 +38,19 @@ fn a_first_signal_waits_for_input_that_is_queued_between_two_broadcasts() {
     assert_eq!(publisher.wait_for_exit(), Some(0));
     assert_eq!(count_signed_bytes(&publisher), 1000);
 }
+
+#[test]
+fn a_first_signal_ends_a_publisher_that_another_encoder_has_displaced() {
+    let cluster = Cluster::start(3, 3);
+    let mut first = cluster.spawn_publisher("first", &["--input", "-"]);
+    first.wait_for_events("saved", 1);
+    send_signal(first.child.id(), Signal::STOP);
+    let second = cluster.spawn_publisher("second", &["--synthetic", "--state-directory", "second"]);
+    second.wait_for_events("saved", 1);
+    send_signal(first.child.id(), Signal::CONT);
+    wait_until("a warning", TIMEOUT, || {
+        first.read_stderr().contains("waiting until it stops")
+    });
+    interrupt_publisher(&first);
+    assert_eq!(first.wait_for_exit(), Some(1));
+}

@@ -448,7 +448,6 @@ impl Spool {
         homes: &mut Homes,
         output: &mut Output,
     ) {
-        self.seal_unchecked(now, homes, output);
         self.statements
             .send_statements(now, self.floor, homes, output);
         // While every home refuses, live segments show at no cost whether a new one stores.

@@ -16,15 +16,14 @@ use crate::{AbandonReason, PublisherEvent, PublisherWarning, SpooledSegment, Sto
 
 /// Interval at which the homes are asked what they hold of the unchecked segments.
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
-/// After this many queries three answers are enough.
-const QUORUM_QUERY_COUNT: u32 = 3;
+/// After this many queries three answers, or all of fewer, are enough.
+const QUORUM_QUERY_COUNT: u32 = 4;
 /// Homes that neither answer nor prove their claim delay a seal by at most this many queries.
 const MAX_QUERY_COUNT: u32 = 20;
 
 /// The progress of asking the homes about the unchecked segments.
 #[derive(Debug, Default)]
 pub(super) struct SealCheck {
-    has_compared_heads: bool,
     /// For each link that has answered, whether it claims a longer segment.
     claims: BTreeMap<ConnectionId, bool>,
     next_query_at: Instant,
@@ -82,19 +81,24 @@ impl Spool {
         listing: &Listing,
         output: &mut Output,
     ) {
-        let longer = listing.segments.iter().map(|id| id.link()).find(|last| {
-            self.unchecked.iter().any(|content| {
-                content.last.position.sequence == last.position.sequence
-                    && content.last.position < last.position
-            })
-        });
+        let find_longer = |content: &SpooledSegment| {
+            let own = content.last.position;
+            listing
+                .segments
+                .iter()
+                .map(|id| id.link())
+                .find(|last| own.sequence == last.position.sequence && own < last.position)
+        };
+        let longer: Vec<_> = self.unchecked.iter().filter_map(find_longer).collect();
         if self
             .seal_check
             .claims
-            .insert(connection, longer.is_some())
-            .is_none()
-            && let Some(last) = longer
+            .insert(connection, !longer.is_empty())
+            .is_some()
         {
+            return;
+        }
+        for last in longer {
             let request = ArchiveMessage::Get {
                 request: 0,
                 channel: self.channel,
@@ -139,13 +143,8 @@ impl Spool {
         }
     }
 
-    /// Records that the start checks have seen the homes' heads.
-    pub fn finish_head_check(&mut self) {
-        self.seal_check.has_compared_heads = true;
-    }
-
     /// Asks the homes for their listings, and seals the unchecked segments once none shows a longer one.
-    pub(super) fn seal_unchecked(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+    pub fn seal_unchecked(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
         let (Some(first), Some(last)) = (self.unchecked.first(), self.unchecked.last()) else {
             return;
         };
@@ -168,10 +167,11 @@ impl Spool {
                 output.outbox.send_control(connection, request);
             }
         }
-        let has_quorum = unanswered.is_empty()
-            || answered.len() >= SAVED_DOMAIN_COUNT && check.query_count >= QUORUM_QUERY_COUNT;
+        let (has_all, has_enough) = (unanswered.is_empty(), answered.len() >= SAVED_DOMAIN_COUNT);
+        let has_quorum = has_all && has_enough
+            || (has_all || has_enough) && check.query_count >= QUORUM_QUERY_COUNT;
         let is_undisputed = has_quorum && !check.claims.values().any(|&is_longer| is_longer);
-        if !(check.has_compared_heads && (is_undisputed || check.query_count >= MAX_QUERY_COUNT)) {
+        if !is_undisputed && check.query_count < MAX_QUERY_COUNT {
             return;
         }
         for content in std::mem::take(&mut self.unchecked) {
@@ -200,8 +200,12 @@ fn is_torn(content: &SpooledSegment, stored: &StoredState) -> bool {
         return signed.last != content.last;
     }
     let is_next = |other: &SpooledSegment| other.last.position.sequence == sequence + 1;
+    let is_newest_broadcast = stored
+        .state
+        .broadcast
+        .is_none_or(|broadcast| broadcast.first_sequence <= sequence);
     !content.has_last_part
         && (stored.state.completed_sequence == sequence
-            || stored.state.high_water_sequence > sequence + 1
+            || is_newest_broadcast && stored.state.high_water_sequence > sequence + 1
             || stored.segments.iter().any(is_next))
 }

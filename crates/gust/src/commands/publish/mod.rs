@@ -269,6 +269,7 @@ async fn forward_source(
                 let status = publication.publisher().status();
                 let is_overdue = start_deadline.is_some_and(|deadline| now >= deadline);
                 ensure!(!(is_overdue && status.phase == PublisherPhase::Starting && status.head.is_none()), "interrupted before the broadcast started");
+                ensure!(!(is_overdue && status.has_other_encoder), "interrupted while waiting for another encoder");
                 link.print_link(publication.publisher(), reporter);
                 reporter.show_status(&status, &source.detail.borrow());
             }

@@ -1,5 +1,6 @@
 //! Sources of chunks: a byte stream and synthetic bytes.
 
+use std::fs::Metadata;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
@@ -22,6 +23,8 @@ use super::capture_time::{ByteStreamClock, POLL_INTERVAL, read_input_clock, to_p
 const CHUNK_QUEUE_CAPACITY: usize = 4;
 /// Time for the rest of a burst to arrive after its first byte.
 const MIN_GATHER_TIME: Duration = Duration::from_millis(5);
+/// Time over which a source's rate is measured, if its pipe holds bytes at the start.
+const RATE_SAMPLE_DURATION: Duration = Duration::from_millis(500);
 /// Ctrl-C reaches the source of a pipe too. It gets this long to write its last frames and close.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most that is read from a pipe after a stop signal.
@@ -85,13 +88,8 @@ pub async fn open_input(path: &Path, part_duration: Duration) -> anyhow::Result<
         path.display()
     );
     // No source waits behind a regular file, so its bytes date from their read.
-    let clock = (!metadata.is_file()).then(|| {
-        // Waiting bytes are no older than the pipe's access time, which is its last read or its creation.
-        let has_backlog = metadata.file_type().is_fifo() && has_unread_bytes(&file);
-        let accessed_at = metadata.accessed().ok().filter(|_| has_backlog);
-        let max_age = accessed_at.and_then(|time| time.elapsed().ok());
-        ByteStreamClock::new(read_input_clock() - max_age.unwrap_or_default())
-    });
+    let kept_up_at = read_input_clock() - estimate_unread_age(&file, &metadata).await;
+    let clock = (!metadata.is_file()).then(|| ByteStreamClock::new(kept_up_at));
     Ok(Source::spawn(|sender| {
         forward_bytes(file, clock, part_duration, sender)
     }))
@@ -151,8 +149,34 @@ pub fn parse_bitrate(text: &str) -> anyhow::Result<u64> {
     Ok(bitrate)
 }
 
-fn has_unread_bytes(file: &File) -> bool {
-    ioctl_fionread(file).is_ok_and(|byte_count| byte_count > 0)
+fn count_unread_bytes(file: &File) -> u64 {
+    ioctl_fionread(file).unwrap_or(0)
+}
+
+/// Returns the age of the bytes that wait in a pipe at its opening. They are no older than its access
+/// time, which is its last read or its creation, but a named pipe may have been unused since.
+async fn estimate_unread_age(file: &File, metadata: &Metadata) -> Duration {
+    let initial_count = count_unread_bytes(file);
+    if !metadata.file_type().is_fifo() || initial_count == 0 {
+        return Duration::ZERO;
+    }
+    let [max_age, write_age] = [metadata.accessed(), metadata.modified()].map(|time| {
+        time.ok()
+            .and_then(|time| time.elapsed().ok())
+            .unwrap_or_default()
+    });
+    if max_age < RATE_SAMPLE_DURATION {
+        return max_age;
+    }
+    sleep(RATE_SAMPLE_DURATION).await;
+    match count_unread_bytes(file).saturating_sub(initial_count) {
+        0 if write_age < 2 * RATE_SAMPLE_DURATION => write_age,
+        0 => max_age,
+        // The source was not blocked, so the pipe holds all that it has written.
+        added_count => {
+            max_age.min(RATE_SAMPLE_DURATION.mul_f64(initial_count as f64 / added_count as f64))
+        }
+    }
 }
 
 /// Sends a chunk when it is full, and otherwise at most once per `part_duration`. Bytes that follow
@@ -172,7 +196,7 @@ async fn forward_bytes(
         let mut captured_at = None;
         while end.is_none() && data.len() < MAX_PART_LENGTH {
             let (started_at, initial_length) = (read_input_clock(), data.len());
-            let was_empty = !has_unread_bytes(&reader);
+            let was_empty = count_unread_bytes(&reader) == 0;
             let mut is_due = false;
             tokio::select! {
                 result = reader.read_buf(&mut data) => match result {
@@ -234,6 +258,34 @@ mod tests {
     use std::os::fd::{AsRawFd, OwnedFd};
 
     use super::*;
+
+    #[tokio::test]
+    async fn new_bytes_in_an_old_named_pipe_are_not_dated_from_its_creation() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("pipe");
+        assert!(
+            std::process::Command::new("mkfifo")
+                .arg(&path)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let mut writer = std::fs::File::options()
+            .read(true)
+            .write(true)
+            .open(&path)
+            .unwrap();
+        writer.write_all(b"new").unwrap();
+        // A later time keeps the write recent however slowly this test runs.
+        let written_at = std::time::SystemTime::now() + Duration::from_secs(600);
+        let times = std::fs::FileTimes::new()
+            .set_accessed(std::time::UNIX_EPOCH)
+            .set_modified(written_at);
+        writer.set_times(times).unwrap();
+        let mut source = open_input(&path, POLL_INTERVAL).await.unwrap();
+        let captured_at = source.chunks.recv().await.unwrap().unwrap().captured_at;
+        assert!(SystemClock.now().instant - captured_at < Duration::from_secs(600));
+    }
 
     #[tokio::test]
     async fn bytes_that_are_in_a_pipe_when_it_is_opened_date_from_before() {
