@@ -287,3 +287,23 @@ fn status_fails_while_three_domains_are_silent() {
     cluster.kill_relay(2);
     assert_failure(run_status(), 1, "cannot tell");
 }
+
+#[test]
+fn recording_starts_after_an_expired_range_inside_a_broadcast() {
+    let cluster = Cluster::start(3, 3);
+    let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 8000;
+    let parts = create_stream(&create_key(1, sequence), sequence..=sequence + 2, 0);
+    store_parts(&cluster, 3, &[&parts[..5], &parts[10..]].concat());
+    let channel = parts[0].header.channel.to_string();
+    let output = run_fetch(&cluster, &channel, &(sequence..=sequence + 2), &[]);
+    assert_failure(
+        output,
+        0,
+        &format!("{sequence} to {} have expired", sequence + 1),
+    );
+    assert_failure(
+        run_verify(&cluster, &channel, &[]),
+        0,
+        &format!("sequences {}", sequence + 2),
+    );
+}
