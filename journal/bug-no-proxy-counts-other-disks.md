@@ -5,4 +5,4 @@
 - **Cause:** its listing includes what it can rebuild.
 - **Fix:** with `--no-proxy` the search drops those claims.
 - **Cost:** None.
-- **Test:** the bug's script.
+- **Test:** `fetch_from_one_disk_ignores_what_the_relay_would_rebuild`.

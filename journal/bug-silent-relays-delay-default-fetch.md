@@ -5,4 +5,4 @@
 - **Cause:** each probe restarted the search, which waited again for a relay that had failed and was being redialled.
 - **Fix:** a fetch that retries waits for such a relay only if it has no quorum without it. The same case takes 6.1 s.
 - **Cost:** None.
-- **Test:** the bug's script.
+- **Test:** `silent_relays_delay_the_probes_of_a_fetch_only_once`.

@@ -487,3 +487,32 @@ fn home_that_repairs_without_a_restart_still_counts_while_two_are_silent() {
     relays[2].rebuilding_through_sequence = Some(FIRST + 2);
     assert_output(&relays, LAST_SHOW, Some(&parts));
 }
+
+#[test]
+fn silent_relays_delay_the_probes_of_a_fetch_only_once() {
+    let parts = sign_broadcast(&[], 1, 0, 3, false);
+    let mut relays = store_on_homes(&parts[..5], 0);
+    relays.iter_mut().for_each(|relay| relay.round_trip_ms = 10);
+    silence_relays(&mut relays[..2]);
+    let mut network = start_fetch(&relays, LAST_SHOW);
+    assert!(collect_output(network.finish_fetch()).as_deref() == Some(&parts[..4]));
+    assert!(network.time_ms < 4500, "{} ms", network.time_ms);
+}
+
+#[test]
+fn fetch_from_one_disk_ignores_what_the_relay_would_rebuild() {
+    let parts = sign_broadcast(&[], 1, 0, 1, true);
+    let mut relays = create_relays();
+    relays[20].store_parts(&parts);
+    for behaviour in [Behaviour::Honest, Behaviour::Rebuild] {
+        relays[20].behaviour = behaviour;
+        let mut config = configure_fetch(FIRST..=FIRST);
+        config.bootstrap.truncate(1);
+        (config.is_pinned, config.allows_proxy) = (true, false);
+        let output = collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch());
+        assert_eq!(
+            output.as_ref() == Some(&parts),
+            behaviour == Behaviour::Honest
+        );
+    }
+}

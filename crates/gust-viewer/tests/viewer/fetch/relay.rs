@@ -38,6 +38,8 @@ pub enum Behaviour {
     },
     /// Replaces payloads.
     Alter,
+    /// Holds its segments only as shards.
+    Rebuild,
     /// Answers `List` after 2.5 s, with a truncated page of false claims for `page_length` sequences.
     Paginate {
         page_length: u64,
@@ -165,6 +167,10 @@ impl ModelRelay {
                     started_at_sequence: Some(self.started_at_sequence),
                     is_synchronized,
                 };
+                if self.behaviour == Behaviour::Rebuild {
+                    listing.coded_sequences =
+                        listing.segments.iter().map(|id| id.sequence).collect();
+                }
                 if let Behaviour::Paginate { page_length } = self.behaviour {
                     let create_claim = |index: u64| SegmentId {
                         sequence: first_sequence + index % page_length,
