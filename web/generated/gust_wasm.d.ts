@@ -3,7 +3,7 @@
 /**
  * A network command or a playback event.
  */
-export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "renditions"; types: [string, string][] } | { kind: "flush" } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string };
+export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "renditions"; types: [string, string][] } | { kind: "flush"; reason: string | undefined } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string };
 
 /**
  * A recording or clip whose signatures are valid.
@@ -12,9 +12,17 @@ export interface VerifiedFile {
     channel: string;
     firstSequence: number;
     /**
-     * Ranges between broadcasts that the file declares it omits.
+     * It is an exported clip, which may have C2PA credentials.
      */
-    omissionCount: number;
+    isClip: boolean;
+    /**
+     * Each interruption, with its time in `movie` in seconds.
+     */
+    gaps: [number, Gap][];
+    /**
+     * Why the signed payload is not video, in which case `movie` is empty.
+     */
+    mediaError: string | undefined;
     /**
      * Its video, as an unfragmented MP4 file.
      */
@@ -47,6 +55,10 @@ export interface Fragment {
      */
     hasVideo: boolean;
     mimeType: string;
+    /**
+     * The name of its quality, if the stream has several.
+     */
+    rendition: string | undefined;
     startSeconds: number;
     endSeconds: number;
     /**
@@ -107,10 +119,9 @@ export interface SessionStatus {
     lagMs: number | undefined;
     range: Range | undefined;
     /**
-     * The names of the stream's qualities, highest first, and the one that was delivered last.
+     * The names of the stream's qualities, highest first.
      */
     renditions: string[];
-    rendition: string | undefined;
     /**
      * The target of a seek has not arrived.
      */
@@ -162,9 +173,13 @@ export class BrowserViewer {
      */
     removeAudio(): void;
     /**
-     * Plays from `sequence`. In an outage, it moves to the video before it if `is_backward`.
+     * Plays the newest show from its start.
      */
-    seekTo(sequence: number, is_backward: boolean): void;
+    replayShow(): void;
+    /**
+     * Plays from Unix time `seconds`. In an outage, it moves to the video before it if `is_backward`.
+     */
+    seekTo(seconds: number, is_backward: boolean): void;
     /**
      * Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
      */
@@ -208,6 +223,7 @@ export interface InitOutput {
     readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number) => [number, number, number];
     readonly browserviewer_pollOutput: (a: number) => [number, number, number];
     readonly browserviewer_removeAudio: (a: number) => void;
+    readonly browserviewer_replayShow: (a: number) => [number, number];
     readonly browserviewer_seekTo: (a: number, b: number, c: number) => [number, number];
     readonly browserviewer_selectRendition: (a: number, b: number, c: number, d: number, e: number) => void;
     readonly browserviewer_setPaused: (a: number, b: number) => void;

@@ -132,12 +132,21 @@ export class BrowserViewer {
         wasm.browserviewer_removeAudio(this.__wbg_ptr);
     }
     /**
-     * Plays from `sequence`. In an outage, it moves to the video before it if `is_backward`.
-     * @param {number} sequence
+     * Plays the newest show from its start.
+     */
+    replayShow() {
+        const ret = wasm.browserviewer_replayShow(this.__wbg_ptr);
+        if (ret[1]) {
+            throw takeFromExternrefTable0(ret[0]);
+        }
+    }
+    /**
+     * Plays from Unix time `seconds`. In an outage, it moves to the video before it if `is_backward`.
+     * @param {number} seconds
      * @param {boolean} is_backward
      */
-    seekTo(sequence, is_backward) {
-        const ret = wasm.browserviewer_seekTo(this.__wbg_ptr, sequence, is_backward);
+    seekTo(seconds, is_backward) {
+        const ret = wasm.browserviewer_seekTo(this.__wbg_ptr, seconds, is_backward);
         if (ret[1]) {
             throw takeFromExternrefTable0(ret[0]);
         }

@@ -41,10 +41,11 @@ export class ChannelPlayer implements Player {
   #displayedSeconds: number | undefined;
   #pauseStartMs: number | undefined;
   #selectedRendition = "auto";
+  /** The stream's qualities, or undefined until a part has named them. */
+  #renditionNames: string[] | undefined;
   /** The qualities whose video this browser cannot decode. */
   #undecodableRenditions: string[] = [];
   #isBackPressured = false;
-  #hasEnded = false;
 
   constructor(video: HTMLVideoElement, target: SessionTarget, listener: ChannelListener) {
     this.#listener = listener;
@@ -66,15 +67,12 @@ export class ChannelPlayer implements Player {
   updateStatus(): PlayerStatus {
     const playback = this.#playback;
     this.#trackPause();
-    this.#session.updateViewer((viewer) => {
-      if (this.#isBackPressured === playback.isBufferFull) return;
-      this.#isBackPressured = playback.isBufferFull;
-      viewer.setPaused(this.#isBackPressured);
-    });
+    this.#applyBackPressure();
+    this.#session.updateViewer();
     const session = this.#session.getStatus();
-    if (session.state === "ended" && !this.#hasEnded) playback.endStream();
-    this.#hasEnded = session.state === "ended";
-    if (!session.isSeeking || this.#hasEnded) playback.updatePosition();
+    const hasEnded = session.state === "ended";
+    if (hasEnded) playback.endStream();
+    if (!session.isSeeking || hasEnded) playback.updatePosition();
     const [state, reason] = this.#deriveState(session);
     // The next broadcast starts live.
     if (state === "ended" && session.range?.hasEnded) this.#setIntent(undefined);
@@ -87,10 +85,10 @@ export class ChannelPlayer implements Player {
       name: session.name,
       title: session.title,
       renditions: session.renditions.filter((name) => !this.#undecodableRenditions.includes(name)),
-      rendition: session.rendition,
-      selectedRendition: this.#selectedRendition,
+      rendition: playback.rendition,
+      selectedRendition: this.#getAvailableSelection(),
       delayMs: session.range?.hasEnded ? undefined : session.lagMs,
-      hasMedia: playback.hasPlayed,
+      hasMedia: playback.hasMedia,
       isAudioOnly: playback.isAudioOnly,
       isPaused: state === "paused",
       isRewound: this.#intent.target !== undefined && !session.range?.hasEnded,
@@ -120,14 +118,19 @@ export class ChannelPlayer implements Player {
 
   replay(): void {
     const { range } = this.#session.getStatus();
-    if (range) this.#startSeek(range.broadcastStart, false);
+    if (!range) return;
+    this.#resetPlayback(range.broadcastStart);
+    this.#playback.setPaused(false);
+    this.#session.updateViewer((viewer) => viewer.replayShow());
   }
 
   /** Selects a quality by name, or `auto`. */
   selectRendition(name: string): void {
+    const isChanged = name !== this.#selectedRendition;
     this.#selectedRendition = name;
-    const undecodable = this.#undecodableRenditions.at(-1);
-    this.#session.updateViewer((viewer) => viewer.selectRendition(name, undecodable));
+    this.#applySelection();
+    // The read-ahead of a replay has the previous quality.
+    if (isChanged) this.#restartReplay();
   }
 
   /** Follows or declines the raid in `status.raidChannel`. */
@@ -150,17 +153,21 @@ export class ChannelPlayer implements Player {
   /** The only place that decides the state. Nothing but the verifier's own `live` yields `live`. */
   #deriveState({ state, reason }: SessionStatus): [PlayerState, Reason?] {
     if (reason === "retired") return ["revoked", reason];
-    for (const verdict of ["compromised", "revoked"] as const)
-      if (state === verdict || (reason === verdict && !this.#playback.hasPlayed)) return [verdict];
+    const isReplay = this.#intent.target !== undefined;
+    // The verifier reads ahead of a replay, so it reaches an end or revoked video before playback.
+    const isBehind = isReplay && this.#playback.hasUnplayedMedia;
+    const hasVerdict = (verdict: string) =>
+      state === verdict || (reason === verdict && !this.#playback.hasPlayed);
+    if (hasVerdict("compromised")) return ["compromised"];
+    if (hasVerdict("revoked") && !isBehind) return ["revoked"];
     if (this.#unsupportedType) return ["error", "unsupported_codec"];
     if (reason === "not_video") return ["error", reason];
     if (this.#playback.isPaused) return ["paused"];
-    const isReplay = this.#intent.target !== undefined;
     if (isReplay && this.#playback.isAdvancing) return ["rewind"];
     if (!isReplay && state === "live") return ["live"];
     const isRecent = performance.now() - this.#intent.startMs < SEEK_TIMEOUT_MS;
     if (isReplay && isRecent && !this.#playback.hasPlayed) return ["starting"];
-    if (state === "ended" || (reason === "ended" && !isReplay)) return ["ended"];
+    if ((state === "ended" && !isBehind) || (reason === "ended" && !isReplay)) return ["ended"];
     const isCause = reason !== undefined && !["paused", "ended", "revoked"].includes(reason);
     if (isCause) return ["stalled", reason as Reason];
     return [state === "starting" && !isReplay ? "starting" : "stalled"];
@@ -181,20 +188,46 @@ export class ChannelPlayer implements Player {
 
   #watchChannel(channel: string): void {
     this.#resetPlayback(undefined);
+    this.#playback.setPaused(false);
     this.#session.updateViewer((viewer) => viewer.watchChannel(channel));
   }
 
-  #startSeek(sequence: number, isBackward: boolean): void {
-    this.#resetPlayback(sequence);
-    this.#session.updateViewer((viewer) => viewer.seekTo(sequence, isBackward));
+  #startSeek(seconds: number, isBackward: boolean): void {
+    this.#resetPlayback(seconds);
+    this.#session.updateViewer((viewer) => viewer.seekTo(seconds, isBackward));
+  }
+
+  /** Downloads a replay again from the fragment on display. At the live edge it does nothing. */
+  #restartReplay(): void {
+    if (this.#intent.target === undefined) return;
+    // A seek starts with the last fragment before its target.
+    const seconds = this.#displayedSeconds ? this.#displayedSeconds + 0.001 : this.#intent.target;
+    this.#setIntent(seconds);
+    this.#playback.interruptMedia("unavailable");
+    this.#session.updateViewer((viewer) => viewer.seekTo(seconds, false));
   }
 
   #resetPlayback(target: number | undefined): void {
     this.#setIntent(target);
     this.#displayedSeconds = this.#pauseStartMs = undefined;
-    this.#hasEnded = false;
-    this.#playback.discardMedia();
-    this.#playback.setPaused(false);
+    this.#playback.resetPosition();
+  }
+
+  #applyBackPressure(): void {
+    if (this.#isBackPressured === this.#playback.isBufferFull) return;
+    this.#isBackPressured = !this.#isBackPressured;
+    this.#session.updateViewer((viewer) => viewer.setPaused(this.#isBackPressured));
+  }
+
+  /** Returns the selected quality, or `auto` while the stream lacks it. */
+  #getAvailableSelection(): string {
+    const isMissing = this.#renditionNames?.includes(this.#selectedRendition) === false;
+    return isMissing ? "auto" : this.#selectedRendition;
+  }
+
+  #applySelection(): void {
+    const [name, undecodable] = [this.#getAvailableSelection(), this.#undecodableRenditions.at(-1)];
+    this.#session.updateViewer((viewer) => viewer.selectRendition(name, undecodable));
   }
 
   /** Media keys pause the element directly, so the transitions are observed and not commanded. */
@@ -203,21 +236,33 @@ export class ChannelPlayer implements Player {
     const pauseMs = performance.now() - (this.#pauseStartMs ?? Infinity);
     this.#pauseStartMs = undefined;
     if (pauseMs < MAX_RESUMABLE_PAUSE_MS || this.#intent.target !== undefined) return;
+    const { channel, range } = this.#session.getStatus();
+    if (range?.hasEnded && this.#displayedSeconds && this.#playback.hasUnplayedMedia) {
+      // The show ended during the pause, so there is no live edge to return to.
+      this.#setIntent(this.#displayedSeconds);
+      return this.#restartReplay();
+    }
     if (this.#playback.hasPlayed) this.#reportGap(pauseMs / 1000, "late");
-    this.#watchChannel(this.#session.getStatus().channel);
+    this.#watchChannel(channel);
   }
 
   #handleEvent(event: SessionEvent): void {
     switch (event.kind) {
       case "fragment":
-        return this.#handleFragment(event.fragment);
+        this.#handleFragment(event.fragment);
+        // In a hidden tab, messages arrive while timers may run only once a minute.
+        return this.#applyBackPressure();
       case "renditions":
         this.#undecodableRenditions = event.types
           .filter(([, type]) => type.startsWith("video/") && !isVideoSupported(type))
           .map(([name]) => name);
-        return this.selectRendition(this.#selectedRendition);
+        this.#renditionNames = event.types.map(([name]) => name);
+        return this.#applySelection();
       case "flush":
-        return this.#playback.discardMedia();
+        if (!event.reason) return this.#playback.discardMedia();
+        this.#playback.interruptMedia(event.reason);
+        // The verifier would continue after the read-ahead, for which the streamer may vouch.
+        return this.#restartReplay();
       case "conflict":
         this.#notes.proof = new Blob([event.proof], { type: "application/octet-stream" });
         return;

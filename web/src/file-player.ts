@@ -1,33 +1,41 @@
-import { verifyFile } from "./session";
-import { type Player, PlayerError, type PlayerStatus } from "./status";
-
-/** The verifier holds a recording and its MP4 form in a 32-bit address space. */
-const MAX_FILE_SIZE = 512 << 20;
+import type { VerifiedMovie } from "./file-verifier";
+import type { Player, PlayerStatus } from "./status";
+import { describeGap, describeUncheckedClaims } from "./texts";
 
 /** Plays a recording or an exported clip, once all of it has verified. */
 export class FilePlayer implements Player {
   readonly #video: HTMLVideoElement;
-  readonly #details: Pick<PlayerStatus, "channel" | "title" | "gapCount">;
+  readonly #file: VerifiedMovie;
+  readonly #handleNotice: (text: string) => void;
+  readonly #details: Pick<PlayerStatus, "channel" | "title" | "gapCount" | "disclaimer">;
+  /** The playback time up to which gaps have been reported, or passed by a seek. */
+  #reportedSeconds = 0;
 
-  static async readFile(file: Blob): Promise<Uint8Array> {
-    if (file.size > MAX_FILE_SIZE)
-      throw new PlayerError("invalid_file", "it exceeds 512 MiB; check it with `gust verify`");
-    return new Uint8Array(await file.arrayBuffer());
-  }
-
-  /** `loadVerifier` must have resolved. */
-  constructor(video: HTMLVideoElement, content: Uint8Array) {
-    const { channel, firstSequence, omissionCount, movie } = verifyFile(content);
-    const title = `Recorded ${new Date(firstSequence * 1000).toLocaleString()}. Later revocations are not checked`;
-    this.#details = { channel, title, gapCount: omissionCount };
+  constructor(video: HTMLVideoElement, file: VerifiedMovie, handleNotice: (text: string) => void) {
     this.#video = video;
-    video.src = URL.createObjectURL(new Blob([movie], { type: "video/mp4" }));
+    this.#file = file;
+    this.#handleNotice = handleNotice;
+    this.#details = {
+      channel: file.channel,
+      title: `Recorded ${new Date(file.firstSequence * 1000).toLocaleString()}`,
+      gapCount: file.gaps.length,
+      disclaimer: describeUncheckedClaims(file.isClip),
+    };
+    if (file.mediaError) return;
+    video.src = URL.createObjectURL(file.movie);
     video.playbackRate = 1;
     this.setPaused(false);
   }
 
   updateStatus(): PlayerStatus {
     const { currentTime, duration, error, paused, readyState, videoWidth } = this.#video;
+    const { gaps, mediaError } = this.#file;
+    if (mediaError)
+      return { ...this.#details, state: "error", reason: "unplayable_file", warning: mediaError };
+    for (const [seconds, gap] of gaps)
+      if (seconds > this.#reportedSeconds && seconds <= currentTime)
+        this.#handleNotice(describeGap(gap.seconds, gap.reason));
+    this.#reportedSeconds = currentTime;
     if (error)
       return {
         ...this.#details,
@@ -52,7 +60,7 @@ export class FilePlayer implements Player {
   }
 
   seekTo(seconds = this.#video.duration || 0): void {
-    this.#video.currentTime = seconds;
+    this.#video.currentTime = this.#reportedSeconds = seconds;
   }
 
   replay(): void {

@@ -29,6 +29,7 @@ export class MediaBuffer {
   #sourceBuffer: SourceBuffer | undefined;
   #hasInit = false;
   #isStarted = false;
+  #hasEnded = false;
 
   static isSupported(mimeType: string): boolean {
     return Source?.isTypeSupported(mimeType) ?? false;
@@ -72,11 +73,14 @@ export class MediaBuffer {
       this.#keyframeTimes.push(fragment.startSeconds + TIME_OFFSET_SECONDS);
     }
     this.#queue.push(fragment.data);
+    this.#hasEnded = false;
     this.#processQueue();
   }
 
   /** Lets the decoder output its last frames. A later fragment reopens the stream. */
   endStream(): void {
+    if (this.#hasEnded) return;
+    this.#hasEnded = true;
     this.#queue.push("end");
     this.#processQueue();
   }

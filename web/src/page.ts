@@ -20,6 +20,7 @@ function openLink(): void {
 function openFile(file: File | undefined): void {
   if (file) void player.openFile(file);
   fileInput.value = "";
+  player.focus();
 }
 
 const onlyRelay = new URLSearchParams(location.search).get("only-relay");
@@ -29,6 +30,7 @@ form.addEventListener("submit", (event) => {
   event.preventDefault();
   history.pushState(null, "", `#${linkInput.value.trim()}`);
   openLink();
+  player.focus();
 });
 fileInput.addEventListener("change", () => openFile(fileInput.files?.[0]));
 addEventListener("dragover", (event) => event.preventDefault());

@@ -44,6 +44,10 @@ export class Playback {
   #frameCallback = 0;
   #buffer: MediaBuffer | undefined;
   #captureTimes: FragmentTimes[] = [];
+  /** Fragments with other tracks than the buffer has, which wait until it has played. */
+  #deferredFragments: Fragment[] = [];
+  /** Where and why playback stopped when unplayed media was dropped. The next frame ends the gap. */
+  #interruption: { captureTimeMs: number; reason: string } | undefined;
   #lastPosition = { seconds: 0, timeMs: -Infinity };
   #isPaused = false;
   #hasVideo = true;
@@ -63,7 +67,7 @@ export class Playback {
     // Media keys and the context menu act on the element directly. Browsers also pause it by
     // themselves at the end and in a hidden tab, after which playback must resume.
     addListener("pause", () => (this.#isPaused ||= !video.ended && !this.#isSuspended));
-    addListener("play", () => (this.#isPaused = false));
+    addListener("play", () => this.setPaused(false));
     addListener("playing", () => (this.#hasPlayed = true));
     addListener("waiting", () => {
       if (this.#hasPlayed && !video.seeking) this.#latency.handleUnderrun();
@@ -92,10 +96,31 @@ export class Playback {
     return this.#hasPlayed && !this.#hasVideo;
   }
 
+  /** The element has a frame, even if it has not played. */
+  get hasMedia(): boolean {
+    const hasFrame = this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
+    return this.#hasPlayed || (hasFrame && !this.isFollowingEdge);
+  }
+
+  get hasUnplayedMedia(): boolean {
+    if (this.#deferredFragments.length > 0) return true;
+    const seconds = this.#measureMedia(this.#video.currentTime, Infinity);
+    return seconds > RANGE_END_MARGIN_SECONDS && !this.#video.ended;
+  }
+
+  /** The name of the quality at the playhead. */
+  get rendition(): string | undefined {
+    return this.#captureTimes[0]?.rendition;
+  }
+
   /** No more fragments should be pushed until the playhead advances. */
   get isBufferFull(): boolean {
-    const endSeconds = this.#captureTimes.at(-1)?.endSeconds ?? 0;
-    return !!this.#buffer?.isStarted && endSeconds - this.#video.currentTime > MAX_BUFFER_SECONDS;
+    const last = this.#deferredFragments.at(-1) ?? this.#captureTimes.at(-1);
+    const startSeconds = this.#buffer?.isStarted
+      ? this.#video.currentTime
+      : this.#captureTimes.find(({ isPreroll }) => !isPreroll && !this.isFollowingEdge)
+          ?.startSeconds;
+    return (last?.endSeconds ?? 0) - (startSeconds ?? Infinity) > MAX_BUFFER_SECONDS;
   }
 
   get targetBufferSeconds(): number {
@@ -108,10 +133,17 @@ export class Playback {
 
   /** The type of `fragment` must be supported. */
   pushFragment(fragment: Fragment): void {
-    if (this.#buffer?.isCompatible(fragment.mimeType) === false) this.discardMedia();
+    if (this.#deferredFragments.length > 0) return this.#deferFragment(fragment);
+    if (this.#buffer?.isCompatible(fragment.mimeType) === false) {
+      const isSkippable = fragment.isPreroll || (this.isFollowingEdge && !this.#isPaused);
+      if (!isSkippable) return this.#deferFragment(fragment);
+      this.interruptMedia("late");
+    }
     if (!this.#buffer && !fragment.init) return;
     // After a decode error, playback restarts at the next keyframe.
-    this.#buffer ??= new MediaBuffer(this.#video, fragment.mimeType, () => this.discardMedia());
+    this.#buffer ??= new MediaBuffer(this.#video, fragment.mimeType, () =>
+      this.interruptMedia("undecodable"),
+    );
     this.#hasVideo = fragment.mimeType.startsWith("video/");
     const times: FragmentTimes & Partial<Fragment> = { ...fragment };
     times.data = times.init = undefined;
@@ -124,6 +156,7 @@ export class Playback {
     this.#buffer.appendFragment(fragment);
   }
 
+  /** Reports that no fragment follows for now. Repeated calls have no effect. */
   endStream(): void {
     this.#buffer?.endStream();
   }
@@ -133,7 +166,22 @@ export class Playback {
     this.#buffer?.detach();
     this.#buffer = undefined;
     this.#captureTimes = [];
+    this.#deferredFragments = [];
     this.#hasPlayed = false;
+  }
+
+  /** Discards the media, and reports a gap with `reason` if playback resumes at a later time. */
+  interruptMedia(reason: string): void {
+    const [current] = this.#captureTimes;
+    if (current && this.hasMedia)
+      this.#interruption ??= { captureTimeMs: current.captureTimeMs, reason };
+    this.discardMedia();
+  }
+
+  /** Discards the media because the user has chosen another position, which is no gap. */
+  resetPosition(): void {
+    this.#interruption = undefined;
+    this.discardMedia();
   }
 
   close(): void {
@@ -143,6 +191,8 @@ export class Playback {
   }
 
   setPaused(isPaused: boolean): void {
+    // A pause is not a frozen picture.
+    if (this.#isPaused) this.#lastPosition.timeMs = performance.now();
     this.#isPaused = isPaused;
     if (isPaused) this.#video.pause();
   }
@@ -161,6 +211,7 @@ export class Playback {
     if (this.#hasPlayed && !isPresentingFrames && !video.seeking)
       this.#reportDisplayed(video.currentTime);
     this.#resumeAfterGap();
+    this.#pushDeferredFragments();
     if (now < (this.#backlogDeadlineMs ?? 0) && !this.isBufferFull) return;
     if (this.#buffer?.isStarted === false) this.#startBuffer(this.#buffer);
     if (video.buffered.length === 0 || this.#isPaused) return;
@@ -169,6 +220,21 @@ export class Playback {
     else if (!video.seeking) this.#followEdge(elapsedSeconds);
     this.#skipHole();
     if (video.paused && !video.ended) void this.#startPlaying();
+  }
+
+  #deferFragment(fragment: Fragment): void {
+    this.#deferredFragments.push(fragment);
+    this.endStream();
+  }
+
+  #pushDeferredFragments(): void {
+    const fragments = this.#deferredFragments;
+    if (fragments.length === 0 || this.#isPaused) return;
+    const seconds = this.#measureMedia(this.#video.currentTime, Infinity);
+    const isPlayed = seconds <= (this.isAdvancing ? 0 : RANGE_END_MARGIN_SECONDS);
+    if (!this.isFollowingEdge && !this.#video.ended && !isPlayed) return;
+    this.interruptMedia("late");
+    fragments.forEach((fragment) => this.pushFragment(fragment));
   }
 
   #startBuffer(buffer: MediaBuffer): void {
@@ -273,8 +339,21 @@ export class Playback {
     });
   }
 
+  /** Makes one gap of everything between the interruption and the frame at `mediaSeconds`. */
+  #endInterruption(mediaSeconds: number): void {
+    const [first] = this.#captureTimes;
+    if (!this.#interruption || !first) return;
+    const { captureTimeMs, reason } = this.#interruption;
+    this.#interruption = undefined;
+    const current = this.#captureTimes.findLast(({ startSeconds }) => startSeconds <= mediaSeconds);
+    const seconds = ((current ?? first).captureTimeMs - captureTimeMs) / 1000;
+    if (seconds > MIN_GAP_SECONDS) first.gap = { seconds, reason: first.gap?.reason ?? reason };
+  }
+
   #reportDisplayed(mediaSeconds: number): void {
     const times = this.#captureTimes;
+    if (!this.#buffer?.isStarted) return;
+    this.#endInterruption(mediaSeconds);
     while (times[0]) {
       if (times[0].gap) this.#listener.handleGap(times[0].gap);
       times[0].gap = undefined;

@@ -1,5 +1,6 @@
 import { ChannelPlayer } from "./channel-player";
 import { FilePlayer } from "./file-player";
+import { verifyInWorker } from "./file-verifier";
 import { downloadSeedLists } from "./seeds";
 import { loadVerifier, normalizeLink } from "./session";
 import { type Player, PlayerError, type PlayerStatus } from "./status";
@@ -93,9 +94,9 @@ export class GustPlayerElement extends HTMLElement {
 
   /** Verifies and plays a recording or an exported clip, until `src` is set. */
   openFile(file: Blob): Promise<void> {
-    return this.#startPlayer(async () => {
-      const [content] = await Promise.all([FilePlayer.readFile(file), loadVerifier()]);
-      return () => new FilePlayer(this.#view.video, content);
+    return this.#startPlayer(async (signal) => {
+      const movie = await verifyInWorker(file, signal);
+      return () => new FilePlayer(this.#view.video, movie, (text) => this.#view.showNotice(text));
     });
   }
 
@@ -138,11 +139,11 @@ export class GustPlayerElement extends HTMLElement {
   }
 
   /** `loadPlayer` resolves to a constructor, which runs unless the source has changed meanwhile. */
-  async #startPlayer(loadPlayer: () => Promise<() => Player>): Promise<void> {
+  async #startPlayer(loadPlayer: (signal: AbortSignal) => Promise<() => Player>): Promise<void> {
     this.#stopPlayer({ state: "starting" });
     const { signal } = (this.#lifetime = new AbortController());
     try {
-      const createPlayer = await loadPlayer();
+      const createPlayer = await loadPlayer(signal);
       if (signal.aborted) return;
       this.#player = createPlayer();
     } catch (error) {

@@ -32,6 +32,7 @@ export type Reason =
   | "unsupported_codec"
   | "invalid_link"
   | "invalid_file"
+  | "unplayable_file"
   | "load_failed";
 
 /** Times in seconds: Unix time for a channel, and from its start for a file. */
@@ -52,9 +53,11 @@ export interface PlayerStatus {
   /** What the streamer claims to be called, and to show. Only `channel` identifies them. */
   name?: string;
   title?: string;
+  /** What the verification of a file does not cover. */
+  disclaimer?: string;
   /** Upper bound on the age of the displayed frame. */
   delayMs?: number;
-  /** A frame or sound has played since the last seek. */
+  /** A frame or sound has been presented since the last seek. */
   hasMedia?: boolean;
   isAudioOnly?: boolean;
   isPaused?: boolean;
@@ -84,7 +87,7 @@ export interface Player {
   setPaused(isPaused: boolean): void;
   /** Moves to `seconds` on the timeline, or to its end. */
   seekTo(seconds?: number): void;
-  /** Plays the last broadcast, or the file, from its start. */
+  /** Plays the last show, or the file, from its start. */
   replay(): void;
   close(): void;
 }

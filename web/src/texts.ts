@@ -26,7 +26,10 @@ const STATE_TEXTS: Record<PlayerState, Text> = {
 };
 
 const REASON_TEXTS: Record<Reason, Text> = {
-  not_live_yet: ["Not live yet", "Playback starts when the streamer goes live."],
+  not_live_yet: [
+    "Not live yet",
+    "Playback starts when the streamer goes live. If they are live already, check the link.",
+  ],
   streamer_offline: [
     "Streamer offline",
     "The stream stopped without being ended. Playback resumes if it returns.",
@@ -43,10 +46,7 @@ const REASON_TEXTS: Record<Reason, Text> = {
     "No connection",
     "No relay is reachable. Check your connection, and that the link is complete.",
   ],
-  holders_unreachable: [
-    "Replay unavailable",
-    "The relays that hold this video do not answer.",
-  ],
+  holders_unreachable: ["Replay unavailable", "The relays that hold this video do not answer."],
   slow_connection: [
     "Connection too slow",
     "The stream needs more bandwidth than your connection delivers.",
@@ -64,6 +64,10 @@ const REASON_TEXTS: Record<Reason, Text> = {
   unsupported_codec: ["Cannot play", "This browser cannot decode the video. Try another browser."],
   invalid_link: ["Invalid link", "The link is incomplete or mistyped. Copy all of it again."],
   invalid_file: ["Not verified", "This file could not be proven authentic."],
+  unplayable_file: [
+    "Not browser video",
+    "The signatures are valid, but this recording cannot be played as video.",
+  ],
   load_failed: ["Cannot play", "The player could not be downloaded. Check your connection."],
 };
 
@@ -72,6 +76,8 @@ const GAP_TEXTS: Record<string, string> = {
   encoder: "while the encoder was disconnected",
   restart: "between two broadcasts",
   revoked: "signed by a revoked key",
+  compromised: "while the channel was compromised",
+  undecodable: "that this browser could not decode",
 };
 
 export function describeStatus({ state, reason }: PlayerStatus): Text {
@@ -83,9 +89,19 @@ export function describeGap(seconds: number, reason: string): string {
   return `Gap: ${duration} s ${GAP_TEXTS[reason] ?? "missing"}`;
 }
 
-export function describeDelay({ state, delayMs }: PlayerStatus): string {
-  if (delayMs === undefined) return "";
-  if (state === "live") return `${(delayMs / 1000).toFixed(1)} s delay`;
+export function describeUncheckedClaims(isClip: boolean): string {
+  const claims = isClip ? "Later revocations and the C2PA credentials" : "Later revocations";
+  return `The streamer's signatures are valid. ${claims} are not checked; gust verify checks them.`;
+}
+
+/** Labels the choice `name`. A switch away from `playingName` takes effect at a keyframe. */
+export function describeRendition(name: string, playingName = name): string {
+  if (name === "auto") return playingName === name ? "Auto" : `Auto (${playingName})`;
+  return playingName === name ? name : `${playingName} → ${name}`;
+}
+
+export function describeDelay(state: PlayerState, delayMs: number): string {
+  if (state === "live") return `${(Math.ceil(delayMs / 100) / 10).toFixed(1)} s delay`;
   return state === "rewind" ? `${formatDuration(delayMs / 1000)} behind` : "";
 }
 

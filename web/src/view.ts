@@ -2,12 +2,14 @@ import styles from "./player.css";
 import template from "./player.html";
 import { Sound } from "./sound";
 import type { PlayerStatus } from "./status";
-import { describeDelay, describeStatus, formatDuration } from "./texts";
+import { describeDelay, describeRendition, describeStatus, formatDuration } from "./texts";
 
 const NOTICE_DURATION_MS = 5000;
 const SEEK_STEP_SECONDS = 10;
-/** The delay changes with every frame, which would be unreadable. */
+/** The delay changes with every frame, which would be unreadable, so it falls only this often. */
 const DELAY_REFRESH_INTERVAL_MS = 1000;
+/** Covers the time for which a frame ages until the next status. */
+const DELAY_MARGIN_MS = 50;
 /** In full screen, the bars hide after this long without input. */
 const INACTIVITY_TIMEOUT_MS = 3000;
 
@@ -31,7 +33,7 @@ export class View {
   readonly #slider: HTMLInputElement;
   #status: PlayerStatus = { state: "idle" };
   #isScrubbing = false;
-  #delayRenderedAtMs = -Infinity;
+  #renderedDelay = { delayMs: 0, timeMs: -Infinity };
   #lastInputMs = 0;
   #noticeTimer: number | undefined;
 
@@ -51,6 +53,7 @@ export class View {
 
   renderStatus(status: PlayerStatus): void {
     const previous = this.#status;
+    const focusedElement = this.#root.activeElement;
     this.#status = status;
     const { state, gapCount = 0 } = status;
     if (state !== this.#host.getAttribute("state")) this.#host.setAttribute("state", state);
@@ -67,11 +70,11 @@ export class View {
     this.#renderControls(status);
     this.#renderTimeline(status);
     this.#renderRenditions(status, previous);
+    this.#setText("disclaimer", status.disclaimer ?? "");
+    this.#renderDelay(status, previous);
+    // The focus of a hidden control would fall to the page, where no shortcut works.
+    if (focusedElement?.closest("[hidden], :disabled")) this.#focusFrame();
     const now = performance.now();
-    if (state !== previous.state || now - this.#delayRenderedAtMs > DELAY_REFRESH_INTERVAL_MS) {
-      this.#delayRenderedAtMs = now;
-      this.#setText("delay", describeDelay(status));
-    }
     const isPlaying = ["live", "rewind", "file"].includes(state) && !status.isPaused;
     const isInactive = isPlaying && now - this.#lastInputMs > INACTIVITY_TIMEOUT_MS;
     this.#getElement("frame").classList.toggle("inactive", isInactive);
@@ -108,7 +111,9 @@ export class View {
     slider.oninput = () => (this.#isScrubbing = true);
     slider.onchange = () => {
       this.#isScrubbing = false;
-      listener.seekTo((this.#status.timeline?.first ?? 0) + slider.valueAsNumber);
+      // The end of a live timeline moves on during a drag.
+      if (slider.valueAsNumber >= Number(slider.max)) listener.seekTo();
+      else listener.seekTo((this.#status.timeline?.first ?? 0) + slider.valueAsNumber);
     };
     // A drag that is cancelled, or ends where it began, fires no change event.
     for (const type of ["pointerup", "pointercancel", "blur"])
@@ -119,6 +124,10 @@ export class View {
     quality.onchange = () => listener.selectRendition(quality.value);
 
     const frame = this.#getElement("frame");
+    // Space would press a clicked button again. A click from the keyboard has no click count.
+    frame.onclick = ({ detail, target }) => {
+      if (detail > 0 && (target as Element).closest("button")) this.#focusFrame();
+    };
     frame.onkeydown = (event) => this.#handleKey(event);
     for (const type of ["pointermove", "pointerdown", "keydown"])
       frame.addEventListener(type, () => (this.#lastInputMs = performance.now()));
@@ -127,7 +136,7 @@ export class View {
   #handleKey(event: KeyboardEvent): void {
     const target = event.target as HTMLElement;
     const isNative =
-      target.id === "quality" ||
+      (target.id === "quality" && !/^[a-z]$/i.test(event.key)) ||
       (event.key === " " && target.localName === "button") ||
       (event.key.length > 1 && target.id === "volume");
     const handlers: Record<string, () => void> = {
@@ -166,6 +175,22 @@ export class View {
     this.#listener.seekTo(Math.max(timeline.current + seconds, timeline.first));
   }
 
+  /** The delay is an upper bound, so it rises at once. */
+  #renderDelay(status: PlayerStatus, previous: PlayerStatus): void {
+    const [delayMs, timeMs] = [(status.delayMs ?? 0) + DELAY_MARGIN_MS, performance.now()];
+    const isDue = timeMs - this.#renderedDelay.timeMs > DELAY_REFRESH_INTERVAL_MS;
+    if (status.state === previous.state && !isDue && delayMs <= this.#renderedDelay.delayMs) return;
+    this.#renderedDelay = { delayMs, timeMs };
+    this.#setText(
+      "delay",
+      status.delayMs === undefined ? "" : describeDelay(status.state, delayMs),
+    );
+  }
+
+  #focusFrame(): void {
+    this.#getElement("frame").focus({ preventScroll: true });
+  }
+
   #renderOverlay(status: PlayerStatus): void {
     const { state, reason, warning, hasMedia, isAudioOnly, proof, timeline } = status;
     const [label, explanation] = describeStatus(status);
@@ -176,7 +201,8 @@ export class View {
     this.#setText("overlay-detail", detail ?? "");
     this.#setText("overlay-cause", warning ?? "");
     this.#getElement("proof").hidden = state !== "compromised" || !proof;
-    const isOver = state === "ended" || reason === "streamer_offline";
+    const isOver =
+      state === "ended" || reason === "streamer_offline" || (state === "revoked" && !reason);
     this.#getElement("replay").hidden = !isOver || !timeline;
     this.#getElement("retry").hidden = reason !== "load_failed" && (state !== "error" || !!reason);
   }
@@ -207,9 +233,10 @@ export class View {
     if (renditions.join() !== (previous.renditions ?? []).join())
       menu.replaceChildren(...["auto", ...renditions].map((name) => new Option(name, name)));
     if (menu.value !== selectedRendition && renditions.length > 0) menu.value = selectedRendition;
-    const label = menu.value === "auto" && rendition ? `Auto (${rendition})` : "Auto";
-    const [automatic] = menu.options;
-    if (automatic && automatic.text !== label) automatic.text = label;
+    for (const option of menu.options) {
+      const label = describeRendition(option.value, option.selected ? rendition : undefined);
+      if (option.text !== label) option.text = label;
+    }
   }
 
   /** The identicon helps to notice a change of channel. Only the full ID identifies a streamer. */

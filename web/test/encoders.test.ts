@@ -8,7 +8,7 @@ const LAST_FRAME_INDEX = 16 * FRAME_RATE;
 /** Stops ffmpeg from holding one track back while it waits for the other. */
 const NO_INTERLEAVING = "-max_interleave_delta 100000";
 /** A busy browser may skip to the live edge, but by less than any pause in these streams. */
-const MAX_GAP_SECONDS = 3;
+const CATCH_UP_NOTICE = /^Gap: (under 1|[1-3]) s skipped to return to live$/;
 
 /** No picture from 5 s to 13 s, and no keyframe after that. */
 const STILL = "-vf select='not(between(t,5,13))' -vsync vfr -g 999";
@@ -66,7 +66,7 @@ async function playStream({ cluster, player, openLink }: Fixture, options: strin
   await player.waitForIndex(LAST_FRAME_INDEX);
   const { states, notices } = await player.readRecording();
   assert.deepEqual(
-    notices.filter(({ text }) => Number(/^Gap: (\d+) s/.exec(text)?.[1]) > MAX_GAP_SECONDS),
+    notices.filter(({ text }) => !CATCH_UP_NOTICE.test(text)),
     [],
   );
   assert.deepEqual(player.warnings, []);

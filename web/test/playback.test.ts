@@ -25,8 +25,12 @@ describeSuite("playback", () => {
       await publisher.waitForLog(/encoder disconnected/);
       await publisher.stop("SIGINT");
       await player.waitForState("ended");
-      // Firefox does not report every frame that it presents.
-      await player.waitForIndex(10 * FRAME_RATE - (player.isChromium ? 1 : 4));
+      // Firefox does not report every frame that it presents, so the picture itself is read.
+      await waitUntil(
+        "the last frame",
+        async () =>
+          (await player.page.evaluate(() => window.readBarcode())).index === 10 * FRAME_RATE - 1,
+      );
       await player.assertFramesInOrder();
       // Firefox lists WebSocket handshakes as requests.
       for (const relay of cluster.relays) origins.delete(relay.browser_url.replace("ws:", "http:"));

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
-import { FRAME_RATE } from "./support/cluster";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type ClipOptions, FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
+import { broadcastClips, startReplay } from "./support/show";
 import { waitUntil } from "./support/wait";
 
 describeSuite("renditions", () => {
@@ -26,6 +28,91 @@ describeSuite("renditions", () => {
     await player.page.getByText("Audio only").waitFor();
     await player.page.selectOption("#quality", "auto");
     await player.waitForFrames();
+  });
+
+  testPlayer("returns to video after a long time with only audio", async (fixture) => {
+    const { player, openLink } = fixture;
+    await openLink(await startRenditions(fixture, "-g 250"));
+    await player.waitForFrames();
+    for (let round = 0; round < 2; round++) {
+      await player.page.selectOption("#quality", "audio");
+      await player.page.getByText("Audio only").waitFor();
+      await sleep(9000);
+      await player.page.selectOption("#quality", "360p");
+      assert.equal((await player.waitForFrames()).width, 640);
+    }
+  });
+
+  testPlayer("changes the quality of a replay at its position", async (fixture) => {
+    const { player } = fixture;
+    const clip: ClipOptions = { size: [320, 180], seconds: 40 };
+    await startReplay(fixture, (await broadcastClips(fixture, [clip], "--renditions 90p")).link);
+    // A transcoder joins the stream at a later keyframe.
+    await waitUntil("every quality", async () => {
+      const { renditions, timeline } = await player.readStatus();
+      return renditions?.length === 3 && timeline!.current > timeline!.first + 4;
+    });
+    for (const name of ["audio", "180p"]) {
+      await player.page.click("#pause");
+      const before = (await player.readStatus()).timeline!.current;
+      await player.page.selectOption("#quality", name);
+      const { timeline, state } = await waitUntil(`quality ${name}`, async () => {
+        const status = await player.readStatus();
+        return status.rendition === name && status.hasMedia ? status : undefined;
+      });
+      assert.equal(state, "paused");
+      assert.ok(Math.abs(timeline!.current - before) < 1, `${before} to ${timeline!.current}`);
+      await player.page.click("#pause");
+      await player.waitForState("rewind");
+      assert.equal((await player.readStatus()).isAudioOnly, name === "audio");
+    }
+    assert.equal((await player.waitForFrames({ state: "rewind" })).width, 320);
+    assert.deepEqual((await player.readRecording()).notices, []);
+  });
+
+  testPlayer(
+    "chooses the quality after a raid to a channel without the selected one",
+    async (fixture) => {
+      const { cluster, player, openLink } = fixture;
+      const target = await cluster.generateIdentity("target.key");
+      const clip = await cluster.encodeClip({ clipId: 2, size: [320, 180] });
+      const link = await startRenditions(fixture);
+      const { rtmpUrl } = await cluster.startPublisher("--identity target.key --renditions 90p");
+      cluster.startEncoder(clip, rtmpUrl);
+      await openLink(link);
+      await player.page.selectOption("#quality", "360p");
+      await waitForWidth(fixture, 640);
+      await cluster.runCommand(
+        `gust raid ${target} --network network.toml --identity identity.key`,
+      );
+      await player.waitForFrames({ clipId: 2 });
+      await player.page.locator("#quality").waitFor();
+      assert.equal(await player.page.inputValue("#quality"), "auto");
+    },
+  );
+
+  testPlayer("has usable controls in a rewind on a small screen", async (fixture) => {
+    const { player, openLink } = fixture;
+    await openLink(await startRenditions(fixture));
+    await player.waitForIndex(5 * FRAME_RATE);
+    await player.page.keyboard.press("Home");
+    await player.waitForRewind();
+    await player.page.locator("#quality").waitFor();
+    for (const [width, height] of [
+      [844, 390],
+      [667, 375],
+      [640, 360],
+      [568, 320],
+      [320, 568],
+    ] as const) {
+      await player.page.setViewportSize({ width, height });
+      for (const selector of ["#timeline", "#live", "#quality", "#fullscreen", "#badge"]) {
+        const box = (await player.page.locator(selector).boundingBox())!;
+        const description = `${selector} at ${width}x${height}: ${JSON.stringify(box)}`;
+        assert.ok(box.x + box.width <= width && box.y + box.height <= height, description);
+        assert.ok(box.width >= (selector === "#timeline" ? 120 : 44), description);
+      }
+    }
   });
 
   testPlayer("offers every quality in an HLS master playlist", async (fixture) => {
@@ -71,9 +158,9 @@ describeSuite("renditions", () => {
 });
 
 /** Streams 360p at 3 Mbit/s with two transcoded renditions, and returns the link. */
-async function startRenditions({ cluster }: Fixture): Promise<string> {
+async function startRenditions({ cluster }: Fixture, encoderOptions = ""): Promise<string> {
   await cluster.generateIdentity();
-  const options = "-b:v 3M -maxrate 3M -bufsize 1M -x264-params nal-hrd=cbr";
+  const options = `-b:v 3M -maxrate 3M -bufsize 1M -x264-params nal-hrd=cbr ${encoderOptions}`;
   const clip = await cluster.encodeClip({ size: [640, 360], options });
   const { link, rtmpUrl } = await cluster.startPublisher(
     "--identity identity.key --renditions 180p,90p",

@@ -3,7 +3,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
-import { type Broadcast, FRAME_RATE } from "./support/cluster";
+import { type BackgroundProcess, type Broadcast, FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { serveDirectory } from "./support/site";
 import { waitUntil } from "./support/wait";
@@ -12,8 +12,9 @@ const SHOW_SECONDS = 6;
 
 describeSuite("replay", () => {
   testInBothBrowsers("opens an ended show with its timeline and a replay", async (fixture) => {
-    await fixture.openLink((await broadcastShow(fixture)).link);
-    await assertReplay(fixture);
+    const { link, publisher } = await broadcastShow(fixture);
+    await fixture.openLink(link);
+    await assertReplay(fixture, publisher);
   });
 
   testPlayer("replays video that waited for the start of the broadcast", async (fixture) => {
@@ -64,7 +65,7 @@ describeSuite("replay", () => {
     await publisher.stop("SIGINT");
     await player.waitForState("ended");
     await player.page.reload();
-    await assertReplay(fixture);
+    await assertReplay(fixture, publisher);
     assert.deepEqual([...schemes], ["wss:"]);
   });
 
@@ -149,10 +150,12 @@ async function broadcastShow({ cluster }: Fixture): Promise<Broadcast> {
   return broadcast;
 }
 
-async function assertReplay({ player }: Fixture): Promise<void> {
+async function assertReplay({ player }: Fixture, publisher: BackgroundProcess): Promise<void> {
   await player.waitForState("ended");
   const { first, last } = (await player.readStatus()).timeline!;
-  assert.ok(last - first >= SHOW_SECONDS - 1);
+  // Video that waited for the broadcast to start shares a sequence, so sequences do not count its seconds.
+  assert.equal(first, Number(await publisher.waitForLog(/(?<=Live from sequence )\d+/)));
+  assert.equal(last, Number(await publisher.waitForLog(/(?<=Saved through sequence )\d+/)));
   await player.page.getByRole("button", { name: "Replay" }).click();
   assert.ok((await player.waitForRewind()).target.index < FRAME_RATE);
   assert.ok(await player.page.locator("#live").isHidden());

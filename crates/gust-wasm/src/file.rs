@@ -1,43 +1,77 @@
 //! Verifies a recording or an exported clip that the user opens.
 
-use std::io::Cursor;
+use std::io::{BufReader, Cursor, Read};
 
-use gust_media::clip::{is_mp4, open_recording, verify_clip, write_clip};
-use gust_viewer::fetch::read_claimed_channel;
+use gust_log::ChannelId;
+use gust_media::PlayedPart;
+use gust_media::clip::{ClipError, is_mp4, open_recording, verify_clip, write_clip};
+use gust_viewer::GapReason;
+use gust_viewer::fetch::{RecordingContents, RecordingReader, read_claimed_channel};
 use wasm_bindgen::prelude::*;
 
-use crate::output::VerifiedFile;
+use crate::media::MediaStream;
+use crate::output::{Gap, VerifiedFile};
 use crate::record_store;
 
 /// Verifies `file` against the channel that it names, and the revocations that this browser knows.
 #[wasm_bindgen(js_name = verifyFile, unchecked_return_type = "VerifiedFile")]
 pub fn verify_file(file: Vec<u8>) -> Result<JsValue, JsError> {
-    let (channel, mut contents, movie) = if is_mp4(&file) {
-        let channel = read_claimed_channel(open_recording(Cursor::new(&file))?)?;
-        (
-            channel,
-            verify_clip(&mut Cursor::new(&file), channel)?,
-            file,
-        )
-    } else {
-        let channel = read_claimed_channel(&file[..])?;
-        let (mut movie, mut scratch) = (Cursor::new(Vec::new()), Cursor::new(Vec::new()));
-        (
-            channel,
-            write_clip(&file[..], channel, &mut movie, &mut scratch)?,
-            movie.into_inner(),
-        )
-    };
+    let is_clip = is_mp4(&file);
+    let channel = read_claimed_channel(open_file(&file)?)?;
+    let (mut contents, gaps) = read_gaps(open_file(&file)?, channel)?;
     for record in record_store::load_control(channel).to_records() {
         contents.control.apply_record(&record)?;
     }
     contents.check_trust()?;
+    let movie = if is_clip {
+        verify_clip(&mut Cursor::new(&file), channel)?;
+        Ok(file)
+    } else {
+        let (mut movie, mut scratch) = (Cursor::new(Vec::new()), Cursor::new(Vec::new()));
+        match write_clip(&file[..], channel, &mut movie, &mut scratch) {
+            Ok(_) => Ok(movie.into_inner()),
+            Err(ClipError::Media(error)) => Err(error),
+            Err(error) => return Err(error.into()),
+        }
+    };
     Ok(serde_wasm_bindgen::to_value(&VerifiedFile {
         channel: channel.to_string(),
         first_sequence: contents
             .sequences()
             .map_or(0, |sequences| *sequences.start()),
-        omission_count: contents.omissions.len(),
-        movie: movie.into(),
+        is_clip,
+        gaps,
+        media_error: movie.as_ref().err().map(ToString::to_string),
+        movie: movie.unwrap_or_default().into(),
     })?)
+}
+
+/// Returns the recording that `file` is or holds.
+fn open_file(file: &[u8]) -> Result<Box<dyn Read + '_>, ClipError> {
+    Ok(match is_mp4(file) {
+        true => Box::new(BufReader::new(open_recording(Cursor::new(file))?)),
+        false => Box::new(file),
+    })
+}
+
+/// Verifies the signatures of `recording`. Returns the gaps that a replay of it reports, each with its
+/// playback time in seconds.
+fn read_gaps(
+    recording: impl Read,
+    channel: ChannelId,
+) -> Result<(RecordingContents, Vec<(f64, Gap)>), ClipError> {
+    let mut reader = RecordingReader::new(recording, channel)?;
+    let (mut media, mut gaps, mut next_position) = (MediaStream::new(), Vec::new(), None);
+    while let Some(part) = reader.read_part()? {
+        let header = &part.header;
+        if next_position.replace(header.next_position()) != Some(header.position) {
+            media.handle_gap(GapReason::Restart.as_str());
+        }
+        // The conversion to MP4 reports a payload that is not video.
+        let fragments = media.push_part(PlayedPart::from(&part), header.capture_time_ms, false);
+        for fragment in fragments.unwrap_or_default() {
+            gaps.extend(fragment.gap.map(|gap| (fragment.start_seconds, gap)));
+        }
+    }
+    Ok((reader.into_contents(), gaps))
 }

@@ -6,6 +6,7 @@ mod output;
 mod peer_cache;
 mod record_store;
 mod seek;
+mod show_search;
 
 use std::collections::VecDeque;
 
@@ -13,6 +14,7 @@ use gust_log::{ChannelId, ControlRecord, Rejection};
 use gust_media::{InitSegment, PlayedPart};
 use gust_viewer::{
     Play, Playback, PlayedRendition, RenditionChoice, StartAt, Viewer, ViewerConfig, ViewerEvent,
+    ViewerState,
 };
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
@@ -23,6 +25,7 @@ use wasm_bindgen::prelude::*;
 use media::MediaStream;
 use output::{Output, Range, SessionStatus};
 use seek::{Seek, SeekStep};
+use show_search::{SearchStep, ShowSearch};
 
 #[wasm_bindgen]
 extern "C" {
@@ -37,8 +40,9 @@ extern "C" {
 pub fn normalize_link(text: &str) -> Result<String, JsError> {
     match text.parse::<ShareLink>() {
         Ok(link) => Ok(link.to_string()),
-        // The usual message advises on shell quoting.
+        // The usual messages advise on shell quoting.
         Err(LinkError::MissingParameter(_)) => Err(JsError::new("the end of the link is missing")),
+        Err(LinkError::MissingFragment) => Err(JsError::new("the URL has no \"#gust://\" part")),
         Err(error) => Err(error.into()),
     }
 }
@@ -50,6 +54,7 @@ pub struct BrowserViewer {
     viewer: Viewer,
     media: MediaStream,
     seek: Option<Seek>,
+    show_search: Option<ShowSearch>,
     /// The viewer forgets the range for a round trip at each seek.
     range: Option<Range>,
     rendition: Option<PlayedRendition>,
@@ -101,6 +106,7 @@ impl BrowserViewer {
             viewer,
             media: MediaStream::new(),
             seek: None,
+            show_search: None,
             range: None,
             rendition: None,
             is_video: true,
@@ -116,16 +122,28 @@ impl BrowserViewer {
         if std::mem::replace(&mut self.link.channel, channel) != channel {
             (self.range, self.is_video, self.is_audio_removed) = (None, true, false);
         }
-        self.seek = None;
+        (self.seek, self.show_search) = (None, None);
         Ok(self.restart_session(StartAt::Live)?)
     }
 
-    /// Plays from `sequence`. In an outage, it moves to the video before it if `is_backward`.
+    /// Plays from Unix time `seconds`. In an outage, it moves to the video before it if `is_backward`.
     #[wasm_bindgen(js_name = seekTo)]
-    pub fn seek_to(&mut self, sequence: f64, is_backward: bool) -> Result<(), JsError> {
+    pub fn seek_to(&mut self, seconds: f64, is_backward: bool) -> Result<(), JsError> {
+        self.show_search = None;
         let lower_bound = self.range.filter(|_| is_backward).map(|range| range.first);
-        self.seek = Some(Seek::new(sequence as u64, lower_bound));
-        Ok(self.restart_session(StartAt::Sequence(sequence as u64))?)
+        self.seek = Some(Seek::new((seconds * 1000.0).round() as u64, lower_bound));
+        Ok(self.restart_session(StartAt::Sequence(seconds as u64))?)
+    }
+
+    /// Plays the newest show from its start.
+    #[wasm_bindgen(js_name = replayShow)]
+    pub fn replay_show(&mut self) -> Result<(), JsError> {
+        let Some(range) = self.range else {
+            return Ok(());
+        };
+        self.seek = None;
+        self.show_search = Some(ShowSearch::new(range.broadcast_start, range.first));
+        Ok(self.restart_session(StartAt::Sequence(range.broadcast_start))?)
     }
 
     /// Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
@@ -266,8 +284,6 @@ impl BrowserViewer {
             lag_ms: self.viewer.lag_ms(read_clocks()),
             range: self.range,
             renditions: renditions.map(|rendition| rendition.name.clone()).collect(),
-            rendition: (self.rendition.as_ref())
-                .map(|played| played.get_description().name.clone()),
             is_seeking: self.seek.is_some(),
         })
     }
@@ -285,7 +301,7 @@ impl BrowserViewer {
         while self.viewer.poll_event().is_some() {}
         self.outputs
             .retain(|output| !matches!(output, Output::Fragment { .. }));
-        self.outputs.push_back(Output::Flush);
+        self.outputs.push_back(Output::Flush { reason: None });
         self.media = MediaStream::new();
         start_session(&mut self.viewer, self.link.channel, start)
     }
@@ -331,8 +347,12 @@ impl BrowserViewer {
             ViewerEvent::Play(play) => self.handle_play(&play)?,
             ViewerEvent::Gap(gap) => self.media.handle_gap(gap.reason.as_str()),
             ViewerEvent::Flush => {
-                self.media.flush_media();
-                self.outputs.push_back(Output::Flush);
+                self.media = MediaStream::new();
+                let reason = Some(match self.viewer.state() {
+                    ViewerState::Compromised => "compromised",
+                    _ => "revoked",
+                });
+                self.outputs.push_back(Output::Flush { reason });
             }
             ViewerEvent::Revocation(record) => {
                 record_store::save_record(self.link.channel, &record)
@@ -372,6 +392,17 @@ impl BrowserViewer {
                 types: types.collect(),
             });
         }
+        match (self.show_search.as_mut()).map(|search| search.handle_part(header)) {
+            Some(SearchStep::Skip) => return Ok(()),
+            Some(SearchStep::Restart(sequence)) => {
+                return self.restart_session(StartAt::Sequence(sequence));
+            }
+            Some(SearchStep::Found(sequence)) => {
+                self.show_search = None;
+                return self.restart_session(StartAt::Sequence(sequence));
+            }
+            Some(SearchStep::Done) | None => self.show_search = None,
+        }
         let has_media = !part.payload.is_empty();
         match self
             .seek
@@ -391,6 +422,8 @@ impl BrowserViewer {
             Ok(fragments) => {
                 for mut fragment in fragments {
                     fragment.is_preroll = self.seek.is_some();
+                    fragment.rendition = (play.rendition.as_ref())
+                        .map(|played| played.get_description().name.clone());
                     self.is_video = true;
                     self.outputs.push_back(Output::Fragment { fragment });
                 }

@@ -34,15 +34,6 @@ impl MediaStream {
         }
     }
 
-    /// Restarts the timeline. The next fragment still reports what is missing before it.
-    pub fn flush_media(&mut self) {
-        *self = Self {
-            end_capture_time_ms: self.end_capture_time_ms,
-            gap_reason: self.gap_reason,
-            ..Self::new()
-        };
-    }
-
     pub fn handle_header(&mut self, capture_time_ms: u64) {
         self.head_capture_time_ms = self.head_capture_time_ms.max(capture_time_ms);
     }
@@ -65,11 +56,9 @@ impl MediaStream {
                 continue;
             };
             // One interruption is one gap, however many ranges the viewer declares for it.
-            let reason = self
-                .gap_reason
-                .take()
-                .or(fragment.is_discontinuity.then_some("encoder"));
-            let gap = reason
+            // A revocation can skip sequences and no media.
+            let reason = self.gap_reason.take().unwrap_or("encoder");
+            let gap = (fragment.is_discontinuity.then_some(reason))
                 .zip(self.end_capture_time_ms)
                 .map(|(reason, end_ms)| Gap {
                     reason,
@@ -83,6 +72,7 @@ impl MediaStream {
                 has_new_init: fragment.has_new_init,
                 has_video: fragment.has_video(),
                 mime_type: fragment.init.mime_type.clone(),
+                rendition: None,
                 start_seconds: fragment.time.start.as_secs_f64(),
                 end_seconds: fragment.time.end.as_secs_f64(),
                 capture_time_ms: capture_time_ms as f64,

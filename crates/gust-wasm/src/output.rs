@@ -27,7 +27,10 @@ pub enum Output {
     /// The name and MIME type of each quality, highest first.
     Renditions { types: Vec<(String, String)> },
     /// Show no further frame of the fragments so far.
-    Flush,
+    Flush {
+        /// `revoked` or `compromised`. Absent if a seek restarts the session.
+        reason: Option<&'static str>,
+    },
     /// The content of a conflict proof file, for `gust verify`.
     Conflict {
         #[tsify(type = "Uint8Array<ArrayBuffer>")]
@@ -52,6 +55,8 @@ pub struct Fragment {
     /// False if only the audio advances, under a still picture or none.
     pub has_video: bool,
     pub mime_type: String,
+    /// The name of its quality, if the stream has several.
+    pub rendition: Option<String>,
     pub start_seconds: f64,
     pub end_seconds: f64,
     /// Unix time on the publisher's clock.
@@ -88,9 +93,8 @@ pub struct SessionStatus {
     /// The age of the frame on display.
     pub lag_ms: Option<u64>,
     pub range: Option<Range>,
-    /// The names of the stream's qualities, highest first, and the one that was delivered last.
+    /// The names of the stream's qualities, highest first.
     pub renditions: Vec<String>,
-    pub rendition: Option<String>,
     /// The target of a seek has not arrived.
     pub is_seeking: bool,
 }
@@ -112,8 +116,12 @@ pub struct Range {
 pub struct VerifiedFile {
     pub channel: String,
     pub first_sequence: u64,
-    /// Ranges between broadcasts that the file declares it omits.
-    pub omission_count: usize,
+    /// It is an exported clip, which may have C2PA credentials.
+    pub is_clip: bool,
+    /// Each interruption, with its time in `movie` in seconds.
+    pub gaps: Vec<(f64, Gap)>,
+    /// Why the signed payload is not video, in which case `movie` is empty.
+    pub media_error: Option<String>,
     /// Its video, as an unfragmented MP4 file.
     #[tsify(type = "Uint8Array<ArrayBuffer>")]
     pub movie: Bytes,

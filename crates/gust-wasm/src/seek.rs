@@ -1,7 +1,7 @@
 //! Finds the video at a requested capture time. A session starts at a sequence, which may lie between
 //! keyframes or inside an outage, so a seek may restart it at an earlier one.
 
-use gust_log::PartHeader;
+use gust_log::SignedHeader;
 
 /// Media further than this from the target does not cover it.
 const MAX_DISTANCE_MS: u64 = 1500;
@@ -9,6 +9,8 @@ const MAX_DISTANCE_MS: u64 = 1500;
 const OUTAGE_LEAD_MS: u64 = 10_000;
 /// Encoders send keyframes more often, so an older one precedes an outage.
 const MAX_KEYFRAME_AGE_MS: u64 = 60_000;
+/// The first step back in search of a keyframe, which is the usual interval between them.
+const KEYFRAME_STEP_MS: u64 = 2000;
 /// With a doubling step, this many restarts cross any outage within the retention.
 const MAX_RESTART_COUNT: u32 = 12;
 
@@ -18,6 +20,8 @@ pub struct Seek {
     lower_bound_ms: Option<u64>,
     restart_count: u32,
     has_sought_keyframe: bool,
+    /// Where the session starts, until it has played a part.
+    session_start_ms: Option<u64>,
     /// The newest media up to the target.
     media_time_ms: Option<u64>,
 }
@@ -32,29 +36,44 @@ pub enum SeekStep {
 }
 
 impl Seek {
-    pub fn new(sequence: u64, lower_bound: Option<u64>) -> Self {
+    pub fn new(target_ms: u64, lower_bound: Option<u64>) -> Self {
         Self {
-            target_ms: sequence.saturating_mul(1000),
+            target_ms,
             lower_bound_ms: lower_bound.map(|sequence| sequence.saturating_mul(1000)),
             restart_count: 0,
             has_sought_keyframe: false,
+            session_start_ms: Some(target_ms / 1000 * 1000),
             media_time_ms: None,
         }
     }
 
     /// Takes the header of each part that the session plays.
-    pub fn handle_part(&mut self, header: &PartHeader, has_media: bool) -> SeekStep {
+    pub fn handle_part(&mut self, header: &SignedHeader, has_media: bool) -> SeekStep {
         let keyframe_ms = header.keyframe.map(|position| position.sequence * 1000);
         if !std::mem::replace(&mut self.has_sought_keyframe, true)
-            && let Some(keyframe_ms) = keyframe_ms.filter(|&time_ms| time_ms < self.target_ms)
+            && let Some(keyframe_ms) =
+                keyframe_ms.filter(|&time_ms| time_ms / 1000 < self.target_ms / 1000)
         {
             if has_media || keyframe_ms + MAX_KEYFRAME_AGE_MS > self.target_ms {
+                self.session_start_ms = Some(keyframe_ms);
                 return SeekStep::Restart(keyframe_ms / 1000);
             }
             return self.cross_outage(Some(keyframe_ms));
         }
         // The timeline counts sequences, and input that waited was captured before its sequence.
         let time_ms = (header.capture_time_ms).max(header.position.sequence.saturating_mul(1000));
+        // A session with renditions skips to the next keyframe, whose header does not name the one before.
+        if let Some(start_ms) = self.session_start_ms.take()
+            && header.rendition_count() > 0
+            && time_ms >= self.target_ms
+            && (header.previous).is_some_and(|link| link.position.sequence >= start_ms / 1000)
+            && self.target_ms - start_ms < MAX_KEYFRAME_AGE_MS
+            && let Some(start_ms) =
+                start_ms.checked_sub(KEYFRAME_STEP_MS.max(self.target_ms - start_ms))
+        {
+            self.session_start_ms = Some(start_ms);
+            return SeekStep::Restart(start_ms / 1000);
+        }
         if time_ms < self.target_ms && !header.flags.is_end {
             self.media_time_ms = has_media.then_some(time_ms).or(self.media_time_ms);
             return SeekStep::Preroll;
@@ -86,7 +105,7 @@ impl Seek {
         let sequence = target_ms.max(lower_bound_ms) / 1000;
         *self = Self {
             restart_count: self.restart_count + 1,
-            ..Self::new(sequence, Some(lower_bound_ms / 1000))
+            ..Self::new(sequence * 1000, Some(lower_bound_ms / 1000))
         };
         SeekStep::Restart(sequence)
     }

@@ -28,6 +28,8 @@ const MAX_INDEX_STEP = FRAME_RATE / 2;
 
 declare global {
   interface Window {
+    /** Identifies the picture that the video element holds. */
+    readBarcode: () => Pick<Frame, "clipId" | "index">;
     recording: {
       frames: Frame[];
       states: StateEntry[];
@@ -217,11 +219,7 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
       willReadFrequently: true,
     })!;
     context.imageSmoothingEnabled = false;
-    for (;;) {
-      await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
-      // The player's own callback may reveal this frame. Animation callbacks follow in the same paint.
-      await new Promise(requestAnimationFrame);
-      if (video.videoWidth === 0 || !video.checkVisibility({ visibilityProperty: true })) continue;
+    window.readBarcode = () => {
       // The second row lies inside the barcode in every rendition.
       const width = Math.min(video.videoWidth, 640);
       context.drawImage(video, 0, 0, width, video.videoHeight);
@@ -229,9 +227,15 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
       let code = 0;
       for (let bit = 0; bit < bitCount; bit++)
         code |= Number(data[4 * Math.floor(((bit + 0.5) * width) / bitCount)]! > 127) << bit;
+      return { clipId: code >> indexBitCount, index: code % 2 ** indexBitCount };
+    };
+    for (;;) {
+      await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
+      // The player's own callback may reveal this frame. Animation callbacks follow in the same paint.
+      await new Promise(requestAnimationFrame);
+      if (video.videoWidth === 0 || !video.checkVisibility({ visibilityProperty: true })) continue;
       frames.push({
-        clipId: code >> indexBitCount,
-        index: code % 2 ** indexBitCount,
+        ...window.readBarcode(),
         width: video.videoWidth,
         playbackRate: video.playbackRate,
         unixMs: Date.now(),

@@ -26,6 +26,8 @@ export class DelayProxy {
   handleClientData: ((data: Buffer) => void) | undefined;
   readonly #target: URL;
   readonly #server: Server;
+  readonly #clients = new Set<Socket>();
+  #isOffline = false;
 
   constructor(
     targetUrl: string,
@@ -33,6 +35,8 @@ export class DelayProxy {
   ) {
     this.#target = new URL(targetUrl);
     this.#server = createServer({ noDelay: true }, (client) => {
+      if (this.#isOffline) return void client.destroy();
+      this.#clients.add(client);
       const server = connect({
         host: this.#target.hostname,
         port: Number(this.#target.port),
@@ -54,6 +58,12 @@ export class DelayProxy {
         server.on(event, () => client.destroy());
       }
     }).unref();
+  }
+
+  /** While offline, the proxy closes every connection. */
+  setOffline(isOffline: boolean): void {
+    this.#isOffline = isOffline;
+    if (isOffline) this.#clients.forEach((client) => client.destroy());
   }
 
   /** Returns the target URL with the proxy's port. */

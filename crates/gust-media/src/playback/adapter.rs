@@ -12,7 +12,7 @@ use crate::mp4::{Codec, InitSegment, Run, Sample, Track};
 
 /// Audio has stopped once this much video has passed without it. Encoders interleave more tightly.
 const AUDIO_TIMEOUT: Duration = Duration::from_secs(1);
-/// Players bridge a shorter hole in the audio by themselves.
+/// HLS players bridge a shorter hole in the audio by themselves.
 const MIN_SILENCE_MS: u64 = 100;
 /// Bounds the silence in one fragment to about 20 s.
 const MAX_SILENT_FRAMES: u64 = 1000;
@@ -144,6 +144,7 @@ impl PlayerAdapter {
         let video_time = video_time.map(|(run, video)| {
             [run.start, run.get_end()].map(|time| track.convert_time(time, video))
         });
+        let is_continued = self.audio_end.is_some();
         self.audio_end = self.audio_end.or(video_time.map(|[start, _]| start));
         let mut run = match (fragment.audio.take(), video_time) {
             (Some(run), _) => {
@@ -166,15 +167,17 @@ impl PlayerAdapter {
         let is_filler = run.samples.is_empty();
         let audio_end = self.audio_end.unwrap_or(run.start);
         let missing_duration = run.start.saturating_sub(audio_end);
-        if is_filler
-            || self.is_audio_filled
-            || missing_duration >= MIN_SILENCE_MS * u64::from(track.timescale) / 1000
-        {
+        let silence = create_silent_sample(track);
+        // After a hole of one frame in any track, Media Source Extensions drop video until a keyframe.
+        let min_silence_duration = match self.is_for_browser && is_continued {
+            true => u64::from(silence.duration),
+            false => MIN_SILENCE_MS * u64::from(track.timescale) / 1000,
+        };
+        if is_filler || self.is_audio_filled || missing_duration >= min_silence_duration {
             // Audio that resumes inside the silence is too late to be heard.
             while !run.samples.is_empty() && run.start < audio_end {
                 run.remove_prefix(1);
             }
-            let silence = create_silent_sample(track);
             let frame_count =
                 (missing_duration / u64::from(silence.duration)).min(MAX_SILENT_FRAMES);
             let start = run.start - frame_count * u64::from(silence.duration);

@@ -1,0 +1,97 @@
+import assert from "node:assert/strict";
+import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
+import { broadcastClips } from "./support/show";
+import { waitUntil } from "./support/wait";
+
+describeSuite("files", () => {
+  testPlayer("reports an outage of the encoder, and what is not checked", async (fixture) => {
+    const { cluster, player } = fixture;
+    await player.page.setViewportSize({ width: 360, height: 740 });
+    const secondClip = await cluster.encodeClip({ clipId: 2, seconds: 3 });
+    const { link, encoder, publisher, rtmpUrl } = await cluster.startBroadcast({ seconds: 3 });
+    await encoder.exited;
+    await sleep(8000);
+    await cluster.startEncoder(secondClip, rtmpUrl).exited;
+    await publisher.stop("SIGINT");
+    await fetchShow(fixture, link);
+    await cluster.runCommand(`gust export show.gust --channel ${link} --output show.mp4`);
+    for (const name of ["show.gust", "show.mp4"]) {
+      await player.page.reload();
+      await openFile(fixture, name);
+      await player.waitForState("file");
+      await player.page.evaluate(() =>
+        Object.assign(document.querySelector("gust-player")!, { muted: true }).play(),
+      );
+      await player.waitForNotice(/^Gap: ([5-9]|\d\d+) s while the encoder was disconnected/);
+      assert.equal(await player.page.innerText("#gaps"), "1 gap");
+      const disclaimer = player.page.getByText(/Later revocations.* are not checked/);
+      assert.equal((await disclaimer.innerText()).includes("C2PA"), name === "show.mp4");
+      const { x, width } = (await disclaimer.boundingBox())!;
+      assert.ok(x + width <= 360);
+    }
+  });
+
+  testPlayer("tells a recording that is not video from a forged one", async (fixture) => {
+    const { cluster, player } = fixture;
+    await cluster.generateIdentity();
+    const publisher = cluster.spawnProcess(
+      "gust publish --network network.toml --identity identity.key --state-directory state --synthetic",
+    );
+    await publisher.waitForLog(/Live from/);
+    await sleep(3000);
+    await publisher.stop("SIGINT");
+    await fetchShow(fixture, await publisher.waitForLog(/gust:\/\/\S+(?=\s)/));
+    await openFile(fixture, "show.gust");
+    await player.waitForState("error");
+    assert.match(await player.page.innerText("#overlay"), /signatures are valid/);
+  });
+
+  testInBothBrowsers("verifies outside the page's thread if it can", async (fixture) => {
+    const { player } = fixture;
+    await fetchShow(fixture, (await broadcastClips(fixture, [{ seconds: 3 }])).link);
+    for (const script of ["Blob.prototype.arrayBuffer = undefined", "Worker = undefined"]) {
+      await player.page.reload();
+      await player.page.evaluate(script);
+      await openFile(fixture, "show.gust");
+      await player.waitForState("file");
+    }
+  });
+
+  testPlayer("refuses a recording whose key it knows to be revoked", async (fixture) => {
+    const { cluster, player } = fixture;
+    await cluster.generateIdentity();
+    await cluster.runCommand(
+      "gust key delegate --identity identity.key --valid-for 1h --output session.key",
+    );
+    const { link, rtmpUrl, publisher } = await cluster.startPublisher("--session-key session.key");
+    await cluster.startEncoder(await cluster.encodeClip({ seconds: 3 }), rtmpUrl).exited;
+    await publisher.stop("SIGINT");
+    await fetchShow(fixture, link);
+    await fixture.openLink(link);
+    await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
+    await waitUntil("the stored revocation", () =>
+      player.page.evaluate(() => Object.keys(localStorage).some((key) => key.includes("records"))),
+    );
+    await player.page.evaluate(() => (location.hash = ""));
+    await player.waitForState("idle");
+    await openFile(fixture, "show.gust");
+    await player.waitForReason("invalid_file", "Not verified");
+    assert.match(await player.page.innerText("#overlay-cause"), /revoked/);
+  });
+});
+
+/** Saves an ended show as `show.gust`, and leaves the page idle. */
+async function fetchShow({ cluster, player, openLink }: Fixture, link: string): Promise<void> {
+  await openLink(link);
+  await player.waitForState("ended");
+  const { first, last } = (await player.readStatus()).timeline!;
+  await cluster.runCommand(`gust fetch ${link} --from ${first} --to ${last} --output show.gust`);
+  await player.page.evaluate(() => (location.hash = ""));
+  await player.waitForState("idle");
+}
+
+function openFile({ cluster, player }: Fixture, name: string): Promise<void> {
+  return player.page.setInputFiles("[name=file]", path.join(cluster.directory, name));
+}
