@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
@@ -38,6 +39,8 @@ pub(super) struct FileSummary {
     unproven_bytes: u64,
     /// Length of its shard file.
     pub shard_bytes: u64,
+    /// This run wrote all its shards, as evictable. Others may be all that is left of their segments.
+    is_evictable: bool,
     /// The retention clock at the last write.
     pub clock_seconds: u64,
 }
@@ -80,6 +83,7 @@ struct ActiveFile {
     /// Created with the first shard.
     shards: Option<Box<dyn WritableFile>>,
     shards_length: u32,
+    is_evictable: bool,
     /// The retention clock at the last statement or shard.
     clock_seconds: u64,
 }
@@ -128,6 +132,7 @@ impl FileSummary {
             byte_count: measure_files(length, headers.len()),
             unproven_bytes: 0,
             shard_bytes: 0,
+            is_evictable: false,
             clock_seconds: headers
                 .iter()
                 .map(|header| header.clock_seconds)
@@ -199,7 +204,8 @@ impl Writer {
                         token,
                         clock_seconds,
                         shard,
-                    } => match self.append_shard(&shard, clock_seconds) {
+                        is_evictable,
+                    } => match self.append_shard(&shard, clock_seconds, is_evictable) {
                         Ok(location) => self.unsynced_shards.push((token, location)),
                         Err(error) => self.responses.push(DiskResponse::ShardWritten {
                             token,
@@ -236,6 +242,7 @@ impl Writer {
         options: WriteOptions,
     ) -> io::Result<Location> {
         self.close_long_file();
+        self.close_deleted_file();
         let offset = self
             .active_file
             .as_ref()
@@ -271,6 +278,7 @@ impl Writer {
 
     fn append_statement(&mut self, statement: &Statement, clock_seconds: u64) -> io::Result<()> {
         let bytes = format::encode_statement(statement, clock_seconds)?;
+        self.close_deleted_file();
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Required,
@@ -281,15 +289,22 @@ impl Writer {
         result.inspect_err(|_| self.close_file())
     }
 
-    fn append_shard(&mut self, shard: &Shard, clock_seconds: u64) -> io::Result<Location> {
+    fn append_shard(
+        &mut self,
+        shard: &Shard,
+        clock_seconds: u64,
+        is_evictable: bool,
+    ) -> io::Result<Location> {
         let bytes = shard_file::encode_record(shard, clock_seconds)?;
         self.close_long_file();
+        self.close_deleted_file();
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Supplementary,
         )?;
         let active = self.active_file.insert(active);
         active.clock_seconds = clock_seconds;
+        active.is_evictable &= is_evictable;
         let result = active.append_shard(&self.directory, &bytes);
         result.inspect_err(|_| self.close_file())
     }
@@ -304,8 +319,36 @@ impl Writer {
         }
     }
 
+    /// A record that is appended to a deleted file can never be read.
+    fn close_deleted_file(&mut self) {
+        let (directory, Some(active)) = (&self.directory, &self.active_file) else {
+            return;
+        };
+        if is_deleted(&directory.get_segment_path(active.number))
+            || active.statements.is_some()
+                && is_deleted(&directory.get_statements_path(active.number))
+            || active.shards.is_some() && is_deleted(&directory.get_shards_path(active.number))
+        {
+            self.close_file();
+        }
+    }
+
+    /// Returns to the quota the space of files that were deleted by hand.
+    fn discount_deleted_files(&mut self) {
+        for file in &mut self.closed_files {
+            file.byte_count *=
+                u64::from(!is_deleted(&self.directory.get_segment_path(file.number)));
+            file.shard_bytes *=
+                u64::from(!is_deleted(&self.directory.get_shards_path(file.number)));
+        }
+    }
+
     /// Takes or creates the active file, if `class` has room for `byte_count` more.
     fn take_file(&mut self, byte_count: u64, class: WriteClass) -> io::Result<ActiveFile> {
+        if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > self.quota_bytes.load(Relaxed)
+        {
+            self.discount_deleted_files();
+        }
         let free_bytes = self
             .directory
             .file_system
@@ -341,29 +384,40 @@ impl Writer {
 
     /// Deletes the oldest shard files if that frees `byte_count`, and returns whether it did.
     fn evict_shards(&mut self, byte_count: u64) -> bool {
-        if self.measure_shards() < byte_count {
+        let active = self.active_file.iter().filter(|active| active.is_evictable);
+        let closed = self.closed_files.iter().filter(|file| file.is_evictable);
+        let lengths = active
+            .map(|active| u64::from(active.shards_length))
+            .chain(closed.map(|file| file.shard_bytes));
+        if lengths.sum::<u64>() < byte_count {
             return false;
         }
-        // Their answers must precede `ShardsEvicted`. After a failed fsync the active file is evicted too.
-        let is_synced = self.sync_shards();
+        // Their answers must precede `ShardsEvicted`.
+        if !self.sync_shards() {
+            self.close_file();
+            return false;
+        }
         let mut freed_bytes = 0;
         let mut remove_shards = |last_file| {
             let path = self.directory.get_shards_path(last_file);
-            self.responses
-                .push(DiskResponse::ShardsEvicted { last_file });
+            self.responses.push(DiskResponse::ShardsEvicted {
+                first_file: last_file,
+                last_file,
+            });
             self.directory.file_system.remove_file(&path).is_ok()
         };
         for file in self
             .closed_files
             .iter_mut()
-            .filter(|file| file.shard_bytes > 0)
+            .filter(|file| file.is_evictable && file.shard_bytes > 0)
         {
-            if (freed_bytes < byte_count || !is_synced) && remove_shards(file.number) {
+            if freed_bytes < byte_count && remove_shards(file.number) {
                 freed_bytes += std::mem::take(&mut file.shard_bytes);
             }
         }
         if let Some(active) = self.active_file.as_mut()
-            && (freed_bytes < byte_count || !is_synced)
+            && active.is_evictable
+            && freed_bytes < byte_count
             && remove_shards(active.number)
         {
             active.shards = None;
@@ -374,6 +428,9 @@ impl Writer {
 
     fn create_file(&mut self) -> io::Result<ActiveFile> {
         let (number, directory) = (self.next_file_number, &self.directory);
+        directory
+            .file_system
+            .create_directory(&directory.path, 0o777)?;
         // An index can outlive a segment file that was deleted by hand.
         directory.remove_files(number)?;
         let file = directory.create_file(&directory.get_segment_path(number))?;
@@ -389,6 +446,7 @@ impl Writer {
             has_unsynced_entries: false,
             shards: None,
             shards_length: 0,
+            is_evictable: true,
             clock_seconds: 0,
         })
     }
@@ -487,6 +545,7 @@ impl Writer {
                 FileSummary::new(active.number, active.measure_length(), &active.headers);
             summary.clock_seconds = summary.clock_seconds.max(active.clock_seconds);
             summary.shard_bytes = active.shards_length.into();
+            summary.is_evictable = active.is_evictable;
             summary.unproven_bytes = active.unproven_bytes;
             self.closed_files.push_back(summary);
         }
@@ -546,6 +605,10 @@ impl Writer {
                 .map(|file| file.byte_count)
                 .sum::<u64>()
     }
+}
+
+fn is_deleted(path: &Path) -> bool {
+    matches!(path.try_exists(), Ok(false))
 }
 
 /// Returns the length of a segment file and its index.

@@ -64,11 +64,16 @@ impl TestStore {
     }
 
     fn write_shard(&self, shard: &Shard) -> Result<Location, DiskError> {
+        self.write_shard_with(shard, true)
+    }
+
+    fn write_shard_with(&self, shard: &Shard, is_evictable: bool) -> Result<Location, DiskError> {
         let shard = Box::new(shard.clone());
         self.store.submit(DiskRequest::WriteShard {
             token: 3,
             clock_seconds: 5,
             shard,
+            is_evictable,
         });
         let Ok(DiskResponse::ShardWritten { token: 3, result }) = self.responses.recv() else {
             panic!("expected ShardWritten")
@@ -513,16 +518,18 @@ fn shards_leave_room_for_segments_across_restarts_and_expire() {
 #[test]
 fn shards_are_evicted_before_a_save_is_refused() {
     let (segments, shards) = (create_segments(40), create_shards());
-    let count_saves = |shard_count: usize, is_reopened: bool| {
+    let count_saves = |shard_count: usize, is_closed: bool| {
         let directory = TempDir::new().unwrap();
         let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
-        let mut store = open_store();
+        let store = open_store();
         for shard in &shards[..shard_count] {
             store.write_shard(shard).unwrap();
         }
-        if is_reopened {
-            drop(store);
-            store = open_store();
+        if is_closed {
+            store.store.submit(DiskRequest::Expire {
+                clock_seconds: 5,
+                cutoff_seconds: 0,
+            });
         }
         for parts in &segments {
             let (parts, options) = (parts.clone(), WriteOptions::default());
@@ -534,8 +541,15 @@ fn shards_are_evicted_before_a_save_is_refused() {
             });
         }
         drop(store.store);
-        let is_eviction =
-            |response| matches!(response, DiskResponse::ShardsEvicted { last_file: 0 });
+        let is_eviction = |response| {
+            matches!(
+                response,
+                DiskResponse::ShardsEvicted {
+                    first_file: 0,
+                    last_file: 0
+                }
+            )
+        };
         assert_eq!(store.responses.iter().any(is_eviction), shard_count > 0);
         let store = open_store();
         assert_eq!(store.recovered.shards, []);
@@ -649,4 +663,34 @@ fn unproven_uploads_get_a_sixteenth_of_the_quota_across_files() {
     }
     assert!((7000..=10_000).contains(&stored_bytes), "{stored_bytes}");
     store.write_segment(&segments[0], 5).unwrap();
+}
+
+#[test]
+fn shards_that_may_have_replaced_plain_copies_are_not_evicted() {
+    let (segments, shards) = (create_segments(40), create_shards());
+    let directory = TempDir::new().unwrap();
+    let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
+    open_store().write_shard(&shards[0]).unwrap();
+    let store = open_store();
+    store.write_shard_with(&shards[1], false).unwrap();
+    assert!(
+        segments
+            .iter()
+            .any(|parts| store.write_segment(parts, 5) == Err(DiskError::Full))
+    );
+    drop(store);
+    assert!(open_store().read_recovered_shards() == shards[..2]);
+}
+
+#[test]
+fn deleted_files_take_no_records_and_no_quota() {
+    let (directory, segments) = (TempDir::new().unwrap(), create_segments(12));
+    let store = TestStore::open_with(directory.path(), StoreOptions::new(40_000));
+    for _ in 0..3 {
+        for parts in &segments {
+            let location = store.write_segment(parts, 5).unwrap();
+            assert_eq!(store.read_segment(location).as_ref(), Ok(parts));
+        }
+        fs::remove_dir_all(directory.path().join("segments")).unwrap();
+    }
 }

@@ -24,11 +24,12 @@ pub enum DiskRequest {
         statement: Statement,
     },
     /// Stores a shard. Answered by `ShardWritten` once it is durable. It is limited like a
-    /// [`WriteClass::Supplementary`] segment, and evicted when a save needs its space.
+    /// [`WriteClass::Supplementary`] segment. If it `is_evictable`, a save in this run may take its space.
     WriteShard {
         token: u64,
         clock_seconds: u64,
         shard: Box<Shard>,
+        is_evictable: bool,
     },
     /// Reads a shard. Answered by `ShardRead`.
     ReadShard { token: u64, location: Location },
@@ -94,8 +95,8 @@ pub enum DiskResponse {
     },
     /// Every file numbered up to `last_file` is deleted.
     Expired { last_file: u32 },
-    /// The shards in every file numbered up to `last_file` are deleted.
-    ShardsEvicted { last_file: u32 },
+    /// The shards in every file from `first_file` to `last_file` are deleted.
+    ShardsEvicted { first_file: u32, last_file: u32 },
 }
 
 /// Why a disk request failed.

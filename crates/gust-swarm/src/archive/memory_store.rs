@@ -19,7 +19,6 @@ pub struct MemoryStore {
     /// Tokens of the unsynced writes, which are the last records.
     unsynced_tokens: Vec<u64>,
     used_bytes: u64,
-    shard_bytes: u64,
     unproven_bytes: u64,
     quota_bytes: u64,
 }
@@ -31,6 +30,7 @@ struct Record {
     options: WriteOptions,
     statement: Option<Statement>,
     shard: Option<Box<Shard>>,
+    is_evictable: bool,
     clock_seconds: u64,
     length: u32,
 }
@@ -64,7 +64,6 @@ impl MemoryStore {
             first_file: 0,
             unsynced_tokens: Vec::new(),
             used_bytes: 0,
-            shard_bytes: 0,
             unproven_bytes: 0,
             quota_bytes,
         }
@@ -105,6 +104,7 @@ impl MemoryStore {
                 token,
                 clock_seconds,
                 shard,
+                is_evictable,
             } => {
                 let length =
                     gust_wire::measure_frame(&gust_wire::ShardMessage::Put(shard.clone()).into())
@@ -114,6 +114,7 @@ impl MemoryStore {
                     Record {
                         length,
                         shard: Some(shard),
+                        is_evictable,
                         clock_seconds,
                         ..Record::default()
                     },
@@ -226,34 +227,41 @@ impl MemoryStore {
         {
             return Some(record.create_response(token, Err(DiskError::Reserved)));
         }
-        let unsynced = self.records.range(self.synced_count()..);
-        let evictable_bytes = self.shard_bytes - unsynced.map(Record::measure_shard).sum::<u64>();
-        if self.used_bytes - evictable_bytes + length > self.quota_bytes {
+        let excess_bytes = (self.used_bytes + length).saturating_sub(self.quota_bytes);
+        let eviction = (excess_bytes > 0).then(|| self.evict_shards(excess_bytes));
+        if let Some(None) = eviction {
             return Some(record.create_response(token, Err(DiskError::Full)));
         }
         self.used_bytes += length;
-        self.shard_bytes += record.measure_shard();
         self.unproven_bytes += record.measure_unproven();
         self.unsynced_tokens.push(token);
         self.records.push_back(record);
-        self.evict_shards()
+        eviction.flatten()
     }
 
-    /// Deletes the oldest shards until the usage is within the quota.
-    fn evict_shards(&mut self) -> Option<DiskResponse> {
-        let mut response = None;
-        for (last_file, record) in (self.first_file..).zip(&mut self.records) {
-            if self.used_bytes <= self.quota_bytes {
-                break;
-            }
-            if record.shard.take().is_some() {
-                let length = u64::from(std::mem::take(&mut record.length));
-                self.used_bytes -= length;
-                self.shard_bytes -= length;
-                response = Some(DiskResponse::ShardsEvicted { last_file });
-            }
+    /// Deletes the oldest shards after the last that is not evictable, if that frees `byte_count`.
+    fn evict_shards(&mut self, byte_count: u64) -> Option<DiskResponse> {
+        let is_pinned = |record: &Record| record.shard.is_some() && !record.is_evictable;
+        let first_index = self
+            .records
+            .iter()
+            .rposition(is_pinned)
+            .map_or(0, |index| index + 1);
+        let mut freed_bytes = 0;
+        let last_index = (first_index..self.synced_count()).find(|&index| {
+            freed_bytes += self.records[index].measure_shard();
+            freed_bytes >= byte_count
+        })?;
+        for record in self.records.range_mut(first_index..=last_index) {
+            record.length *= u32::from(record.shard.take().is_none());
         }
-        response
+        self.used_bytes -= freed_bytes;
+        let [first_file, last_file] =
+            [first_index, last_index].map(|index| self.get_location(index).file);
+        Some(DiskResponse::ShardsEvicted {
+            first_file,
+            last_file,
+        })
     }
 
     fn synced_count(&self) -> usize {
@@ -271,7 +279,6 @@ impl MemoryStore {
     fn remove_records(&mut self, indices: std::ops::Range<usize>) {
         for record in self.records.drain(indices) {
             self.used_bytes -= u64::from(record.length);
-            self.shard_bytes -= record.measure_shard();
             self.unproven_bytes -= record.measure_unproven();
         }
     }

@@ -199,6 +199,7 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
             token: 0,
             clock_seconds: 5,
             shard: Box::new(marker.clone()),
+            is_evictable: false,
         });
         disk.sync();
     }

@@ -192,7 +192,16 @@ impl Shards {
                     (Reader::Rebuild | Reader::Scrub, _) => {}
                 }
             }
-            DiskResponse::Expired { last_file } | DiskResponse::ShardsEvicted { last_file } => {
+            DiskResponse::ShardsEvicted {
+                first_file,
+                last_file,
+            } => {
+                self.holder.expire_files(last_file);
+                environment.shards.remove_entries(|entry| {
+                    (first_file..=last_file).contains(&entry.location.file)
+                });
+            }
+            DiskResponse::Expired { last_file } => {
                 self.holder.expire_files(last_file);
                 environment
                     .shards
