@@ -214,6 +214,8 @@ export class Playback {
     this.#pushDeferredFragments();
     if (now < (this.#backlogDeadlineMs ?? 0) && !this.isBufferFull) return;
     if (this.#buffer?.isStarted === false) this.#startBuffer(this.#buffer);
+    // A seek during a pause shows its first picture, which may follow a hole.
+    if (this.#isPaused && !this.isFollowingEdge && !this.hasMedia) this.#skipHole();
     if (video.buffered.length === 0 || this.#isPaused) return;
 
     if (!this.isFollowingEdge) video.playbackRate = 1;
