@@ -17,7 +17,7 @@ A pipe carries no timestamps, so the age can only be bounded.
 
 | Stay behind while a window exceeds 1.5 times the average rate (0.5.0) | Each keyframe does, so a backlog never ended. A slower catch-up was missed |
 
-Chosen: the reader is blocked when the pipe was empty for less than half of a 250 ms window, and input is at most as old as the blocked time. The backlog then ends once the source has made it up, or makes up less than 0.5 s in 10 s, which spans a long keyframe interval.
+Chosen: the reader is blocked when the pipe was empty for less than half of a 250 ms window, and input is at most as old as the blocked time. The backlog then ends once the source has made it up, or makes up less than 0.2 s in 10 s, which spans a long keyframe interval.
 
 Bytes cannot tell a catch-up at 1.05 times from a change of bitrate. MPEG-TS, the documented format, is therefore measured by its clock references, like RTMP. They count only during a backlog, so a source whose timestamps do not follow real time is not aged otherwise. Other formats use the earlier average rate, and their estimate is doubled.
 

@@ -19,8 +19,8 @@ pub use self::byte_stream::ByteStreamClock;
 /// A reader wakes this often, so that a longer wait shows that the process did not run.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Period over which the minimum delay of an encoder's frames is taken.
-const DELAY_WINDOW: Duration = Duration::from_secs(2);
-/// A minimum delay that changes by less from one window to the next is steady.
+const DELAY_WINDOW: Duration = Duration::from_millis(1500);
+/// A minimum delay that changes by less over three windows is steady.
 const MAX_DELAY_CHANGE: Duration = Duration::from_millis(40);
 
 /// A clock that counts a suspend, during which a source on another machine goes on.
@@ -47,7 +47,8 @@ pub struct MediaClock {
     reference: Option<Arrival>,
     /// When this window began, and its promptest frame.
     window: Option<(Instant, Arrival)>,
-    previous_promptest: Option<Arrival>,
+    /// Those of the two windows before, oldest first.
+    previous_promptest: [Option<Arrival>; 2],
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -96,18 +97,20 @@ impl MediaClock {
             media_time,
         };
         if is_blocking {
-            (self.window, self.previous_promptest) = (None, None);
+            (self.window, self.previous_promptest) = Default::default();
         }
         let (started_at, promptest) = self.window.get_or_insert((instant, frame));
         *promptest = frame.select_promptest(Some(*promptest));
         if instant - *started_at >= DELAY_WINDOW {
             let promptest = *promptest;
             self.window = None;
-            if let Some(previous) = self.previous_promptest.replace(promptest)
-                && promptest.instant - previous.instant >= DELAY_WINDOW / 2
-                && promptest.measure_excess_delay(previous) < MAX_DELAY_CHANGE
-                && previous.measure_excess_delay(promptest) < MAX_DELAY_CHANGE
-            {
+            let previous @ [oldest, newest] = self.previous_promptest;
+            self.previous_promptest = [newest, Some(promptest)];
+            let has_same_delay = |other: &Arrival| {
+                promptest.measure_excess_delay(*other) < MAX_DELAY_CHANGE
+                    && other.measure_excess_delay(promptest) < MAX_DELAY_CHANGE
+            };
+            if oldest.is_some() && previous.iter().flatten().all(has_same_delay) {
                 self.reference = Some(promptest);
             }
         }

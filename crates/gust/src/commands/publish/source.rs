@@ -14,7 +14,7 @@ use gust_publisher::{Chunk, MAX_BYTES_PER_SECOND};
 use rustix::io::ioctl_fionread;
 use tokio::fs::File;
 use tokio::io::AsyncReadExt;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::capture_time::{ByteStreamClock, POLL_INTERVAL, read_input_clock, to_publisher_instant};
@@ -69,7 +69,18 @@ impl Source {
 
     /// Asks the source to end. Returns `false` if it was asked before.
     pub fn request_stop(&mut self) -> bool {
-        self.stop.take().is_some()
+        if self.stop.take().is_none() {
+            return false;
+        }
+        // Back-pressure would keep a live source open past the signal. Each source limits what it still reads.
+        let (sender, receiver) = mpsc::channel(Semaphore::MAX_PERMITS);
+        let mut chunks = std::mem::replace(&mut self.chunks, receiver);
+        tokio::spawn(async move {
+            while let Some(chunk) = chunks.recv().await
+                && sender.send(chunk).await.is_ok()
+            {}
+        });
+        true
     }
 }
 
@@ -110,8 +121,9 @@ pub fn start_synthetic(
         while begin < duration {
             let end = duration.min(begin + part_duration);
             tokio::select! {
-                () = sleep_until(timer_start + end) => {}
+                biased;
                 _ = &mut sender.stop => return,
+                () = sleep_until(timer_start + end) => {}
             }
             let mut data = vec![0; count_bytes(end) - count_bytes(begin)];
             fastrand::fill(&mut data);
@@ -258,6 +270,28 @@ mod tests {
     use std::os::fd::{AsRawFd, OwnedFd};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_stopped_source_ends_although_none_of_its_chunks_is_taken() {
+        let (end_sender, end) = oneshot::channel();
+        let mut source = Source::spawn(async |sender: SourceSender| {
+            for _ in 0..100 {
+                let chunk = Chunk::from_bytes("data", SystemClock.now().instant);
+                sender.chunks.send(Ok(chunk)).await.unwrap();
+            }
+            end_sender.send(()).unwrap();
+        });
+        source.request_stop();
+        assert!(
+            tokio::time::timeout(Duration::from_secs(20), end)
+                .await
+                .is_ok()
+        );
+        for _ in 0..100 {
+            assert!(source.chunks.recv().await.is_some());
+        }
+        assert!(source.chunks.recv().await.is_none());
+    }
 
     #[tokio::test]
     async fn new_bytes_in_an_old_named_pipe_are_not_dated_from_its_creation() {

@@ -23,8 +23,8 @@ const BACKLOG_RATE_FACTOR: f64 = 1.5;
 const MAX_SHORTFALL_SECONDS: f64 = 1.0;
 /// Period over which a backlog must shrink. It spans a long keyframe interval.
 const PROGRESS_PERIOD: Duration = Duration::from_secs(10);
-/// A source that makes up less in that period has dropped its backlog.
-const MIN_PROGRESS_SECONDS: f64 = 0.5;
+/// A source that makes up less in that period has dropped its backlog. `ffmpeg -re` makes up 0.5 s.
+const MIN_PROGRESS_SECONDS: f64 = 0.2;
 /// The period starts over once the reader has been blocked for this much of it.
 const MAX_BLOCKED_DURATION: Duration = Duration::from_secs(2);
 /// Margin on an age that is estimated from the rate of bytes.
@@ -61,8 +61,11 @@ struct Backlog {
     shortfall_seconds: f64,
     /// The source has been back near its average rate since the reader was last blocked.
     has_drained: bool,
-    /// The shortfall at the start of this period, and the period's time by state of the reader.
-    initial_shortfall_seconds: f64,
+    /// The lowest shortfall of the previous period and of this one. Unlike the latest, it does not
+    /// depend on the time since a keyframe.
+    previous_min_seconds: f64,
+    min_seconds: f64,
+    /// This period's time by state of the reader.
     blocked_duration: Duration,
     unblocked_duration: Duration,
 }
@@ -181,17 +184,20 @@ impl Backlog {
             }
             self.start_period();
         }
+        self.min_seconds = self.min_seconds.min(self.shortfall_seconds);
         if self.unblocked_duration >= PROGRESS_PERIOD {
-            if self.initial_shortfall_seconds - self.shortfall_seconds < MIN_PROGRESS_SECONDS {
+            let min_seconds = self.min_seconds;
+            if self.previous_min_seconds - min_seconds < MIN_PROGRESS_SECONDS {
                 return false;
             }
             self.start_period();
+            self.previous_min_seconds = min_seconds;
         }
         is_blocked || self.shortfall_seconds > MAX_SHORTFALL_SECONDS
     }
 
     fn start_period(&mut self) {
-        self.initial_shortfall_seconds = self.shortfall_seconds;
+        [self.previous_min_seconds, self.min_seconds] = [self.shortfall_seconds; 2];
         (self.blocked_duration, self.unblocked_duration) = Default::default();
     }
 }

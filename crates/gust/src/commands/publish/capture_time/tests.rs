@@ -221,3 +221,19 @@ fn frames_that_waited_before_the_first_was_read_are_dated_before_the_wait() {
         assert_eq!(captured_at, to_instant(media_ms));
     }
 }
+
+#[test]
+fn a_backlog_that_shrinks_slightly_slower_than_with_ffmpeg_never_looks_live() {
+    check_encoders(true, 0.8, Some(1.04), 1000);
+    check_encoders(false, 0.0, Some(1.045), 11_000);
+}
+
+#[test]
+fn a_short_stop_of_a_slow_catch_up_is_no_steady_delay() {
+    let mut clock = MediaClock::with_reference(to_instant(0), Duration::ZERO);
+    for media_ms in (0..60_000).step_by(40) {
+        let now = to_instant(15_000 + media_ms * 100 / 105 + media_ms / 7000 * 80);
+        let age = now - clock.record_frame(now, Duration::from_millis(media_ms), false);
+        assert!(age > Duration::from_secs(10), "{age:?} at {media_ms} ms");
+    }
+}
