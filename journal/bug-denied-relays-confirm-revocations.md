@@ -8,5 +8,7 @@
   channel, which also stops receipts and live delivery. The submitter asks for the deny list and discounts those relays,
   since a malicious or older one still acknowledges. Former members no longer count among the required bootstrap relays,
   and a record query follows them to members.
+- **Also:** A model tester then showed that expired relays of 0.5.0 still counted. The submitter discounts a relay whose
+  certificate has expired by its own clock (`acknowledgements_of_expired_relays_do_not_count`).
 - **Cost:** An expired relay stops live delivery at once.
 - **Test:** `a_denied_or_expired_relay_confirms_nothing` and `submit::acknowledgements_of_denied_relays_do_not_count`.

@@ -190,3 +190,12 @@ impl<T: Record> Deref for Delegated<T> {
         &self.record
     }
 }
+
+/// Returns the lowest serial for a key that is issued at `unix_ms` under `floor`.
+///
+/// A floor may be [`crate::CLOCK_TOLERANCE_SECONDS`] ahead of the clock. Until the clock passes it,
+/// serials rise at a hundredth of its rate, so that the keys of all machines keep their order of issue.
+pub fn compute_min_serial(unix_ms: u64, floor: u64) -> u64 {
+    let horizon_ms = unix_ms.saturating_add(crate::CLOCK_TOLERANCE_SECONDS * 1000);
+    unix_ms.max(floor + horizon_ms.saturating_sub(floor) / 100)
+}

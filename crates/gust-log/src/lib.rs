@@ -36,7 +36,9 @@ pub use attribute::{
 };
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
 pub use control::{ChannelControl, ControlRecord, RecordKey, RecordKind, Revocation};
-pub use delegation::{Delegated, Delegation, IdentityFreshness, SessionRecord, restrict_key};
+pub use delegation::{
+    Delegated, Delegation, IdentityFreshness, SessionRecord, compute_min_serial, restrict_key,
+};
 pub use field::{AddedFields, Field, MAX_ADDED_FIELDS_LENGTH};
 pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};
 pub use hash::Hash;

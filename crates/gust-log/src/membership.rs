@@ -203,13 +203,14 @@ impl Signed<RelayCertificate> {
     /// Returns whether the authority of `other`, a certificate of the same relay, has since moved that
     /// relay to this one's domain.
     pub fn supersedes(&self, other: &Self) -> bool {
-        let get_serial = |certificate: &Self| {
-            let serial = certificate.get_field::<CertificateSerial>().ok().flatten();
-            serial.map(|serial| serial.0)
-        };
         self.domain != other.domain
             && self.authority == other.authority
-            && get_serial(self) > get_serial(other)
+            && self.serial() > other.serial()
+    }
+
+    /// Returns the issue time in Unix milliseconds. Certificates of 0.5.0 have none.
+    pub fn serial(&self) -> Option<u64> {
+        Some(self.get_field::<CertificateSerial>().ok()??.0)
     }
 
     /// Checks the field limits and the signature of one of `authorities`, but not expiry.

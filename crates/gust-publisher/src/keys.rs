@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gust_log::{
     Delegation, IDENTITY_SERIAL, IdentityFreshness, NetworkId, SecretKey, SessionKey, Signed,
-    delegate_key, restrict_key,
+    compute_min_serial, delegate_key, restrict_key,
 };
 
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
@@ -127,8 +127,7 @@ impl KeyRing {
                 self.highest_serial = self
                     .highest_serial
                     .saturating_add(1)
-                    .max(unix_ms)
-                    .max(floor);
+                    .max(compute_min_serial(unix_ms, floor));
                 let sequences = sequence..=sequence + self.lifetime_seconds - 1;
                 let delegate = |key, serial, floor| {
                     let key = delegate_key(identity, key, sequences.clone(), serial, floor);

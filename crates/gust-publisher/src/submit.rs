@@ -67,8 +67,10 @@ struct Candidate {
     domain: Option<Arc<str>>,
     /// Why the relay will never store the record.
     refusal: Option<SubmitRefusal>,
-    /// A denied relay cannot pass the record on, whatever it answers.
-    is_denied: bool,
+    /// A denied or expired relay cannot pass the record on, whatever it answers.
+    is_former_member: bool,
+    /// Its certificate has expired by its own clock.
+    is_expired: bool,
 }
 
 /// Submits one record until relays in three certified domains hold it durably, and enough
@@ -166,14 +168,14 @@ impl Submitter {
     ) -> impl Iterator<Item = &Candidate> + Clone {
         let entries = self.requests.iter().zip(&self.candidates);
         entries.filter_map(move |(entry, candidate)| {
-            (predicate(entry) && !candidate.is_denied).then_some(candidate)
+            (predicate(entry) && !candidate.is_former_member).then_some(candidate)
         })
     }
 
     fn count_missing_bootstrap_relays(&self) -> usize {
         let indices = (0..self.bootstrap_count).filter(|&index| {
             let candidate = &self.candidates[index];
-            !candidate.is_denied && candidate.refusal != Some(SubmitRefusal::NotMember)
+            !candidate.is_former_member && candidate.refusal != Some(SubmitRefusal::NotMember)
         });
         let holders = (indices.clone()).filter(|&index| self.requests[index].has_answered());
         self.required_bootstrap_count
@@ -183,6 +185,10 @@ impl Submitter {
 
     fn handle_message(&mut self, now: Instant, index: usize, message: Message) {
         match message {
+            Message::Session(SessionMessage::Welcome(welcome)) => {
+                let certificate = &welcome.advertisement.certificate;
+                self.candidates[index].is_expired = certificate.is_expired(welcome.unix_ms);
+            }
             Message::Session(SessionMessage::Relays { relays, .. })
                 if self.add_candidates(&relays).is_err() =>
             {
@@ -357,9 +363,10 @@ impl Node for Submitter {
             // The record may itself be the denial, or lift it.
             let subject = self.record.key().subject;
             for candidate in &mut self.candidates {
-                candidate.is_denied = (candidate.relay).is_some_and(|relay| {
-                    subject != relay.into() && self.directory.is_denied(relay)
-                });
+                candidate.is_former_member = candidate.is_expired
+                    || (candidate.relay).is_some_and(|relay| {
+                        subject != relay.into() && self.directory.is_denied(relay)
+                    });
             }
         }
         self.advance_submission(now.instant);

@@ -60,6 +60,7 @@ impl Authority {
         relay: RelayId,
         terms: RelayTerms,
         lifetime: Duration,
+        serial: u64,
     ) -> Signed<RelayCertificate> {
         let hash =
             Hash::compute(&[&b"gust/rank-salt"[..], &self.secret_key.to_seed(), &relay.0].concat());
@@ -75,7 +76,7 @@ impl Authority {
                 .saturating_add(lifetime.as_secs())
                 .min(gust_log::MAX_SEQUENCE),
         };
-        certificate.sign(&self.secret_key, get_unix_ms())
+        certificate.sign(&self.secret_key, serial)
     }
 
     /// Signs the record that admits `channel`.

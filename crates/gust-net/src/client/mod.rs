@@ -15,7 +15,7 @@ pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;
 pub use peers::{PeerCache, discover_all_peers, discover_peers};
 pub use publish::Publication;
-pub use records::{query_membership, query_records};
+pub use records::{query_membership, query_records, wait_for_running_relay};
 pub use roster_sample::sample_roster;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{

@@ -46,7 +46,7 @@ pub async fn query_membership(
 }
 
 /// Returns once a bootstrap relay has shown that it runs, which may be never.
-pub(super) async fn wait_for_running_relay(network: &Network) {
+pub async fn wait_for_running_relay(network: &Network) {
     let scope = Scope::Subjects(vec![PublicKey(network.id().0)]);
     let query = RecordQuery::new(network, scope, PROBE_WIDTH);
     let mut driver = Driver::new(query, DriverOptions::default());

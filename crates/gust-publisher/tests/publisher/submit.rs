@@ -237,3 +237,18 @@ fn a_roster_entry_of_an_added_authority_does_not_fail_a_submission() {
     network.relays[0].advertisement = create_relay(&derive_key("added", 0), 99, "new", 100).1;
     assert!(run_submitter(&mut network, 2).result().unwrap().is_ok());
 }
+
+#[test]
+fn acknowledgements_of_expired_relays_do_not_count() {
+    let mut network = TestNetwork::new(3, 3);
+    let (authority, key) = (derive_key("authority", 0), derive_key("relay", 0));
+    let relay = (network.relays.iter_mut())
+        .find(|relay| relay.advertisement.id() == key.public_key().into())
+        .unwrap();
+    let mut content = relay.advertisement.content().clone();
+    let mut certificate = content.certificate.content().clone();
+    certificate.expires_at_seconds = 1;
+    content.certificate = certificate.sign(&authority, 1);
+    relay.advertisement = gust_log::Signed::sign(content, &key);
+    assert_eq!(run_submitter(&mut network, 5).progress().domain_count, 2);
+}

@@ -54,17 +54,19 @@ impl RecordQuorum {
         }
     }
 
-    /// One relay's word never suffices while another may be running. Relays that the first answers
-    /// named may collude with them, so they do not outweigh silent introducers before the timeout.
+    /// One relay's word never suffices while more are silent than may have crashed. Relays that the first
+    /// answers named may collude with them, so they do not outweigh silent introducers before the timeout.
     pub fn is_reached(&self, now: Instant, pool: &Pool) -> bool {
         let introduction = pool.control_links.introduction();
+        let is_overdue =
+            (self.first_answer_at).is_some_and(|instant| now - instant >= SILENT_MAJORITY_TIMEOUT);
         if self.answered.len() <= 1 {
-            return self.silent.is_empty()
+            return self.silent.len() <= TOLERATED_SILENT_COUNT * usize::from(is_overdue)
                 && !introduction.is_some_and(Introduction::has_busy_introducer);
         }
         let independent_count = introduction.map_or(usize::MAX, Introduction::count_answers);
-        self.silent.len() <= TOLERATED_SILENT_COUNT.max(self.answered.len().min(independent_count))
-            || (self.first_answer_at)
-                .is_some_and(|instant| now - instant >= SILENT_MAJORITY_TIMEOUT)
+        is_overdue
+            || self.silent.len()
+                <= TOLERATED_SILENT_COUNT.max(self.answered.len().min(independent_count))
     }
 }

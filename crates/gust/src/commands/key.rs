@@ -9,9 +9,11 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, RecordKind, Revocation, SecretKey,
-    SessionKey, Signed, delegate_key, restrict_key,
+    SessionKey, Signed, compute_min_serial, delegate_key, restrict_key,
 };
-use gust_net::client::{get_channel_directory, query_network_time, query_records, query_status};
+use gust_net::client::{
+    get_channel_directory, query_network_time, query_records, query_status, wait_for_running_relay,
+};
 use gust_net::files::{TomlFile, generate_secret_key};
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use gust_wire::Network;
@@ -25,8 +27,13 @@ use crate::options::{
     NetworkOption, add_known_peers, get_state_home, get_unix_ms, parse_key_lifetime,
 };
 
-/// Longest that an unreachable network delays a delegation.
-const SERIAL_QUERY_TIMEOUT: Duration = Duration::from_secs(8);
+/// A delegation proceeds offline if no relay answers within this time.
+const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Keys that are issued under a floor far ahead of the clock have serials within this distance of it.
+const FLOOR_MARGIN: u64 = 1000;
+const SERIAL_FILE_NAME: &str = "serial.toml";
+/// Holds the highest floor alone.
+const FLOOR_FILE_NAME: &str = "floor.toml";
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -104,14 +111,18 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
     let channel = identity.public_key().into();
     let network = args.network.find_network()?;
-    let query = tokio::time::timeout(
-        SERIAL_QUERY_TIMEOUT,
-        query_min_serial(network.clone(), channel),
-    );
-    let serial = compute_next_serial(
-        channel,
-        query.await.ok().flatten().unwrap_or_else(get_unix_ms),
-    );
+    let (mut unix_ms, mut floor) = (None, None);
+    if let Some(network) = &network {
+        (unix_ms, floor) = query_time_and_floor(network.clone(), channel).await;
+        if floor.is_none() {
+            eprintln!(
+                "note: no relay reported the channel's floor; if another machine revoked keys in the last minute, this key is revoked too"
+            );
+        }
+    }
+    let floor = read_serial(channel, FLOOR_FILE_NAME).max(floor.unwrap_or(0));
+    let min_serial = compute_min_serial(unix_ms.unwrap_or_else(get_unix_ms), floor);
+    let serial = compute_next_serial(channel, min_serial);
     let sequence = get_unix_ms() / 1000;
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
@@ -123,7 +134,7 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
         scope = format!("on network {:.16}", network.id());
     }
     write_session_key(&args.output, key)?;
-    record_serial(channel, serial);
+    record_serial(channel, SERIAL_FILE_NAME, serial);
     let expiry = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(last_sequence));
     eprintln!(
         "Wrote {}: key serial {serial}, valid until {expiry} {scope}",
@@ -132,21 +143,21 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the network's time or the channel's floor, whichever is higher, if relays are reachable.
-async fn query_min_serial(network: Option<Network>, channel: ChannelId) -> Option<u64> {
-    let network = add_known_peers(network?).await.ok()?;
-    let unix_ms = query_network_time(&network, channel).await.ok()??;
-    let records = query_records(&network, &[channel.into()])
-        .await
-        .unwrap_or_default();
-    let floors = records
-        .iter()
-        .filter(|(key, _)| key.kind == RecordKind::Floor);
-    Some(
-        floors
-            .map(|(_, record)| record.version())
-            .fold(unix_ms, u64::max),
-    )
+/// Returns the network's time and the floor of `channel`, each if enough relays answer.
+async fn query_time_and_floor(network: Network, channel: ChannelId) -> (Option<u64>, Option<u64>) {
+    let Ok(network) = add_known_peers(network).await else {
+        return (None, None);
+    };
+    let query_floor = async {
+        (tokio::time::timeout(OFFLINE_TIMEOUT, wait_for_running_relay(&network)).await).ok()?;
+        let records = query_records(&network, &[channel.into()]).await.ok()?;
+        let floor = records
+            .iter()
+            .find(|(key, _)| key.kind == RecordKind::Floor);
+        Some(floor.map_or(0, |(_, record)| record.version()))
+    };
+    let (unix_ms, floor) = tokio::join!(query_network_time(&network, channel), query_floor);
+    (unix_ms.ok().flatten(), floor)
 }
 
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
@@ -187,9 +198,13 @@ async fn revoke_keys(
             tracing::warn!("too few relays answered to check this machine's clock");
             get_unix_ms()
         });
+    let min_floor = read_serial(channel, FLOOR_FILE_NAME).saturating_add(FLOOR_MARGIN);
     // An offline issuer's clock may be ahead. The status shows afterwards whether the floor was high enough.
-    let floor = compute_next_serial(channel, unix_ms + CLOCK_TOLERANCE_SECONDS * 1000);
-    record_serial(channel, floor);
+    let floor = compute_next_serial(
+        channel,
+        min_floor.max(unix_ms + CLOCK_TOLERANCE_SECONDS * 1000),
+    );
+    record_floor(channel, floor);
     let mut submission = pin!(submit_revocation(identity, network, floor));
     let mut query = pin!(query_status(ViewerConfig::new(network), channel));
     // A higher floor must not wait for the first submission, or depend on its success.
@@ -210,7 +225,7 @@ async fn revoke_keys(
         };
     };
     eprintln!("The channel has a key that is newer than this machine's clock; revoking it too");
-    record_serial(channel, floor);
+    record_floor(channel, floor);
     submit_revocation(identity, network, floor).await
 }
 
@@ -225,6 +240,10 @@ fn find_higher_floor(status: &ChannelStatus, floor: u64) -> Option<u64> {
         .chain(status.head.as_deref())
         .filter(|header| header.serial() >= floor && header.delegation.revocation_floor != floor)
         .map(|header| header.serial() + 1)
+        .chain(
+            (status.revocation_floor.checked_add(FLOOR_MARGIN))
+                .filter(|_| status.revocation_floor > floor),
+        )
         .max()
 }
 
@@ -243,21 +262,31 @@ async fn submit_revocation(
     Ok(floor)
 }
 
-fn get_serial_path(channel: ChannelId) -> anyhow::Result<PathBuf> {
-    Ok(get_channel_directory(&get_state_home()?, channel).join("serial.toml"))
+fn get_serial_path(channel: ChannelId, file_name: &str) -> anyhow::Result<PathBuf> {
+    Ok(get_channel_directory(&get_state_home()?, channel).join(file_name))
 }
 
-/// Returns a value above every serial issued so far, as far as this machine knows.
-fn compute_next_serial(channel: ChannelId, unix_ms: u64) -> u64 {
-    let file = get_serial_path(channel).and_then(|path| Ok(SerialFile::read_file(&path)?));
-    unix_ms
-        .max(file.map_or(0, |file| file.highest_serial))
+/// Returns a value above `min_serial` and every serial issued so far, as far as this machine knows.
+fn compute_next_serial(channel: ChannelId, min_serial: u64) -> u64 {
+    min_serial
+        .max(read_serial(channel, SERIAL_FILE_NAME))
         .saturating_add(1)
 }
 
+fn read_serial(channel: ChannelId, file_name: &str) -> u64 {
+    let file =
+        get_serial_path(channel, file_name).and_then(|path| Ok(SerialFile::read_file(&path)?));
+    file.map_or(0, |file| file.highest_serial)
+}
+
+fn record_floor(channel: ChannelId, floor: u64) {
+    record_serial(channel, SERIAL_FILE_NAME, floor);
+    record_serial(channel, FLOOR_FILE_NAME, floor);
+}
+
 /// A read-only home directory must not prevent a revocation, so a failure is only logged.
-fn record_serial(channel: ChannelId, highest_serial: u64) {
-    let result = get_serial_path(channel)
+fn record_serial(channel: ChannelId, file_name: &str, highest_serial: u64) {
+    let result = get_serial_path(channel, file_name)
         .and_then(|path| Ok(SerialFile { highest_serial }.write_file(&path)?));
     if let Err(error) = result {
         tracing::warn!("{error:#}");

@@ -145,3 +145,94 @@ fn a_relay_joins_when_its_seed_returns() {
             .is_ok_and(|text| text.contains("\ngust_roster_relays 4\n"))
     });
 }
+
+/// Runs `gust key COMMAND` with the state directory `machine`, and returns the serial or floor that it printed last.
+fn run_key_command(cluster: &Cluster, machine: &str, command: &str) -> u64 {
+    let line = format!("key {command} --identity identity.key");
+    let mut command = create_command_in(&cluster.path("."), &line.split(' ').collect::<Vec<_>>());
+    let output = command
+        .env("XDG_STATE_HOME", cluster.path(machine))
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8(output.stderr.clone()).unwrap();
+    assert_success(output);
+    let line = stderr
+        .lines()
+        .rfind(|line| line.contains("serial"))
+        .unwrap();
+    line.split([' ', ','])
+        .find_map(|word| word.parse().ok())
+        .unwrap()
+}
+
+#[test]
+fn keys_and_floors_of_several_machines_keep_their_order_under_a_floor_in_the_future() {
+    let cluster = Cluster::start(3, 3);
+    let (revoke, delegate) = (
+        format!("revoke {NETWORK}"),
+        format!("delegate --output key {NETWORK}"),
+    );
+    let mut previous = 0;
+    let mut assert_higher = |machine, command: &str| {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let serial = run_key_command(&cluster, machine, command);
+        assert!(serial > previous, "{machine}: {command}");
+        previous = serial;
+    };
+    assert_higher("first", &revoke);
+    for machine in ["first", "first", "second"] {
+        assert_higher(machine, &delegate);
+    }
+    assert_higher("first", "delegate --output key");
+
+    // A key from a clock that was an hour ahead.
+    let directory = gust_net::client::get_channel_directory(
+        &cluster.path("first/gust"),
+        cluster.channel.parse().unwrap(),
+    );
+    let mut file: toml::Table = fs::read_to_string(directory.join("serial.toml"))
+        .unwrap()
+        .parse()
+        .unwrap();
+    file["highest_serial"] = (file["highest_serial"].as_integer().unwrap() + 3_600_000).into();
+    fs::write(directory.join("serial.toml"), file.to_string()).unwrap();
+    for machine in ["first", "first", "third"] {
+        assert_higher(machine, &revoke);
+        assert_higher("second", &delegate);
+    }
+    assert_higher("third", &revoke);
+    (0..2).for_each(|index| cluster.kill_relay(index));
+    assert_higher("fourth", &delegate);
+}
+
+#[test]
+fn a_corrected_domain_overrides_a_fast_clock_and_is_missed_in_a_restored_ledger() {
+    let cluster = Cluster::start(4, 4);
+    let run = |line: String| assert_success(run_command(&cluster, &line));
+    let path = cluster.path("relay-3/certificate.toml");
+    let read_certificate =
+        || gust_log::Signed::<gust_log::RelayCertificate>::read_file(&path).unwrap();
+    let entry = serde_json::json!({"version": 1, "time_ms": 1_u64 << 42, "action": {"certify": read_certificate().content()}});
+    fs::write(cluster.path("cluster-authority.ledger"), entry.to_string()).unwrap();
+    let deny = format!("network deny {} {AUTHORITY} {NETWORK}", cluster.channel);
+    run(deny.clone());
+    fs::copy(
+        cluster.path("cluster-authority.ledger"),
+        cluster.path("backup.ledger"),
+    )
+    .unwrap();
+    run(format!("{deny} --undo"));
+    let id = &cluster.relays[3].id;
+    run(format!(
+        "network certify {id} {AUTHORITY} --domain corrected --output relay-3/certificate.toml"
+    ));
+    assert!(read_certificate().serial() > Some(1 << 42));
+    wait_until("both differences", TIMEOUT, || {
+        let output = run_command(
+            &cluster,
+            "network init --replace network.toml --ledger backup.ledger --directory new",
+        );
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        stderr.contains("\"corrected\"") && stderr.contains("the readmission of")
+    });
+}

@@ -178,7 +178,12 @@ impl LocalRelay {
             rank_salt: None,
         };
         authority
-            .sign_certificate(id, terms, CERTIFICATE_LIFETIME)
+            .sign_certificate(
+                id,
+                terms,
+                CERTIFICATE_LIFETIME,
+                crate::options::get_unix_ms(),
+            )
             .write_file(&directory.join(&config.certificate))?;
         Ok(Self {
             id,

@@ -74,12 +74,13 @@ pub fn certify_relay(args: CertifyArgs) -> anyhow::Result<()> {
             .unwrap_or(DEFAULT_WEIGHT_MBIT),
         rank_salt: previous.and_then(|terms| terms.rank_salt),
     };
-    let certificate = authority.sign_certificate(args.relay, terms, args.signing.valid_for);
+    let serial = ledger.compute_next_serial(Subject::Relay(args.relay));
+    let certificate = authority.sign_certificate(args.relay, terms, args.signing.valid_for, serial);
     certificate
         .verify(&[authority.public_key()])
         .map_err(|error| UsageError(format!("invalid --domain: {error}")))?;
     write_certificate(&certificate, &args.output)?;
-    ledger.record_actions([Action::Certify(certificate.content().clone())]);
+    ledger.record_actions_at(serial, [Action::Certify(certificate.content().clone())]);
     eprintln!(
         "Certified relay {} in domain {:?} for {} Mbit/s. Send {} to its operator.",
         args.relay,
@@ -108,11 +109,7 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
     );
     // Denials come first, so that a denied channel is never admitted in between.
     let denials = ledger.denial_times().keys().map(|subject| {
-        authority.sign_denial(
-            subject.to_key(),
-            true,
-            ledger.compute_denial_serial(*subject),
-        )
+        authority.sign_denial(subject.to_key(), true, ledger.compute_next_serial(*subject))
     });
     let grants = ledger
         .grant_times()
@@ -123,10 +120,13 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
     create_record_file(records, &args.output.join("records.toml"))
         .context("choose a new --output")?;
     let mut actions = Vec::new();
+    let serial = (ledger.certificates().keys())
+        .map(|&relay| ledger.compute_next_serial(Subject::Relay(relay)))
+        .fold(0, u64::max);
     for (&relay, previous) in ledger.certificates() {
         if !ledger.denial_times().contains_key(&Subject::Relay(relay)) {
             let certificate =
-                authority.sign_certificate(relay, previous.into(), args.signing.valid_for);
+                authority.sign_certificate(relay, previous.into(), args.signing.valid_for, serial);
             write_certificate(&certificate, &args.output.join(format!("{relay}.toml")))?;
             actions.push(Action::Certify(certificate.content().clone()));
         }
@@ -136,7 +136,7 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         actions.len(),
         args.output.display()
     );
-    ledger.record_actions(actions);
+    ledger.record_actions_at(serial, actions);
     Ok(())
 }
 

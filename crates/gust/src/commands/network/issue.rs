@@ -144,7 +144,7 @@ pub async fn deny_subject(args: DenyArgs) -> anyhow::Result<()> {
             }
         }
     }
-    let mut serial = ledger.compute_denial_serial(subject);
+    let mut serial = ledger.compute_next_serial(subject);
     if let Destination::Network(network) = &destination {
         // Denied relays have no current records, and must still receive the record that readmits them.
         let held = match query_records(network, &[subject.to_key()]).await {

@@ -74,8 +74,8 @@ pub struct Ledger {
     certificates: BTreeMap<RelayId, RelayCertificate>,
     grant_times: BTreeMap<ChannelId, u64>,
     denial_times: BTreeMap<Subject, u64>,
-    /// The highest time of each subject's denials, lifted ones included.
-    denial_serials: BTreeMap<Subject, u64>,
+    /// The highest time of each subject's certificates and denials, lifted ones included.
+    serials: BTreeMap<Subject, u64>,
 }
 
 impl Ledger {
@@ -120,10 +120,14 @@ impl Ledger {
         &self.denial_times
     }
 
-    /// Returns a serial above that of each recorded denial of `subject`, even if the clock went back.
-    pub fn compute_denial_serial(&self, subject: Subject) -> u64 {
-        let serial = self.denial_serials.get(&subject);
-        get_unix_ms().max(serial.map_or(0, |serial| serial.saturating_add(1)))
+    /// Returns a serial above that of each denial and certificate of `subject`, even if the clock went back.
+    pub fn compute_next_serial(&self, subject: Subject) -> u64 {
+        get_unix_ms().max(self.get_serial(subject).saturating_add(1))
+    }
+
+    /// Returns the highest serial among the denials and certificates of `subject`, or 0.
+    pub fn get_serial(&self, subject: Subject) -> u64 {
+        self.serials.get(&subject).copied().unwrap_or(0)
     }
 
     /// Returns whether any entry in force concerns `subject`.
@@ -195,8 +199,13 @@ impl Ledger {
         );
         let action = serde_json::from_value(action)?;
         self.first_time_ms.get_or_insert(time_ms);
-        if let Action::Deny(subject) | Action::UndoDenial(subject) = action {
-            let serial = self.denial_serials.entry(subject).or_default();
+        let subject = match &action {
+            Action::Deny(subject) | Action::UndoDenial(subject) => Some(*subject),
+            Action::Certify(certificate) => Some(Subject::Relay(certificate.relay)),
+            Action::Grant(_) => None,
+        };
+        if let Some(subject) = subject {
+            let serial = self.serials.entry(subject).or_default();
             *serial = time_ms.max(*serial);
         }
         match action {

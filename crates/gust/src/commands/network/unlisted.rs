@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
-use gust_log::{ControlRecord, RecordKey, RecordKind};
+use gust_log::{ControlRecord, RecordKey, RecordKind, RelayCertificate, Signed};
 use gust_net::client::query_membership;
 use gust_wire::Network;
 
@@ -80,6 +80,21 @@ fn find_missing_action(
                 .all(|subject| !ledger.denial_times().contains_key(subject))
                 .then(|| (Action::Deny(subject), format!("the denial of {subject}")))
         }
+        ControlRecord::Denial(denial) => [
+            Subject::Channel(denial.subject.into()),
+            Subject::Relay(denial.subject.into()),
+        ]
+        .into_iter()
+        .find(|&subject| {
+            ledger.denial_times().contains_key(&subject)
+                && denial.serial > ledger.get_serial(subject)
+        })
+        .map(|subject| {
+            (
+                Action::UndoDenial(subject),
+                format!("the readmission of {subject}"),
+            )
+        }),
         ControlRecord::Grant(grant) if !ledger.grant_times().contains_key(&grant.channel) => {
             Some((
                 Action::Grant(grant.channel),
@@ -87,7 +102,7 @@ fn find_missing_action(
             ))
         }
         ControlRecord::Advertisement(relay)
-            if !ledger.contains(Subject::Relay(relay.id()))
+            if is_certificate_missing(&relay.certificate, ledger)
                 && !relay.certificate.is_expired(get_unix_ms()) =>
         {
             Some((
@@ -101,4 +116,17 @@ fn find_missing_action(
         }
         _ => None,
     }
+}
+
+/// Returns whether the ledger lacks the relay, or has it only in an earlier domain.
+fn is_certificate_missing(certificate: &Signed<RelayCertificate>, ledger: &Ledger) -> bool {
+    let subject = Subject::Relay(certificate.relay);
+    let Some(listed) = ledger.certificates().get(&certificate.relay) else {
+        return !ledger.contains(subject);
+    };
+    listed.domain != certificate.domain
+        && match certificate.serial() {
+            Some(serial) => serial > ledger.get_serial(subject),
+            None => certificate.expires_at_seconds > listed.expires_at_seconds,
+        }
 }
