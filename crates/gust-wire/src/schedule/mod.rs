@@ -211,9 +211,10 @@ impl Scheduler {
             assignment.connection == connection && assignment.covers(position)
         });
         let assignment = index.map(|index| &self.assignments[index]);
-        // An unrequested duplicate earns no peer any time.
+        // An unrequested duplicate earns no peer any time. Those of a push from a position were
+        // requested, and fill the link while a slower peer of a race sends its backlog.
         let is_expected = assignment.map_or(now < self.draining_until, |assignment| {
-            assignment.kind != Kind::Push
+            assignment.kind != Kind::Push || assignment.start != Position::default()
         });
         if arrival.is_new || is_expected {
             let is_restart = arrival.is_new

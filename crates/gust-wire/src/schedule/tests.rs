@@ -151,3 +151,16 @@ fn held_parts_are_withdrawn_from_the_push_once() {
     let held = get_position(4)..=get_position(7);
     assert_eq!(receiver.run_for(50), [(SOURCE, Action::Cancel(held))]);
 }
+
+#[test]
+fn requested_duplicates_that_fill_the_link_cause_no_hedge() {
+    for (parts, is_hedged) in [([1, 2, 3, 4, 5], false), ([1; 5], true)] {
+        let mut receiver = Receiver::new(6);
+        receiver.missing = vec![6];
+        for part in parts {
+            receiver.receive_part(SOURCE, part);
+            receiver.run_for(100);
+        }
+        assert_eq!(receiver.scheduler.is_assigned(STANDBY), is_hedged);
+    }
+}
