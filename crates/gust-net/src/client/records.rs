@@ -13,7 +13,7 @@ use gust_wire::{
 use super::submit::{DeliveryError, explain_unreachable};
 use crate::{Driver, DriverOptions};
 
-/// Time for a handshake and one answer on a slow path.
+/// How much longer than the first one another relay's answer may take.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers a walk along [`MAX_INTRODUCER_COUNT`] silent relays after a late first answer.
@@ -105,6 +105,8 @@ struct RecordQuery {
     has_unsynchronized_relay: bool,
     records: BTreeMap<RecordKey, ControlRecord>,
     improved_at: Instant,
+    /// Time from a dial to the first answer. No request expires before it, since the path may be slow.
+    first_answer_delay: Option<Duration>,
     next_tick_at: Instant,
     outbox: Outbox,
 }
@@ -120,6 +122,7 @@ impl RecordQuery {
             has_unsynchronized_relay: false,
             records: BTreeMap::new(),
             improved_at: Instant::default(),
+            first_answer_delay: None,
             next_tick_at: Instant::default(),
             outbox: Outbox::default(),
         }
@@ -138,6 +141,8 @@ impl RecordQuery {
     }
 
     fn handle_answer(&mut self, now: Instant, index: usize, message: ControlMessage) {
+        let opened_at = self.requests[index].opened_at().unwrap_or(now);
+        self.first_answer_delay.get_or_insert(now - opened_at);
         let mut progress = self.progress.remove(&index).unwrap_or_default();
         let (is_complete, is_synchronized) = match (message, &self.scope) {
             (
@@ -235,7 +240,9 @@ impl Node for RecordQuery {
         self.next_tick_at = now + TICK_INTERVAL;
         let get_timeout = |index| {
             let progress = self.progress.get(&index);
-            REQUEST_TIMEOUT + progress.map_or(Duration::ZERO, |progress| progress.page_delay)
+            self.first_answer_delay.unwrap_or(FIRST_ANSWER_TIMEOUT)
+                + REQUEST_TIMEOUT
+                + progress.map_or(Duration::ZERO, |progress| progress.page_delay)
         };
         (self.requests).expire_requests(now, get_timeout, &mut self.outbox);
         while let Some(index) = self.select_relay(now) {

@@ -135,22 +135,27 @@ fn viewer_insists_on_a_distant_relay_without_waiting_for_its_referral() {
 
 #[test]
 fn viewer_plays_a_new_session_from_its_former_source_while_no_control_link_answers() {
-    let mut harness = Harness::new(6, |_| {});
-    // An exported key does not play on one relay's word.
-    crate::handover::sign_proofs_with_identity(&mut harness);
-    let carrier = harness.relays[5].advertisement.clone();
-    for relay in &mut harness.relays[..5] {
-        relay.referrals = Some(vec![carrier.clone()]);
+    for has_identity in [true, false] {
+        let mut harness = Harness::new(6, |_| {});
+        // An exported key does not play on one relay's word.
+        if has_identity {
+            crate::handover::sign_proofs_with_identity(&mut harness);
+        }
+        let carrier = harness.relays[5].advertisement.clone();
+        for relay in &mut harness.relays[..5] {
+            relay.referrals = Some(vec![carrier.clone()]);
+        }
+        harness.watch_for(4000);
+        assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [5]);
+        freeze_relays(&mut harness, 5);
+        harness.events.clear();
+        // The control links keep their time to report a revocation.
+        harness.watch_for(1400);
+        assert!(harness.list_plays().is_empty());
+        harness.run_for(2000);
+        assert_eq!(harness.viewer.state() == ViewerState::Live, has_identity);
+        assert_eq!(harness.list_plays().is_empty(), !has_identity);
     }
-    harness.watch_for(4000);
-    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [5]);
-    freeze_relays(&mut harness, 5);
-    harness.events.clear();
-    // The control links keep their time to report a revocation.
-    harness.watch_for(1400);
-    assert!(harness.list_plays().is_empty());
-    harness.run_for(2000);
-    assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
 
 #[test]

@@ -236,3 +236,26 @@ fn a_corrected_domain_overrides_a_fast_clock_and_is_missed_in_a_restored_ledger(
         stderr.contains("\"corrected\"") && stderr.contains("the readmission of")
     });
 }
+
+#[test]
+fn a_record_query_succeeds_if_every_connection_takes_over_three_seconds() {
+    let cluster = Cluster::start(3, 3);
+    let mut network = Network::read_file(&cluster.path("network.toml")).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    runtime.block_on(async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        network.bootstrap = vec![listener.local_addr().unwrap().to_string().parse().unwrap()];
+        let address = cluster.relays[0].address.clone();
+        tokio::spawn(async move {
+            let (mut client, _) = listener.accept().await?;
+            tokio::time::sleep(std::time::Duration::from_millis(3500)).await;
+            let mut relay = tokio::net::TcpStream::connect(address).await?;
+            tokio::io::copy_bidirectional(&mut client, &mut relay).await
+        });
+        let records = gust_net::client::query_membership(&network).await.unwrap();
+        assert!(!records.is_empty());
+    });
+}

@@ -63,6 +63,7 @@ fn a_denied_or_expired_relay_confirms_nothing() {
             Outbox::default(),
         );
         let now = run_timers(&mut plane, &mut outbox, START, 4);
+        assert!(plane.events.contains(&ControlEvent::Synchronized));
         let reply = send_request(
             &mut plane,
             now,
