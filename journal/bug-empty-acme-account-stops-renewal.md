@@ -7,5 +7,5 @@
 - **Fix.** A key that does not parse counts as absent, so a new account is created. An atomic write alone would not have
   recovered an existing empty file.
 - **Cost.** None.
-- **Test.** `acme_certificate_is_obtained_and_survives_a_restart`, which now starts from an empty key, in
+- **Test.** `empty_acme_account_key_is_replaced` in
   `crates/gust-net/tests/net/operator.rs`.

@@ -283,6 +283,15 @@ async fn record_layer_follows_key_updates_of_rustls_with_every_cipher_suite() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acme_certificate_is_obtained_and_survives_a_restart() {
+    check_acme_certificate(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_acme_account_key_is_replaced() {
+    check_acme_certificate(true).await;
+}
+
+async fn check_acme_certificate(has_empty_account_key: bool) {
     let mut installation = Installation::create(0, &[]);
     let pebble_root = installation.issue_certificate();
     let address = installation.config.browser.listen.unwrap();
@@ -308,12 +317,13 @@ async fn acme_certificate_is_obtained_and_survives_a_restart() {
     browser.acme_domain = Some("localhost".into());
     browser.acme_directory = Some(format!("https://localhost:{}/dir", acme_address.port()));
     browser.acme_root_certificate = Some(installation.directory.path().join("chain.pem"));
-    // A failed write leaves an empty account key.
     let cache_directory = installation.config.data_directory.join("acme");
-    rustls_acme::caches::DirCache::new(&cache_directory)
-        .store_account(&[], browser.acme_directory.as_ref().unwrap(), b"")
-        .await
-        .unwrap();
+    if has_empty_account_key {
+        rustls_acme::caches::DirCache::new(&cache_directory)
+            .store_account(&[], browser.acme_directory.as_ref().unwrap(), b"")
+            .await
+            .unwrap();
+    }
     let relay = RunningRelay::start(&installation.config).unwrap();
     assert_ping_is_answered(&mut connect_browser(address, &issuer_root));
     let is_written = |entry: &fs::DirEntry| entry.metadata().unwrap().len() > 0;
