@@ -273,6 +273,8 @@ impl Holder {
 
     pub(super) fn handle_connected(&mut self, now: Instant, peer: Option<RelayId>) {
         self.contact.id = peer.or(self.contact.id);
+        // On a long path the handshake alone takes most of the timeout.
+        self.progressed_at = now;
         self.connected_at = now;
     }
 
