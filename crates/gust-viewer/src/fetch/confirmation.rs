@@ -1,6 +1,6 @@
 //! What a fetch checks beyond signatures before its segments count as the streamer's.
 
-use gust_log::{ChannelControl, ConflictProof, IDENTITY_SERIAL};
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelControl, ConflictProof, IDENTITY_SERIAL};
 
 use super::types::FetchedSegment;
 
@@ -55,12 +55,13 @@ impl FetchedSegment {
     }
 
     /// Returns whether a revoked rival may be the streamer's saved segment, and this one a thief's. A
-    /// revocation does not say which, unless it precedes the sequence. Its floor is its time, except
-    /// that the revocation of one named key has that key's serial plus one.
-    pub(super) fn may_replace_revoked(&self, floor: u64) -> bool {
-        let precedes_sequence = |unix_ms: u64| unix_ms / 1000 <= self.id.sequence;
+    /// revocation does not say which, unless this one's key was issued after it and before the sequence.
+    pub(super) fn may_replace_revoked(&self) -> bool {
+        // The range of an exported key starts one clock tolerance before its issue.
+        let key = &self.first_header().delegation;
         let is_refuted = |rival: &Self| {
-            rival.id.serial + 1 < floor && precedes_sequence(floor.max(self.id.serial))
+            rival.id.serial < key.revocation_floor
+                && key.first_sequence + CLOCK_TOLERANCE_SECONDS <= self.id.sequence
         };
         !self.is_from_identity()
             && self.voucher_serial <= Some(self.id.serial)

@@ -451,7 +451,7 @@ impl RangeFetcher {
             let is_last = last_sequence == *self.window.get_remaining().end();
             let mut awaits_vouch = false;
             if let Some(segment) = segment.as_mut().filter(|_| missing.is_none()) {
-                segment.is_disputed |= segment.may_replace_revoked(self.control().floor());
+                segment.is_disputed |= segment.may_replace_revoked();
                 segment.is_unconfirmed =
                     !segment.is_from_identity() && !self.window.has_quorum(&self.search, cursor);
                 (needs_retry, awaits_vouch) =

@@ -120,14 +120,22 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
             );
         }
     }
-    let floor = read_serial(channel, FLOOR_FILE_NAME).max(floor.unwrap_or(0));
+    // The key proves that it follows this floor. The local one may be that of a failed revocation.
+    let network_floor = floor.unwrap_or(0);
+    let floor = read_serial(channel, FLOOR_FILE_NAME).max(network_floor);
     let min_serial = compute_min_serial(unix_ms.unwrap_or_else(get_unix_ms), floor);
     let serial = compute_next_serial(channel, min_serial);
     let sequence = get_unix_ms() / 1000;
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
     let sequences = sequence.saturating_sub(CLOCK_TOLERANCE_SECONDS)..=last_sequence;
-    let mut key = delegate_key(&identity, generate_secret_key()?, sequences, serial, 0);
+    let mut key = delegate_key(
+        &identity,
+        generate_secret_key()?,
+        sequences,
+        serial,
+        network_floor,
+    );
     let mut scope = "on every network; pass --network FILE to restrict it".to_owned();
     if let Some(network) = network {
         key = restrict_key(key, &identity, &network.id());

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{
     BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload, SessionKey, Statement,
+    delegate_key,
 };
 use gust_viewer::fetch::{Bound, FetchConfig, FetchItem, MissingReason};
 use gust_wire::SegmentId;
@@ -35,6 +36,16 @@ fn sign_broadcast(
         serial,
         FIRST..=FIRST + offset + segment_count as u64 - 1,
     );
+    sign_with_key(previous, &key, offset, segment_count, has_end)
+}
+
+fn sign_with_key(
+    previous: &[Part],
+    key: &SessionKey,
+    offset: u64,
+    segment_count: usize,
+    has_end: bool,
+) -> Vec<Part> {
     let broadcast = BroadcastId {
         first_sequence: FIRST + offset,
         nonce: 0,
@@ -52,7 +63,7 @@ fn sign_broadcast(
             flags,
             ..PartDraft::default()
         };
-        writer.append_part(&key, draft).unwrap()
+        writer.append_part(key, draft).unwrap()
     };
     (1..=part_count).map(sign_part).collect()
 }
@@ -342,14 +353,27 @@ fn unvouched_segment_or_seal_is_unconfirmed_while_three_domains_are_silent() {
 
 #[test]
 fn revoked_rival_disputes_an_unvouched_segment_unless_it_follows_the_revocation() {
-    let serial = (FIRST - 100) * 1000;
-    for (floor, is_disputed) in [
-        ((FIRST + 20) * 1000, true),
-        (serial + 1, true),
-        ((FIRST - 20) * 1000, false),
+    let (serial, identity) = ((FIRST - 100) * 1000, derive_key("channel", 0));
+    // The floor, whether the newer key carries it, when that key was issued, and the result.
+    for (floor, is_floor_known, issue_sequence, is_disputed) in [
+        ((FIRST + 20) * 1000, true, FIRST + 20, true),
+        (serial + 1, false, FIRST - 90, true),
+        (serial + 2000, false, FIRST - 90, true),
+        ((FIRST - 20) * 1000, true, FIRST - 19, false),
+        ((FIRST + 57) * 1000, true, FIRST - 1, false),
     ] {
-        let [revoked, parts] =
-            [serial, floor + 1].map(|serial| sign_broadcast(&[], serial, 0, 3, true));
+        let (revoked, sequences) = (
+            sign_broadcast(&[], serial, 0, 3, true),
+            issue_sequence - 60..=FIRST + 100,
+        );
+        let key = delegate_key(
+            &identity,
+            derive_key("session", 0),
+            sequences,
+            floor + 1,
+            floor * u64::from(is_floor_known),
+        );
+        let parts = sign_with_key(&[], &key, 0, 3, true);
         let mut relays = store_on_homes(&[&revoked[..], &parts].concat(), floor);
         assert_output(
             &relays,
