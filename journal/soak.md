@@ -66,3 +66,20 @@ fetched in 1.3 to 1.5 s. No steady viewer had a gap; one stalled once.
 | 7,800 | 2,596 | 1,499 | 70 |
 
 Disk use was level from 7,500 s. Memory was level only in the last two minutes, which is too short to show that it stays so.
+
+## 2 h 30 min at three times real speed, on d3b0c84
+
+`faketime -m -f "+0 x3" python3 -m audit.soak` with `--duration-s 9000`, in the dev profile on four shared cores. It took 50 real
+minutes, so it is no real-time soak, and it predates the vouch for each segment.
+
+All 30 fetches returned the published bytes, nine of them from 7,200 s back. No steady viewer had a gap. Three of 30 viewer checks
+failed, probably because the checker itself took over its limit of 10 s for the newest play: the same files passed later checks.
+
+| Seconds | Disk of all relays, MB | Resident memory of all, MB | Of the largest, MB |
+|---|---|---|---|
+| 3,600 | 1,885 | 1,358 | 61 |
+| 7,500 | 3,880 | 1,842 | 76 |
+| 8,100 | 3,855 | 1,849 | 78 |
+| 9,000 | 3,852 | 1,867 | 77 |
+
+Disk use was level from 7,500 s. Memory still grew by 1.4% in the last 25 minutes.

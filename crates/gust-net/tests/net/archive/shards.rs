@@ -208,8 +208,16 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
         .for_each(|&index| network.start_relay(index));
     network.run_for_seconds(5);
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+    let sequence = *SEQUENCES.start();
+    network.store_parts(&homes[1..2], &sign_stream(1, sequence..=sequence, 1));
     network.start_relay(homes[0]);
     network.run_for_seconds(30);
+    assert!(
+        network
+            .get_relay(homes[1])
+            .records()
+            .is_compromised(get_channel())
+    );
     assert_eq!(network.find_holders(SEQUENCES), homes);
     assert_eq!(count_shards(&network), SHARD_COUNT as u64);
 }
@@ -332,4 +340,21 @@ fn one_corrupt_shard_makes_its_holder_verify_the_others() {
             .corrupt_count,
         60
     );
+}
+
+#[test]
+fn shards_alone_outlast_two_lost_disks_every_30_seconds() {
+    let mut network = VirtualNetwork::start(30);
+    let parts = spread_stream(&mut network);
+    network.run_for_seconds(130);
+    for indices in network.get_order().chunks(2) {
+        indices
+            .iter()
+            .for_each(|&index| network.replace_disk(index));
+        network.run_for_seconds(30);
+    }
+    for index in network.find_holders(SEQUENCES) {
+        network.cut_power(index);
+    }
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
