@@ -258,3 +258,59 @@ background budget grants from spare capacity", in any fault.
 | WebSocket requests have a `Host`; the rendition tests can sign bursts | As strict |
 
 Changes after `f488617` have no verdict.
+
+## Since 0.5.0
+
+A model reviewer that made none of the changes read every removed or changed line of an existing test, fixture, scenario
+and checker from `58a5a24` to `d9c5d45`. It ran only the two scripts of the last table. No lab or audit scenario changed
+its seed, limits or workload.
+
+### Looser without need
+
+Each went back to its author.
+
+| Change | What was lost | State |
+|---|---|---|
+| `unread_parts_are_dropped_when_a_conflict_proof_arrives` became `Streamed` | The default `Lossless` viewer plays no unread part while compromised | Open at `d9c5d45`. The proposed version, `assert_unread_parts_dropped` for both modes, is as strict |
+| `spread_segments_and_a_later_vouch_outlast_two_lost_disks_…` | Five plain copies pass it without shard repair | Restored by `shards_alone_outlast_two_lost_disks_every_30_seconds` |
+| `released_copies_stay_released_…` deleted | A rival yields a proof at a home whose copy 0.5.0 released | Restored in part, and **looser**: the proof is required only once the relay with the plain copy is back |
+| `viewer_plays_a_new_session_from_its_former_source_…` got an identity proof | The case of an exported key | Restored. That key must not play; the old assertion was the bug |
+| `start_single_relay` skips the wait of a lone relay | The only assertion of `ControlEvent::Synchronized` | Restored in `membership.rs` |
+| The ACME test started from an empty account key | A first start without a cache | Restored. Both cases run |
+
+### Looser, and accepted
+
+| Test | Change | Reason |
+|---|---|---|
+| `a_cold_viewer_is_live_within_7_seconds_…` | An exported key gets 17 s. An identity proof keeps 7 s, with the same seeds | The silent majority may hold the key's revocation |
+| `a_viewer_whose_seeds_answer_never_dials_…` | Only for an automatic key | One seed decided that an exported key was not revoked. `a_seed_of_colluders_…` asserts the opposite |
+| `a_revocation_from_a_wrong_clock_…` | The floor may be 60 s ahead, and the later key is delegated with `--network` | A key delegated offline just after a revocation cannot be told from an earlier one of a fast clock |
+| `a_backlog_outlasts_a_pause_of_its_source_…` | Opaque input is fresh again after 20 s, not 2.5 s | The old bound made a slowly sent backlog look live. MPEG-TS has a bound of 5 s |
+| `cli/wide_storage.rs` | Storage of 7.5 to 10 times the stream, not at most 5 | The release of plain copies is deleted. The faults and fetches are the same, and a test in virtual time requires exactly five copies |
+| `repair_keeps_to_its_rate_limit` | Three holders, not one; the same volume and bounds | Segments with under three copies now exceed the limit, as documented and tested |
+| `rewind_with_two_silent_relays_…` | A slow holder's segments play within 12 s, instead of being skipped within 9 s | The skip lost saved video. Lost segments keep the 9 s |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Checker: an empty part is not a displayed frame | Stricter for a frozen source. A leading empty part no longer sets the playback delay, which removes P5a reports in two seeds; a player gets no bytes from such a part. The rule has no test at `d9c5d45`; the proposed `empty_parts_called_live_violate_p5a_…` covers it |
+| Lab recorder: a link closes with its last connection | The old record was wrong. Deadlines now apply for as long as the viewer is connected |
+| `three_silent_domains_may_hide_…` | Stricter. An end marker does not rule out a later broadcast. Homes that started after the broadcast have `unfinished_tail_is_unreachable_…` |
+| Two tests of when homes keep their copies deleted | Five copies are now required unconditionally |
+| Shard repair restores 24 shards each time, not 24, 22 and 16 | Stricter |
+| `a_key_from_a_fast_clock_is_revoked_…`: a serial 1 h ahead, not 50 s | As strict. The first floor now covers 50 s, so only a larger error reaches the second |
+| A viewer of an idle input is `stalled`, not `live`; viewer and lab fixtures send one byte, not empty parts | As strict. The old ones relied on the bug |
+| `start_revoked_rewind` uses an exported key; `network init --replace` gets `--unlisted drop` | As strict. Only the setup changed |
+| An idle publisher also sends one vouch to each home per second | Bounded separately. Other messages keep their bounds |
+| `shards_are_evicted_before_a_save_is_refused` no longer reopens the store | The old case evicted what may be the only redundancy. A new test asserts the opposite |
+| `revoked_rival_disputes_…`: the newer key carries a floor | Both disputed cases remain and a third is added. The undisputed ones now need a key that carries the floor |
+| Browser: the exact last frame, only catch-up notices, and a timeline equal to the publisher's sequences | Stricter. The replay must still show the first and last second |
+| `DiskError::Reserved`, the journal directory's name, new fields and signatures, the vector of the deleted `Shard.Release` | As strict |
+
+### Replaced scripts of model testers
+
+| Script | Verdict |
+|---|---|
+| `default-fetch-skips-overlapped-broadcast` | The old one required exit 0 for an unvouched branch of a fork, against the documented exit 3. The new one requires exit 3, vouches, and makes the original check. It shows the bug on 0.5.0 and passes with the fix |
+| `damaged-shards-are-never-repaired`, without its wait for a release | **Looser**: it killed two of five plain copies, so it needed no shard. A copy that kills every relay with plain copies passes too (real processes, one run) |
