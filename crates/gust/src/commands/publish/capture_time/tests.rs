@@ -237,3 +237,23 @@ fn a_short_stop_of_a_slow_catch_up_is_no_steady_delay() {
         assert!(age > Duration::from_secs(10), "{age:?} at {media_ms} ms");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a lower bitrate")]
+fn known_issue_a_lower_bitrate_hides_a_slow_catch_up_without_timestamps() {
+    let mut clock = ByteStreamClock::new(to_instant(0));
+    let reads = replay_pause(18, |started_at, now, media_time| {
+        let length = if media_time.as_secs() < 10 {
+            5000
+        } else {
+            4000
+        };
+        clock.record_read(started_at, now, &vec![0; length])
+    });
+    assert!(
+        reads
+            .iter()
+            .all(|&(_, age_ms, estimated_ms)| age_ms <= 5000 || estimated_ms > 5000),
+        "known issue: a lower bitrate makes stale input look live"
+    );
+}
