@@ -10,4 +10,6 @@
   800 px, which costs 24 px of height. The end of the slider means live, and only Replay and going live end a pause.
 - **Attempts:** Looking for hidden focus after rendering failed in Chromium, which blurs an element as soon as it is
   hidden.
+- **Regression:** A paused seek to the start then showed no picture, because only playback skipped the 46 ms hole
+  before the first audio. A paused seek now skips it too.
 - **Test:** `web/test/controls.test.ts` and "has usable controls in a rewind on a small screen".

@@ -55,6 +55,31 @@ describeSuite("continuity", () => {
       await assertNoSkip(fixture, startMs);
     });
 
+  testPlayer(
+    "keeps the position of a rewind through a fork and its revocation",
+    async (fixture) => {
+      const { cluster, player, openLink } = fixture;
+      await cluster.generateIdentity();
+      await cluster.runCommand(
+        "gust key delegate --identity identity.key --valid-for 1h --output session.key",
+      );
+      const { link, rtmpUrl } = await cluster.startPublisher();
+      cluster.startEncoder(await cluster.encodeClip(), rtmpUrl);
+      await openLink(link);
+      await player.waitForIndex(20 * FRAME_RATE);
+      await player.page.keyboard.press("Home");
+      const startMs = (await player.waitForRewind()).target.unixMs - 1;
+      await cluster.runCommand(
+        "gust-lab equivocate --network network.toml --session-key session.key",
+      );
+      await player.waitForState("compromised");
+      await player.assertNoPicture();
+      await cluster.runCommand(REVOKE_COMMAND);
+      await player.waitForFrames({ state: "rewind" });
+      await assertNoSkip(fixture, startMs);
+    },
+  );
+
   testPlayer("offers the replay of a vouched show whose key was revoked", async (fixture) => {
     const { link } = await broadcastClips(fixture, [{ seconds: 6 }]);
     await fixture.cluster.runCommand(REVOKE_COMMAND);

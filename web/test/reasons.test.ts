@@ -72,6 +72,23 @@ describeSuite("reasons for no video", () => {
     },
   );
 
+  testPlayer("blames neither the link nor the relays for a stalled encoder", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    const { link, encoder } = await cluster.startBroadcast();
+    await openLink(link);
+    await player.waitForFrames();
+    encoder.child.kill("SIGSTOP");
+    await player.waitForReason("encoder_stopped", "No video");
+    const reasons = await player.page.evaluateHandle(() => {
+      const [element, reasons] = [document.querySelector("gust-player")!, [] as string[]];
+      element.addEventListener("statechange", () => reasons.push(element.status.reason ?? ""));
+      return reasons;
+    });
+    encoder.child.kill("SIGCONT");
+    await player.waitForFrames();
+    assert.doesNotMatch((await reasons.jsonValue()).join(), /slow_connection|relays_busy/);
+  });
+
   testPlayer("names a denied channel", async ({ cluster, player, openLink }) => {
     const channel = await cluster.generateIdentity();
     await cluster.runCommand(
