@@ -7,3 +7,6 @@
 - **Fix:** The rule in [bug-rewind-abandoned-after-outage](bug-rewind-abandoned-after-outage.md). Slow holders are
   no longer dropped. Cost: a rewind waits for a sole holder that is slow.
 - **Test:** `rewind_waits_for_holders_that_list_a_segment_and_time_out`.
+- **Second fix:** On a loaded machine two pinned rewinds still skipped one segment each. Reading showed two false
+  denials: a full queue refuses a listed segment with `NotHeld`, and a failed relay's last listing outlived its
+  discarded claims. Neither counts now. The first has `rewind_waits_for_holders_that_list_a_segment_and_refuse_it`.

@@ -445,7 +445,12 @@ fn postdated_frame_is_dated_by_its_own_arrival_in_a_handover() {
 
 #[test]
 fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
-    let mut harness = Harness::start_live(|config| config.playback = Playback::Streamed);
+    assert_unread_parts_dropped(Playback::Lossless, &[]);
+    assert_unread_parts_dropped(Playback::Streamed, &[GapReason::BrokenLink; 3]);
+}
+
+fn assert_unread_parts_dropped(playback: Playback, expected_gaps: &[GapReason]) {
+    let mut harness = Harness::start_live(|config| config.playback = playback);
     let next = harness.get_next_position();
     let parts = harness.relays[0].parts.clone().into_iter();
     let unread = parts.filter(|part| part.header.position >= next).take(3);
@@ -475,7 +480,7 @@ fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
     harness.run_for(100);
     assert!(harness.list_plays().is_empty());
     let reasons: Vec<_> = harness.list_gaps().iter().map(|gap| gap.reason).collect();
-    assert_eq!(reasons, [GapReason::BrokenLink; 3]);
+    assert_eq!(reasons, expected_gaps);
 }
 
 #[test]

@@ -645,3 +645,25 @@ fn recording_that_has_waited_for_minutes_starts_at_once() {
         );
     }
 }
+
+#[test]
+fn rewind_waits_for_holders_that_list_a_segment_and_refuse_it() {
+    let parts = create_broadcast(&create_key(1), 0..=9);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    for relay in &mut show.harness.relays {
+        relay.filter = Some(Box::new(|message| match message {
+            Message::Archive(ArchiveMessage::Data { request, part })
+                if part.header.position.sequence == BASE =>
+            {
+                vec![(0, ArchiveMessage::NotHeld { request }.into())]
+            }
+            message => vec![(0, message)],
+        }));
+    }
+    show.run_until(60_000);
+    show.harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.filter = None);
+    show.assert_complete(80_000);
+}

@@ -235,7 +235,15 @@ impl<'a> Answers<'a> {
     /// Returns whether `sequence` cannot be saved unless a usable relay holds it. A relay that listed it
     /// and then failed has not denied it.
     pub fn is_conclusive(self, now: Instant, sequence: u64) -> bool {
+        let has_denied = |home: &Holder| {
+            home.find_full_answer(&(sequence..=sequence), |_| true)
+                .is_some()
+        };
+        let possible_homes = self
+            .iter_homes()
+            .filter(|home| !home.is_some_and(has_denied));
         self.has_home_quorum()
+            && possible_homes.count() < SAVED_DOMAIN_COUNT
             && !self.is_overloaded(now)
             && self.has_quorum(sequence..=sequence, |_| true)
     }

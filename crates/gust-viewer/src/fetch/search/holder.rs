@@ -62,6 +62,10 @@ pub struct Holder {
     epoch: u32,
     /// Sorted.
     claims: VecDeque<SegmentId>,
+    /// The listed segments that the relay then refused, as it does when its queue is full.
+    refused: BTreeSet<SegmentId>,
+    /// The claims below this sequence have been discarded.
+    first_retained_sequence: u64,
     /// The claimed sequences that the relay would have to rebuild from shards.
     coded_sequences: BTreeSet<u64>,
     /// The lowest needed sequence that no listing has covered.
@@ -166,6 +170,8 @@ impl Holder {
             round_trip: RESPONSE_TIMEOUT / 10,
             epoch: 0,
             claims: VecDeque::new(),
+            refused: BTreeSet::new(),
+            first_retained_sequence: 0,
             coded_sequences: BTreeSet::new(),
             first_unlisted_sequence: 0,
         }
@@ -251,6 +257,13 @@ impl Holder {
         channel: ChannelId,
         remaining: &RangeInclusive<u64>,
     ) {
+        // A search that goes back needs the discarded claims again.
+        if *remaining.start()
+            < std::mem::replace(&mut self.first_retained_sequence, *remaining.start())
+        {
+            self.final_listing = None;
+        }
+        self.refused.retain(|id| id.sequence >= *remaining.start());
         self.claims
             .drain(..self.find_claim_index(*remaining.start()));
         self.coded_sequences
@@ -312,6 +325,7 @@ impl Holder {
         if (first_sequence..=last_listed).contains(&self.first_unlisted_sequence) {
             self.first_unlisted_sequence = last_listed + 1;
         }
+        (self.refused).retain(|id| !(first_sequence..=last_listed).contains(&id.sequence));
         page.into_iter().for_each(|id| self.insert_claim(id));
         for sequence in listing.coded_sequences.drain(..) {
             if self.get_claims(sequence).next().is_some() {
@@ -337,6 +351,7 @@ impl Holder {
 
     pub(super) fn remove_claim(&mut self, id: SegmentId) {
         self.claims.retain(|&claim| claim != id);
+        self.refused.insert(id);
     }
 
     /// Relays close idle connections, so the claims stay valid and the next request dials again.
@@ -380,6 +395,8 @@ impl Holder {
         let listing = self.listing.as_ref().or(self.final_listing.as_ref());
         listing.filter(|_| {
             self.first_unlisted_sequence > *sequences.end()
+                && !(self.refused.iter())
+                    .any(|&id| sequences.contains(&id.sequence) && is_needed(id))
                 && (self.is_usable() || !claims.any(is_needed))
         })
     }
