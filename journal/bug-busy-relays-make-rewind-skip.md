@@ -10,3 +10,6 @@
 - **Second fix:** On a loaded machine two pinned rewinds still skipped one segment each. Reading showed two false
   denials: a full queue refuses a listed segment with `NotHeld`, and a failed relay's last listing outlived its
   discarded claims. Neither counts now. The first has `rewind_waits_for_holders_that_list_a_segment_and_refuse_it`.
+- **Still open:** With only that fix, 4 of 40 rewinds skipped. The suspected cause is a late listing through the proxy,
+  taken as the answer to a newer request. A pinned viewer now needs two conclusive searches in a row. One run then
+  passed, but the cause is not confirmed, and this rule has no test.

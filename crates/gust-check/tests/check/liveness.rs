@@ -334,3 +334,16 @@ fn gap_after_a_flush_is_charged_in_full_before_the_next_play() {
         (to_seconds(time - 4 * SECOND), 4.0)
     );
 }
+
+#[test]
+fn empty_parts_called_live_violate_p5a() {
+    let mut run = Run::new();
+    for (_, record) in &mut run.records {
+        if let Record::Sign(sign) = record
+            && sign.capture_time >= 30 * SECOND
+        {
+            sign.length = 0;
+        }
+    }
+    run.assert_violates(P5a, "reported `live`");
+}

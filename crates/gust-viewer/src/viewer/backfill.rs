@@ -63,6 +63,8 @@ struct Fetch {
     needs_retry: bool,
     /// Too few relays answered the last search to tell whether the next segment is saved.
     is_inconclusive: bool,
+    /// The sequence that the last search showed to be lost.
+    missed_sequence: Option<u64>,
 }
 
 impl Backfill {
@@ -196,6 +198,7 @@ impl Backfill {
                 parts: VecDeque::new(),
                 needs_retry: false,
                 is_inconclusive: false,
+                missed_sequence: None,
             }));
         }
         let (upload_deadline, give_up_at) = self.timer.get_deadlines(now, timeline);
@@ -295,6 +298,7 @@ impl Backfill {
                 (fetch.fetcher.find_successor()).map(|next| next.is_broadcast_start());
             let item = fetch.fetcher.poll_item(now, &mut pool.outbox)?;
             fetch.is_inconclusive = false;
+            let missed_sequence = fetch.missed_sequence.take();
             if is_revoked(&item) && now.instant < self.vouch_deadline {
                 fetch.needs_retry = true;
                 break;
@@ -321,7 +325,10 @@ impl Backfill {
                 ) {
                     true
                 } else if is_conclusive && !is_tail {
-                    is_overdue
+                    // Behind a queue, the first answers can be late ones to an earlier request.
+                    let is_repeated = missed_sequence == Some(hole.first_sequence);
+                    fetch.missed_sequence = Some(hole.first_sequence);
+                    is_overdue && (is_repeated || !pool.config.is_pinned)
                 } else {
                     let is_edge_fresh = (timeline.find_edge(now.instant))
                         .is_some_and(|edge| timeline.is_fresh(now, &edge.header));
