@@ -1,7 +1,7 @@
-"""Runs the scripts in tests/known_issues, each of which shows an open bug on real processes.
+"""Runs the scripts in tests/, each of which looks for one bug on real processes.
 
 A script exits 1 if it shows its bug, 0 if the promise holds, and otherwise if its set-up fails.
-Only the first is expected here. Each runs in its own namespaces, which needs root.
+Those in known_issues/ must exit 1, and the others 0. Each runs in its own namespaces, as root.
 """
 
 import argparse
@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-SCRIPT_DIRECTORY = Path(__file__).resolve().parent.parent / "tests" / "known_issues"
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent.parent / "tests"
 CORES_PER_SCRIPT = 4
 ISOLATION_COMMAND = [
     *("timeout", "--signal=KILL", "15m"),
@@ -23,7 +23,7 @@ ISOLATION_COMMAND = [
 
 
 def check_script(binary_directory: Path, script: Path) -> bool:
-    """Prints the outcome of `script`, and returns whether it showed its bug."""
+    """Prints the outcome of `script`, and returns whether it was the expected one."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         variables = {
             "GUST": str(binary_directory / "gust"),
@@ -39,10 +39,11 @@ def check_script(binary_directory: Path, script: Path) -> bool:
             stderr=subprocess.STDOUT,
             errors="replace",
         )
-    if process.returncode == 1 and "Traceback (most" not in process.stdout:
-        print(f"expected failure: {script.stem}", flush=True)
+    expected_code = int(script.parent.name == "known_issues")
+    if process.returncode == expected_code and "Traceback (most" not in process.stdout:
+        print(f"{'expected failure' if expected_code else 'passed'}: {script.stem}", flush=True)
         return True
-    problem = "no longer fails" if process.returncode == 0 else "could not run"
+    problem = f"exited {process.returncode}, expected {expected_code} without a traceback"
     print(f"error: {script.stem} {problem}:\n{process.stdout}", flush=True)
     return False
 

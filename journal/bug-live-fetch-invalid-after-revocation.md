@@ -3,6 +3,6 @@
 - **Found by:** A model tester (trust).
 - **Symptom:** `gust verify` exited 3 for the whole file, once the relays had dropped the show.
 - **Cause:** Its last saved segments had no vouch yet when they were fetched.
-- **Fix:** A saved segment has its vouch on every acknowledging relay ([details](bug-known-kb19-fetch-before-vouch.md)).
+- **Fix:** A saved segment has its vouch on every acknowledging relay ([details](bug-fetch-before-vouch.md)).
 - **Cost:** A recording holds one vouch for each segment.
 - **Test:** `every_acknowledging_relay_holds_the_vouch_when_a_segment_is_reported_saved`.

@@ -2,7 +2,7 @@
 
 - **Found by:** A model tester (publisher-fixes).
 - **Symptom:** After a pause of 15 s, `ffmpeg -re` caught up at 1.05 times, and video 13.6 s old was `live`.
-- **Cause:** The [required progress](bug-known-kb15-slow-backlog-is-live.md) was exactly that rate, and was judged by single
+- **Cause:** The [required progress](bug-slow-backlog-is-live.md) was exactly that rate, and was judged by single
   samples. The test had no jitter.
 - **Fix:** The lowest shortfall of each period must fall by 0.2 s. A delay is steady only over three windows of 1.5 s, since a
   stop of 80 ms cancelled the progress between two.

@@ -271,7 +271,7 @@ Each went back to its author.
 
 | Change | What was lost | State |
 |---|---|---|
-| `unread_parts_are_dropped_when_a_conflict_proof_arrives` became `Streamed` | The default `Lossless` viewer plays no unread part while compromised | Open at `d9c5d45`. The proposed version, `assert_unread_parts_dropped` for both modes, is as strict |
+| `unread_parts_are_dropped_when_a_conflict_proof_arrives` became `Streamed` | The default `Lossless` viewer plays no unread part while compromised | The version that landed later, `assert_unread_parts_dropped` for both modes, is as strict |
 | `spread_segments_and_a_later_vouch_outlast_two_lost_disks_…` | Five plain copies pass it without shard repair | Restored by `shards_alone_outlast_two_lost_disks_every_30_seconds` |
 | `released_copies_stay_released_…` deleted | A rival yields a proof at a home whose copy 0.5.0 released | Restored in part, and **looser**: the proof is required only once the relay with the plain copy is back |
 | `viewer_plays_a_new_session_from_its_former_source_…` got an identity proof | The case of an exported key | Restored. That key must not play; the old assertion was the bug |
@@ -294,7 +294,7 @@ Each went back to its author.
 
 | Change | Verdict |
 |---|---|
-| Checker: an empty part is not a displayed frame | Stricter for a frozen source. A leading empty part no longer sets the playback delay, which removes P5a reports in two seeds; a player gets no bytes from such a part. The rule has no test at `d9c5d45`; the proposed `empty_parts_called_live_violate_p5a_…` covers it |
+| Checker: an empty part is not a displayed frame | Stricter for a frozen source. A leading empty part no longer sets the playback delay, which removes P5a reports in two seeds; a player gets no bytes from such a part. The later `empty_parts_called_live_violate_p5a_…` covers it |
 | Lab recorder: a link closes with its last connection | The old record was wrong. Deadlines now apply for as long as the viewer is connected |
 | `three_silent_domains_may_hide_…` | Stricter. An end marker does not rule out a later broadcast. Homes that started after the broadcast have `unfinished_tail_is_unreachable_…` |
 | Two tests of when homes keep their copies deleted | Five copies are now required unconditionally |

@@ -20,6 +20,10 @@ fn check_input(input: &[u8]) -> bool {
     transmuxer.flush();
     let mut assembler = FragmentAssembler::default();
     while let Some(chunk) = transmuxer.poll_chunk() {
+        // The init of several video tracks is a manifest, and their media is not in `data`.
+        if !chunk.renditions.is_empty() {
+            continue;
+        }
         let part = PlayedPart {
             payload: chunk.data,
             is_keyframe: chunk.is_keyframe,

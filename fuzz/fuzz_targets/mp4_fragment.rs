@@ -47,6 +47,7 @@ fn create_seed(options: &str) -> Vec<u8> {
     for tag in read_tags(&encode_clip(options)) {
         transmuxer.push_tag(tag, Instant::now()).unwrap();
     }
+    transmuxer.flush();
     let chunks: Vec<_> = std::iter::from_fn(|| transmuxer.poll_chunk()).collect();
     let fragments = chunks.iter().flat_map(|chunk| &chunk.data);
     chunks[0].init.iter().chain(fragments).copied().collect()

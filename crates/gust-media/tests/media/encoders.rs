@@ -675,3 +675,31 @@ fn mvex_follows_the_last_track() {
     let find_box = |kind: &[u8]| init.windows(4).rposition(|window| window == kind).unwrap();
     assert!(find_box(b"trak") < find_box(b"mvex"));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_two_pictures_in_one_message_are_both_carried() {
+    let clip = encode_clip("");
+    let mut first_picture: Option<Tag> = None;
+    let tags = map_frames(read_tags(&clip), Video, |tag| match first_picture.take() {
+        Some(first) => vec![create_frame(
+            &first,
+            &[list_units(&first), list_units(&tag)].concat(),
+        )],
+        None => {
+            first_picture = Some(tag);
+            Vec::new()
+        }
+    });
+    let (file, _) = write_file(&split_into_parts(&transmux_with_warnings(tags).0));
+    let count_pictures = |input: &[u8]| {
+        let packets = run_ffmpeg("-i - -map 0:v -c copy -f framecrc -", input).stdout;
+        packets
+            .split(|&byte| byte == b'\n')
+            .filter(|line| line.starts_with(b"0,"))
+            .count()
+    };
+    let picture_count = count_pictures(&file);
+    assert!(picture_count > 0);
+    assert_eq!(picture_count, count_pictures(&clip), "known issue");
+}

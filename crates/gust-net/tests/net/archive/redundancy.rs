@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use gust_log::HOME_COUNT;
+use gust_viewer::fetch::FetchItem;
 use gust_wire::{ArchiveMessage, Listing, Message};
 
 use super::network::{
@@ -219,4 +220,38 @@ fn stolen_key_cannot_exclude_a_vouched_segment_of_the_same_key() {
     network.run_for_seconds(30);
     let counts = [0, 1].map(|index| network.get_relay(index).archive_stats().segment_count);
     assert_eq!(counts, [5, 5]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_new_segments_outlast_three_withholding_homes_and_two_crashes() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    assert_eq!(network.find_holders(SEQUENCES), order[..HOME_COUNT]);
+    for &index in &order[2..HOME_COUNT] {
+        withhold_segments(&mut network, index);
+    }
+    order[..2]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    let items = network.fetch_range(SEQUENCES);
+    let is_segment = |item: &FetchItem| matches!(item, FetchItem::Segment(_));
+    assert!(items.iter().all(is_segment), "known issue: {items:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_unvouched_segment_is_stored_beside_a_thiefs_variants() {
+    let mut network = VirtualNetwork::start(1);
+    let mut count_stored = |variant| {
+        network.store_parts(&[0], &sign_stream(1, START..=START, variant));
+        network.get_relay(0).archive_stats().segment_count
+    };
+    let thief_count = (1..=8).map(&mut count_stored).max().unwrap();
+    assert!(thief_count > 0);
+    assert!(
+        count_stored(0) > thief_count,
+        "known issue: the slots are full"
+    );
 }

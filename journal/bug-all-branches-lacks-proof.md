@@ -5,4 +5,4 @@
 - **Cause:** each was finished with the records known when its chain ended.
 - **Fix:** all are finished after the [final request for records](bug-fetch-trusts-unsynchronized-relay.md).
 - **Cost:** a file is opened for each write, so that many chains exhaust no descriptors.
-- **Test:** the bug's script, and `revocation_during_a_fetch_makes_it_outdated` for the request.
+- **Test:** `tests/regressions/all-branches-lacks-proof.py`, and `revocation_during_a_fetch_makes_it_outdated` for the request.
