@@ -68,7 +68,8 @@ fn create_journal_seed() -> Vec<u8> {
 
 fn get_journal_path(root: &Path) -> PathBuf {
     let authority = FIXTURE.network.authorities[0];
-    get_channel_directory(root, FIXTURE.channel).join(format!("journal-{authority:.16}/0000000000.journal"))
+    get_channel_directory(root, FIXTURE.channel)
+        .join(format!("journal-{authority:.16}/0000000000.journal"))
 }
 
 fn open_directory(root: &Path) -> Option<StateDirectory> {

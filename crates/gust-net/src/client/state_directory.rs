@@ -297,4 +297,6 @@ impl StateDirectory {
 }
 
 #[cfg(test)]
+// A fuzz target includes this file by its path, which changes where modules are looked for.
+#[path = "state_directory/tests.rs"]
 mod tests;
