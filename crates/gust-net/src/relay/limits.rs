@@ -130,6 +130,16 @@ pub(super) fn limit_arena_count() {
     }
 }
 
+/// After it frees a large buffer, glibc keeps up to twice that much free memory in every thread's arena.
+pub(super) fn limit_retained_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "mallopt has no safe wrapper")]
+    for parameter in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        // SAFETY: it takes no pointer, and existing allocations stay valid.
+        unsafe { libc::mallopt(parameter, 1 << 20) };
+    }
+}
+
 /// glibc keeps freed pages that lie below a live allocation until it is asked to release them.
 pub(super) async fn release_freed_memory() {
     loop {

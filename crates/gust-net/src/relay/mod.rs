@@ -114,6 +114,7 @@ impl RelayEnvironment {
     /// Opens the stores in the data directory of `config`.
     pub fn open(config: &RelayConfig) -> Result<Self, RelayError> {
         limits::limit_arena_count();
+        limits::limit_retained_memory();
         let directory = &config.data_directory;
         OsFileSystem
             .create_directory(directory, 0o777)

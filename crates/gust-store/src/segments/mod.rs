@@ -121,7 +121,9 @@ impl SegmentStore {
                         .spawn(move || {
                             let mut buffer = Vec::new();
                             for request in requests {
-                                on_response(execute_read(&directory, request, &mut buffer));
+                                let response = execute_read(&directory, request, &mut buffer);
+                                release_large_buffer(&mut buffer);
+                                on_response(response);
                             }
                         })?,
                 );
@@ -139,6 +141,14 @@ impl SegmentStore {
             quota_bytes,
             _threads: threads,
         })
+    }
+}
+
+/// Otherwise every thread would keep a copy of the largest segment that it has handled.
+fn release_large_buffer(buffer: &mut Vec<u8>) {
+    const MAX_RETAINED_BYTES: usize = 1 << 20;
+    if buffer.capacity() > MAX_RETAINED_BYTES {
+        *buffer = Vec::new();
     }
 }
 

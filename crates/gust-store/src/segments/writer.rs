@@ -265,7 +265,9 @@ impl Writer {
         let result = save_time.map_or(Ok(()), |bytes| {
             active.append_statement(&self.directory, &bytes)
         });
-        if let Err(error) = result.and_then(|()| active.file.append(&self.buffer)) {
+        let result = result.and_then(|()| active.file.append(&self.buffer));
+        super::release_large_buffer(&mut self.buffer);
+        if let Err(error) = result {
             self.close_file();
             return Err(error);
         }
