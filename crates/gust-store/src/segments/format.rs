@@ -20,6 +20,8 @@ pub(super) const CLOCK_FILE_LENGTH: usize = FILE_HEADER_LENGTH + 8 + CHECKSUM_LE
 const FILE_MAGIC: &[u8; 8] = b"GUSTSEGS";
 /// Starts a save time in a statements file. No statement has this tag, so version 0.5.0 skips the entry.
 const SAVE_TIME_TAG: u8 = 127;
+/// The same for the entry that marks all files of its number as evictable.
+const EVICTABLE_TAG: u8 = 126;
 const RECORD_MAGIC: &[u8; 4] = b"GREC";
 
 /// Describes one record. An index file is a copy of its segment file's record headers.
@@ -46,6 +48,7 @@ impl RecordHeader {
                 length: self.length,
             },
             saved_at_seconds: None,
+            is_evictable: false,
         }
     }
 
@@ -149,6 +152,14 @@ pub(super) fn encode_statement(statement: &Statement, clock_seconds: u64) -> io:
 /// Returns the entry of a statements file that dates the save of the record at `offset`.
 pub(super) fn encode_save_time(offset: u32, saved_at_seconds: u64) -> io::Result<Vec<u8>> {
     encode_checked_entry(&(saved_at_seconds, SAVE_TIME_TAG, offset))
+}
+
+pub(super) fn encode_evictable_marker() -> io::Result<Vec<u8>> {
+    encode_checked_entry(&(0_u64, EVICTABLE_TAG))
+}
+
+pub(super) fn has_evictable_marker(bytes: &[u8]) -> bool {
+    decode_checked_entries(bytes).any(|entry: (u64, u8)| entry == (0, EVICTABLE_TAG))
 }
 
 fn encode_checked_entry(content: &impl Serialize) -> io::Result<Vec<u8>> {

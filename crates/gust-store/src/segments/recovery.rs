@@ -90,6 +90,7 @@ fn recover_file(
     let total_length = length.min(allocated_bytes) + (statements.len() + seals.len()) as u64;
     let mut summary = FileSummary::new(file, total_length, &headers);
     summary.shard_bytes = shard_bytes;
+    summary.is_evictable = format::has_evictable_marker(&statements);
     is_readable &= shard_bytes == 0 || !shards.is_empty();
     for (clock_seconds, shard, location) in shards {
         summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
@@ -108,6 +109,7 @@ fn recover_file(
         .segments
         .extend(headers.iter().map(|header| StoredSegment {
             saved_at_seconds: save_times.get(&header.offset).copied(),
+            is_evictable: summary.is_evictable,
             ..header.to_stored_segment(file)
         }));
     recovered.clock_seconds = recovered.clock_seconds.max(summary.clock_seconds);

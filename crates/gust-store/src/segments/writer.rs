@@ -39,8 +39,8 @@ pub(super) struct FileSummary {
     unproven_bytes: u64,
     /// Length of its shard file.
     pub shard_bytes: u64,
-    /// This run wrote all its shards, as evictable. Others may be all that is left of their segments.
-    is_evictable: bool,
+    /// The files hold only evictable shards and supplementary copies, so a save may take their space.
+    pub is_evictable: bool,
     /// The retention clock at the last write.
     pub clock_seconds: u64,
 }
@@ -56,15 +56,10 @@ pub(super) struct Writer {
     closed_files: VecDeque<FileSummary>,
     /// The files to remove once the archive has been told, so that it does not take them for damaged.
     expired_files: Vec<u32>,
-    active_file: Option<ActiveFile>,
+    /// The required file, and the evictable one.
+    active_files: [Option<ActiveFile>; 2],
     next_file_number: u32,
     quota_bytes: Arc<AtomicU64>,
-    /// The writes in `active_file` that await fsync.
-    unsynced_writes: Vec<(u64, Location)>,
-    /// The same for its statements.
-    unsynced_statements: Vec<u64>,
-    /// The same for its shards.
-    unsynced_shards: Vec<(u64, Location)>,
     responses: Vec<DiskResponse>,
     buffer: Vec<u8>,
 }
@@ -86,6 +81,10 @@ struct ActiveFile {
     is_evictable: bool,
     /// The retention clock at the last statement or shard.
     clock_seconds: u64,
+    /// The writes that await fsync.
+    unsynced_writes: Vec<(u64, Location)>,
+    unsynced_statements: Vec<u64>,
+    unsynced_shards: Vec<(u64, Location)>,
 }
 
 impl ActiveFile {
@@ -123,6 +122,62 @@ impl ActiveFile {
     fn measure_length(&self) -> u64 {
         u64::from(self.length) + self.statements_length
     }
+
+    fn measure_usage(&self) -> u64 {
+        measure_files(self.measure_length(), self.headers.len()) + u64::from(self.shards_length)
+    }
+
+    fn sync_statements(
+        &mut self,
+        directory: &Directory,
+        responses: &mut Vec<DiskResponse>,
+    ) -> bool {
+        if !std::mem::take(&mut self.has_unsynced_entries) {
+            return true;
+        }
+        let result = (self.statements.as_mut())
+            .map_or(Ok(()), |file| file.sync())
+            .map(|()| self.number)
+            .map_err(|error| report_error(directory, &error));
+        let tokens = self.unsynced_statements.drain(..);
+        responses.extend(tokens.map(|token| DiskResponse::StatementWritten { token, result }));
+        result.is_ok()
+    }
+
+    fn sync_segments(&mut self, directory: &Directory, responses: &mut Vec<DiskResponse>) -> bool {
+        if self.unsynced_writes.is_empty() {
+            return true;
+        }
+        let result = self
+            .file
+            .sync()
+            .map_err(|error| report_error(directory, &error));
+        if result.is_err() {
+            self.headers
+                .truncate(self.headers.len() - self.unsynced_writes.len());
+        }
+        for (token, location) in self.unsynced_writes.drain(..) {
+            let result = result.map(|()| location);
+            responses.push(DiskResponse::Written { token, result });
+        }
+        result.is_ok()
+    }
+
+    fn sync_shards(&mut self, directory: &Directory, responses: &mut Vec<DiskResponse>) -> bool {
+        let Some(file) = self
+            .shards
+            .as_mut()
+            .filter(|_| !self.unsynced_shards.is_empty())
+        else {
+            return true;
+        };
+        let result = file.sync().map_err(|error| report_error(directory, &error));
+        for (token, location) in self.unsynced_shards.drain(..) {
+            let result = result.map(|()| location);
+            responses.push(DiskResponse::ShardWritten { token, result });
+        }
+        result.is_ok()
+    }
 }
 
 impl FileSummary {
@@ -140,6 +195,10 @@ impl FileSummary {
                 .unwrap_or(0),
         }
     }
+
+    fn measure_usage(&self) -> u64 {
+        self.byte_count + self.shard_bytes
+    }
 }
 
 impl Writer {
@@ -154,11 +213,8 @@ impl Writer {
             next_file_number: closed_files.back().map_or(0, |file| file.number + 1),
             closed_files,
             expired_files: Vec::new(),
-            active_file: None,
+            active_files: [None, None],
             quota_bytes,
-            unsynced_writes: Vec::new(),
-            unsynced_statements: Vec::new(),
-            unsynced_shards: Vec::new(),
             responses: Vec::new(),
             buffer: Vec::new(),
         }
@@ -181,37 +237,40 @@ impl Writer {
                         clock_seconds,
                         parts,
                         options,
-                    } => match self.append_record(&parts, clock_seconds, options) {
-                        Ok(location) => self.unsynced_writes.push((token, location)),
-                        Err(error) => {
-                            let result = Err(self.report_error(&error));
+                    } => {
+                        if let Err(error) =
+                            self.append_record(token, &parts, clock_seconds, options)
+                        {
+                            let result = Err(report_error(&self.directory, &error));
                             self.responses.push(DiskResponse::Written { token, result })
                         }
-                    },
+                    }
                     DiskRequest::WriteStatement {
                         token,
                         clock_seconds,
                         statement,
-                    } => match self.append_statement(&statement, clock_seconds) {
-                        Ok(()) => self.unsynced_statements.push(token),
-                        Err(error) => {
-                            let result = Err(self.report_error(&error));
+                    } => {
+                        if let Err(error) = self.append_statement(token, &statement, clock_seconds)
+                        {
+                            let result = Err(report_error(&self.directory, &error));
                             self.responses
                                 .push(DiskResponse::StatementWritten { token, result })
                         }
-                    },
+                    }
                     DiskRequest::WriteShard {
                         token,
                         clock_seconds,
                         shard,
                         is_evictable,
-                    } => match self.append_shard(&shard, clock_seconds, is_evictable) {
-                        Ok(location) => self.unsynced_shards.push((token, location)),
-                        Err(error) => self.responses.push(DiskResponse::ShardWritten {
-                            token,
-                            result: Err(self.report_error(&error)),
-                        }),
-                    },
+                    } => {
+                        if let Err(error) =
+                            self.append_shard(token, &shard, clock_seconds, is_evictable)
+                        {
+                            let result = Err(report_error(&self.directory, &error));
+                            self.responses
+                                .push(DiskResponse::ShardWritten { token, result })
+                        }
+                    }
                     DiskRequest::Expire {
                         clock_seconds,
                         cutoff_seconds,
@@ -237,14 +296,15 @@ impl Writer {
 
     fn append_record(
         &mut self,
+        token: u64,
         parts: &[Part],
         clock_seconds: u64,
         options: WriteOptions,
-    ) -> io::Result<Location> {
+    ) -> io::Result<()> {
         self.close_long_file();
         self.close_deleted_file();
-        let offset = self
-            .active_file
+        let is_evictable = options.class.is_evictable();
+        let offset = self.active_files[usize::from(is_evictable)]
             .as_ref()
             .map_or(FILE_HEADER_LENGTH as u32, |active| active.length);
         let header = format::encode_record(parts, clock_seconds, offset, &mut self.buffer)
@@ -259,8 +319,9 @@ impl Writer {
         let active = self.take_file(
             u64::from(header.length) + extra_length as u64,
             options.class,
+            is_evictable,
         )?;
-        let active = self.active_file.insert(active);
+        let active = self.active_files[usize::from(is_evictable)].insert(active);
         active.length += header.length;
         let result = save_time.map_or(Ok(()), |bytes| {
             active.append_statement(&self.directory, &bytes)
@@ -275,64 +336,79 @@ impl Writer {
         if options.class == WriteClass::Unproven {
             active.unproven_bytes += u64::from(header.length);
         }
-        Ok(header.to_stored_segment(active.number).location)
+        let location = header.to_stored_segment(active.number).location;
+        active.unsynced_writes.push((token, location));
+        Ok(())
     }
 
-    fn append_statement(&mut self, statement: &Statement, clock_seconds: u64) -> io::Result<()> {
+    fn append_statement(
+        &mut self,
+        token: u64,
+        statement: &Statement,
+        clock_seconds: u64,
+    ) -> io::Result<()> {
         let bytes = format::encode_statement(statement, clock_seconds)?;
         self.close_deleted_file();
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Required,
+            false,
         )?;
-        let active = self.active_file.insert(active);
+        let active = self.active_files[0].insert(active);
         active.clock_seconds = clock_seconds;
-        let result = active.append_statement(&self.directory, &bytes);
+        let result = active
+            .append_statement(&self.directory, &bytes)
+            .map(|()| active.unsynced_statements.push(token));
         result.inspect_err(|_| self.close_file())
     }
 
     fn append_shard(
         &mut self,
+        token: u64,
         shard: &Shard,
         clock_seconds: u64,
         is_evictable: bool,
-    ) -> io::Result<Location> {
+    ) -> io::Result<()> {
         let bytes = shard_file::encode_record(shard, clock_seconds)?;
         self.close_long_file();
         self.close_deleted_file();
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Supplementary,
+            is_evictable,
         )?;
-        let active = self.active_file.insert(active);
+        let active = self.active_files[usize::from(is_evictable)].insert(active);
         active.clock_seconds = clock_seconds;
         active.is_evictable &= is_evictable;
-        let result = active.append_shard(&self.directory, &bytes);
+        let result = active
+            .append_shard(&self.directory, &bytes)
+            .map(|location| active.unsynced_shards.push((token, location)));
         result.inspect_err(|_| self.close_file())
     }
 
     fn close_long_file(&mut self) {
-        if self
-            .active_file
-            .as_ref()
-            .is_some_and(|active| active.length.max(active.shards_length) >= MAX_FILE_LENGTH)
-        {
+        let is_long =
+            |active: &ActiveFile| active.length.max(active.shards_length) >= MAX_FILE_LENGTH;
+        if self.iter_active().any(is_long) {
             self.close_file();
         }
     }
 
     /// A record that is appended to a deleted file can never be read.
     fn close_deleted_file(&mut self) {
-        let (directory, Some(active)) = (&self.directory, &self.active_file) else {
-            return;
-        };
-        if is_deleted(&directory.get_segment_path(active.number))
-            || active.statements.is_some()
-                && is_deleted(&directory.get_statements_path(active.number))
-            || active.shards.is_some() && is_deleted(&directory.get_shards_path(active.number))
-        {
+        let directory = &self.directory;
+        if self.iter_active().any(|active| {
+            is_deleted(&directory.get_segment_path(active.number))
+                || active.statements.is_some()
+                    && is_deleted(&directory.get_statements_path(active.number))
+                || active.shards.is_some() && is_deleted(&directory.get_shards_path(active.number))
+        }) {
             self.close_file();
         }
+    }
+
+    fn iter_active(&self) -> impl Iterator<Item = &ActiveFile> {
+        self.active_files.iter().flatten()
     }
 
     /// Returns to the quota the space of files that were deleted by hand.
@@ -346,7 +422,12 @@ impl Writer {
     }
 
     /// Takes or creates the active file, if `class` has room for `byte_count` more.
-    fn take_file(&mut self, byte_count: u64, class: WriteClass) -> io::Result<ActiveFile> {
+    fn take_file(
+        &mut self,
+        byte_count: u64,
+        class: WriteClass,
+        is_evictable: bool,
+    ) -> io::Result<ActiveFile> {
         if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > self.quota_bytes.load(Relaxed)
         {
             self.discount_deleted_files();
@@ -371,7 +452,7 @@ impl Writer {
         if is_reserved {
             return Err(io::Error::other(SpaceReserved));
         }
-        if required_bytes > quota_bytes && !self.evict_shards(required_bytes - quota_bytes) {
+        if required_bytes > quota_bytes && !self.evict_files(required_bytes - quota_bytes) {
             return Err(io::Error::new(
                 ErrorKind::QuotaExceeded,
                 format!(
@@ -379,56 +460,46 @@ impl Writer {
                 ),
             ));
         }
-        self.active_file
+        self.active_files[usize::from(is_evictable)]
             .take()
-            .map_or_else(|| self.create_file(), Ok)
+            .map_or_else(|| self.create_file(is_evictable), Ok)
     }
 
-    /// Deletes the oldest shard files if that frees `byte_count`, and returns whether it did.
-    fn evict_shards(&mut self, byte_count: u64) -> bool {
-        let active = self.active_file.iter().filter(|active| active.is_evictable);
+    /// Deletes the oldest evictable files if that frees `byte_count`, and returns whether it did.
+    fn evict_files(&mut self, byte_count: u64) -> bool {
         let closed = self.closed_files.iter().filter(|file| file.is_evictable);
-        let lengths = active
-            .map(|active| u64::from(active.shards_length))
-            .chain(closed.map(|file| file.shard_bytes));
-        if lengths.sum::<u64>() < byte_count {
+        let closed_bytes: u64 = closed.map(FileSummary::measure_usage).sum();
+        let active_bytes = self.active_files[1]
+            .as_ref()
+            .map_or(0, ActiveFile::measure_usage);
+        if closed_bytes + active_bytes < byte_count {
             return false;
         }
-        // Their answers must precede `ShardsEvicted`.
-        if !self.sync_shards() {
-            self.close_file();
-            return false;
+        if closed_bytes < byte_count {
+            // The answers to its writes must precede `Evicted`.
+            if !self.sync_writes() {
+                self.close_file();
+                return false;
+            }
+            self.finish_file(true);
         }
         let mut freed_bytes = 0;
-        let mut remove_shards = |last_file| {
-            let path = self.directory.get_shards_path(last_file);
-            self.responses.push(DiskResponse::ShardsEvicted {
-                first_file: last_file,
-                last_file,
-            });
-            self.directory.file_system.remove_file(&path).is_ok()
-        };
-        for file in self
-            .closed_files
-            .iter_mut()
-            .filter(|file| file.is_evictable && file.shard_bytes > 0)
-        {
-            if freed_bytes < byte_count && remove_shards(file.number) {
-                freed_bytes += std::mem::take(&mut file.shard_bytes);
+        self.closed_files.retain(|file| {
+            if !file.is_evictable || freed_bytes >= byte_count {
+                return true;
             }
-        }
-        if let Some(active) = self.active_file.as_mut()
-            && active.is_evictable
-            && freed_bytes < byte_count
-            && remove_shards(active.number)
-        {
-            active.shards = None;
-            freed_bytes += u64::from(std::mem::take(&mut active.shards_length));
-        }
+            self.responses.push(DiskResponse::Evicted {
+                first_file: file.number,
+                last_file: file.number,
+            });
+            let is_removed = self.directory.remove_files(file.number).is_ok();
+            freed_bytes += file.measure_usage() * u64::from(is_removed);
+            !is_removed
+        });
         freed_bytes >= byte_count
     }
 
-    fn create_file(&mut self) -> io::Result<ActiveFile> {
+    fn create_file(&mut self, is_evictable: bool) -> io::Result<ActiveFile> {
         let (number, directory) = (self.next_file_number, &self.directory);
         directory
             .file_system
@@ -437,7 +508,7 @@ impl Writer {
         directory.remove_files(number)?;
         let file = directory.create_file(&directory.get_segment_path(number))?;
         self.next_file_number += 1;
-        Ok(ActiveFile {
+        let mut active = ActiveFile {
             number,
             file,
             length: FILE_HEADER_LENGTH as u32,
@@ -448,97 +519,46 @@ impl Writer {
             has_unsynced_entries: false,
             shards: None,
             shards_length: 0,
-            is_evictable: true,
+            is_evictable,
             clock_seconds: 0,
-        })
+            unsynced_writes: Vec::new(),
+            unsynced_statements: Vec::new(),
+            unsynced_shards: Vec::new(),
+        };
+        if is_evictable
+            && let Err(error) =
+                active.append_statement(directory, &format::encode_evictable_marker()?)
+        {
+            return directory.remove_files(number).and(Err(error));
+        }
+        Ok(active)
     }
 
     /// Answers the unsynced writes, and returns false if fsync failed. The file must then be
     /// closed: the kernel may have dropped the pages, and a second fsync would report success.
     fn sync_writes(&mut self) -> bool {
-        self.sync_statements() & self.sync_segments() & self.sync_shards()
-    }
-
-    fn sync_shards(&mut self) -> bool {
-        let active = self
-            .active_file
-            .as_mut()
-            .filter(|_| !self.unsynced_shards.is_empty());
-        let Some(file) = active.and_then(|active| active.shards.as_mut()) else {
-            return true;
-        };
-        let result = file.sync().map_err(|error| self.report_error(&error));
-        for (token, location) in self.unsynced_shards.drain(..) {
-            self.responses.push(DiskResponse::ShardWritten {
-                token,
-                result: result.map(|()| location),
-            });
-        }
-        result.is_ok()
-    }
-
-    fn sync_statements(&mut self) -> bool {
-        let Some(active) = self
-            .active_file
-            .as_mut()
-            .filter(|active| active.has_unsynced_entries)
-        else {
-            return true;
-        };
-        active.has_unsynced_entries = false;
-        let result = active
-            .statements
-            .as_mut()
-            .map_or(Ok(()), |file| file.sync());
-        let number = active.number;
-        let result = result
-            .map(|()| number)
-            .map_err(|error| self.report_error(&error));
-        let tokens = self.unsynced_statements.drain(..);
-        self.responses
-            .extend(tokens.map(|token| DiskResponse::StatementWritten { token, result }));
-        result.is_ok()
-    }
-
-    fn sync_segments(&mut self) -> bool {
-        let Some(active) = self
-            .active_file
-            .as_mut()
-            .filter(|_| !self.unsynced_writes.is_empty())
-        else {
-            return true;
-        };
-        let result = active.file.sync();
-        if result.is_err() {
-            active
-                .headers
-                .truncate(active.headers.len() - self.unsynced_writes.len());
-        }
-        let result = result.map_err(|error| self.report_error(&error));
-        for (token, location) in self.unsynced_writes.drain(..) {
-            let result = result.map(|()| location);
-            self.responses.push(DiskResponse::Written { token, result });
-        }
-        result.is_ok()
-    }
-
-    fn report_error(&self, error: &io::Error) -> DiskError {
-        if error
-            .get_ref()
-            .is_some_and(|cause| cause.is::<SpaceReserved>())
-        {
-            return DiskError::Reserved;
-        }
-        tracing::warn!(directory = %self.directory.path.display(), %error, "cannot store a segment");
-        match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
-            _ => DiskError::Io,
-        }
+        let (directory, responses) = (&self.directory, &mut self.responses);
+        // Statements go first, since the receipt for a shard covers those of its manifest.
+        self.active_files
+            .iter_mut()
+            .flatten()
+            .fold(true, |is_synced, active| {
+                is_synced
+                    & active.sync_statements(directory, responses)
+                    & active.sync_segments(directory, responses)
+                    & active.sync_shards(directory, responses)
+            })
     }
 
     fn close_file(&mut self) {
         self.sync_writes();
-        if let Some(active) = self.active_file.take() {
+        self.finish_file(false);
+        self.finish_file(true);
+    }
+
+    /// Writes the index of one active file, whose writes must have been answered.
+    fn finish_file(&mut self, is_evictable: bool) {
+        if let Some(active) = self.active_files[usize::from(is_evictable)].take() {
             self.directory.write_metadata(
                 self.directory.get_index_path(active.number),
                 &format::encode_index(&active.headers),
@@ -549,7 +569,10 @@ impl Writer {
             summary.shard_bytes = active.shards_length.into();
             summary.is_evictable = active.is_evictable;
             summary.unproven_bytes = active.unproven_bytes;
-            self.closed_files.push_back(summary);
+            let index = self
+                .closed_files
+                .partition_point(|file| file.number < active.number);
+            self.closed_files.insert(index, summary);
         }
     }
 
@@ -575,37 +598,30 @@ impl Writer {
     }
 
     fn measure_unproven(&self) -> u64 {
-        let active = self.active_file.iter().map(|active| active.unproven_bytes);
+        let active = self.iter_active().map(|active| active.unproven_bytes);
         active
             .chain(self.closed_files.iter().map(|file| file.unproven_bytes))
             .sum()
     }
 
-    fn measure_shards(&self) -> u64 {
-        let active_bytes = self
-            .active_file
-            .as_ref()
-            .map_or(0, |active| active.shards_length);
-        u64::from(active_bytes)
-            + self
-                .closed_files
-                .iter()
-                .map(|file| file.shard_bytes)
-                .sum::<u64>()
-    }
-
     fn measure_usage(&self) -> u64 {
-        let active_bytes = self.active_file.as_ref().map_or(0, |active| {
-            measure_files(active.measure_length(), active.headers.len())
-        });
-        CLOCK_FILE_LENGTH as u64
-            + active_bytes
-            + self.measure_shards()
-            + self
-                .closed_files
-                .iter()
-                .map(|file| file.byte_count)
-                .sum::<u64>()
+        let active = self.iter_active().map(ActiveFile::measure_usage);
+        let closed = self.closed_files.iter().map(FileSummary::measure_usage);
+        CLOCK_FILE_LENGTH as u64 + active.chain(closed).sum::<u64>()
+    }
+}
+
+fn report_error(directory: &Directory, error: &io::Error) -> DiskError {
+    if error
+        .get_ref()
+        .is_some_and(|cause| cause.is::<SpaceReserved>())
+    {
+        return DiskError::Reserved;
+    }
+    tracing::warn!(directory = %directory.path.display(), %error, "cannot store a segment");
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+        _ => DiskError::Io,
     }
 }
 

@@ -544,7 +544,7 @@ fn shards_are_evicted_before_a_save_is_refused() {
         let is_eviction = |response| {
             matches!(
                 response,
-                DiskResponse::ShardsEvicted {
+                DiskResponse::Evicted {
                     first_file: 0,
                     last_file: 0
                 }
@@ -559,6 +559,58 @@ fn shards_are_evicted_before_a_save_is_refused() {
         [count_saves(2, false), count_saves(2, true)],
         [count_saves(0, false); 2]
     );
+}
+
+#[test]
+fn shards_and_supplementary_copies_of_any_run_are_evicted_before_a_save_is_refused() {
+    let (segments, shards) = (create_segments(40), create_shards());
+    let list_saved = |evictable_count: usize, is_restarted: bool| {
+        let directory = TempDir::new().unwrap();
+        let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(60_000));
+        let submit_write = |store: &TestStore, parts: &[Part], class| {
+            store.store.submit(DiskRequest::Write {
+                token: 1,
+                clock_seconds: 5,
+                parts: parts.to_vec(),
+                options: WriteOptions {
+                    class,
+                    ..Default::default()
+                },
+            })
+        };
+        let mut store = open_store();
+        store.write_segment(&segments[0], 5).unwrap();
+        for (shard, parts) in shards[..evictable_count].iter().zip(&segments[38..]) {
+            store.write_shard(shard).unwrap();
+            submit_write(&store, parts, WriteClass::Supplementary);
+            assert!(matches!(
+                store.responses.recv(),
+                Ok(DiskResponse::Written { result: Ok(_), .. })
+            ));
+        }
+        if is_restarted {
+            drop(store);
+            store = open_store();
+            let recovered = store.recovered.segments.iter();
+            assert_eq!(
+                recovered.filter(|segment| segment.is_evictable).count(),
+                evictable_count
+            );
+        }
+        for parts in &segments[1..38] {
+            submit_write(&store, parts, WriteClass::Required);
+        }
+        drop(store);
+        open_store().read_recovered()
+    };
+    for is_restarted in [false, true] {
+        let expected = list_saved(0, is_restarted);
+        assert!(expected.len() < 38);
+        assert!(
+            list_saved(2, is_restarted) == expected,
+            "is_restarted: {is_restarted}"
+        );
+    }
 }
 
 #[test]
@@ -670,7 +722,7 @@ fn shards_that_may_have_replaced_plain_copies_are_not_evicted() {
     let (segments, shards) = (create_segments(40), create_shards());
     let directory = TempDir::new().unwrap();
     let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
-    open_store().write_shard(&shards[0]).unwrap();
+    open_store().write_shard_with(&shards[0], false).unwrap();
     let store = open_store();
     store.write_shard_with(&shards[1], false).unwrap();
     assert!(

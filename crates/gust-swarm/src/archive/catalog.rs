@@ -1,6 +1,7 @@
 //! What the disk holds, and every change to it: writes, reads, comparison with rivals, and expiry.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{
@@ -71,6 +72,12 @@ struct PendingWrite {
     origins: Vec<Origin>,
 }
 
+impl PendingWrite {
+    fn is_evictable(&self) -> bool {
+        self.origins[0].is_evictable()
+    }
+}
+
 /// How a segment arrived, which decides who is told the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
@@ -84,6 +91,12 @@ pub enum Origin {
         class: WriteClass,
         saved_at_seconds: u64,
     },
+}
+
+impl Origin {
+    fn is_evictable(self) -> bool {
+        matches!(self, Self::Repair { class, .. } if class.is_evictable())
+    }
 }
 
 #[derive(Debug)]
@@ -138,6 +151,7 @@ impl Catalog {
             id,
             location,
             saved_at_seconds,
+            is_evictable,
         } in recovered.segments
         {
             let entry = Entry {
@@ -147,6 +161,7 @@ impl Catalog {
                 offer_from: now.instant,
                 saved_at_seconds: saved_at_seconds.unwrap_or(id.sequence),
                 is_from_publisher: false,
+                is_evictable,
             };
             catalog.index.insert_entry(channel, entry);
         }
@@ -255,10 +270,14 @@ impl Catalog {
         is_due
     }
 
-    /// Returns whether repair should download segment `id`.
-    pub fn needs_segment(&self, channel: ChannelId, id: SegmentId) -> bool {
-        self.iter_variants(channel, id.sequence)
-            .all(|held| held != id)
+    /// Returns whether repair should download segment `id`, as one of its five copies or a further one.
+    pub fn needs_segment(&self, channel: ChannelId, id: SegmentId, is_supplementary: bool) -> bool {
+        let stored = self.index.find_entry(channel, id.sequence, id.last_hash);
+        let pending = self.writes.values().filter(|write| write.id == id);
+        pending
+            .map(PendingWrite::is_evictable)
+            .chain(stored.map(|entry| entry.is_evictable))
+            .all(|is_evictable| is_evictable && !is_supplementary)
             && self.accepts_variant(channel, id, true)
     }
 
@@ -287,7 +306,9 @@ impl Catalog {
         if self.has_full_retention(now, channel, id) {
             return self.report_stored(channel, id, vec![origin]);
         }
-        if let Some(write) = self.writes.values_mut().find(|write| write.id == id) {
+        if let Some(write) = (self.writes.values_mut())
+            .find(|write| write.id == id && (origin.is_evictable() || !write.is_evictable()))
+        {
             if !write.origins.contains(&origin) {
                 write.origins.push(origin);
             }
@@ -465,19 +486,26 @@ impl Catalog {
                 self.handle_statement_written(now, token, result.ok())
             }
             DiskResponse::Read { token, result } => self.handle_read(token, result),
-            DiskResponse::ShardWritten { .. }
-            | DiskResponse::ShardRead { .. }
-            | DiskResponse::ShardsEvicted { .. } => {}
+            DiskResponse::ShardWritten { .. } | DiskResponse::ShardRead { .. } => {}
+            DiskResponse::Evicted {
+                first_file,
+                last_file,
+            } => self.remove_files(first_file..=last_file, |entry| entry.is_evictable),
             DiskResponse::Expired { last_file } => {
-                for channel in self.index.list_channels() {
-                    self.index
-                        .remove_entries(channel, |entry| entry.location.file <= last_file);
-                }
+                self.remove_files(0..=last_file, |_| true);
                 self.last_expired_file = Some(last_file);
-                self.scrubber.expire_files(last_file);
                 self.expire_statements(now.instant);
             }
         }
+    }
+
+    fn remove_files(&mut self, files: RangeInclusive<u32>, is_removed: impl Fn(&Entry) -> bool) {
+        for channel in self.index.list_channels() {
+            self.index.remove_entries(channel, |entry| {
+                files.contains(&entry.location.file) && is_removed(entry)
+            });
+        }
+        self.scrubber.expire_files(files);
     }
 
     /// Drops the statements of the deleted files, and stores those again whose segments remain.
@@ -540,6 +568,7 @@ impl Catalog {
             is_recovered: false,
             offer_from: now.instant + OFFER_DELAY,
             saved_at_seconds,
+            is_evictable: origins[0].is_evictable(),
             is_from_publisher: !origins
                 .iter()
                 .all(|origin| matches!(origin, Origin::Repair { .. })),
@@ -720,7 +749,9 @@ impl Catalog {
             .find_entry(channel, id.sequence, id.last_hash)
             .is_some_and(|entry| {
                 let age = entry.measure_age(now).max(now.instant - entry.offer_from);
-                !entry.is_recovered && age < self.settings.expiry_margin() / 2
+                !entry.is_recovered
+                    && !entry.is_evictable
+                    && age < self.settings.expiry_margin() / 2
             })
     }
 

@@ -24,7 +24,7 @@ pub enum DiskRequest {
         statement: Statement,
     },
     /// Stores a shard. Answered by `ShardWritten` once it is durable. It is limited like a
-    /// [`WriteClass::Supplementary`] segment. If it `is_evictable`, a save in this run may take its space.
+    /// [`WriteClass::Supplementary`] segment. If it `is_evictable`, a save may take its space.
     WriteShard {
         token: u64,
         clock_seconds: u64,
@@ -58,10 +58,18 @@ pub enum WriteClass {
     /// A save, or the repair of one of its five copies.
     #[default]
     Required,
-    /// A further copy. It is refused once the store's usage exceeds [`compute_shard_quota`].
+    /// A further copy. It is refused once the store's usage exceeds [`compute_shard_quota`], and a save
+    /// may take its space.
     Supplementary,
     /// An upload that anyone could have replayed. Together they get [`compute_unproven_quota`].
     Unproven,
+}
+
+impl WriteClass {
+    /// Returns whether the store may delete the record before it expires.
+    pub fn is_evictable(self) -> bool {
+        self == Self::Supplementary
+    }
 }
 
 /// What a store tells the archive.
@@ -95,8 +103,8 @@ pub enum DiskResponse {
     },
     /// Every file numbered up to `last_file` is deleted.
     Expired { last_file: u32 },
-    /// The shards in every file from `first_file` to `last_file` are deleted.
-    ShardsEvicted { first_file: u32, last_file: u32 },
+    /// The shards and supplementary copies in every file from `first_file` to `last_file` are deleted.
+    Evicted { first_file: u32, last_file: u32 },
 }
 
 /// Why a disk request failed.
@@ -134,6 +142,8 @@ pub struct StoredSegment {
     pub location: Location,
     /// [`WriteOptions::saved_at_seconds`] of its write.
     pub saved_at_seconds: Option<u64>,
+    /// [`WriteClass::is_evictable`] of its write.
+    pub is_evictable: bool,
 }
 
 /// What a store found when it opened. The default is an empty disk.

@@ -26,6 +26,8 @@ pub struct Entry {
     pub saved_at_seconds: u64,
     /// This run stored it for a publisher, so `offer_from` dates the save despite any clock step.
     pub is_from_publisher: bool,
+    /// A save may take its space, so it earns no receipt and is none of the five copies.
+    pub is_evictable: bool,
 }
 
 impl Entry {
@@ -97,8 +99,8 @@ impl Index {
     /// Adds `entry`, replacing an earlier record of the same segment.
     pub fn insert_entry(&mut self, channel: ChannelId, entry: Entry) {
         let entries = &mut self.channels.entry(channel).or_default().entries;
-        self.stored_bytes += u64::from(entry.location.length);
         match entries.binary_search_by_key(&entry.id, |entry| entry.id) {
+            Ok(index) if entry.is_evictable && !entries[index].is_evictable => return,
             Ok(index) => {
                 self.stored_bytes -= u64::from(entries[index].location.length);
                 entries[index] = entry;
@@ -108,6 +110,7 @@ impl Index {
                 entries.insert(index, entry);
             }
         }
+        self.stored_bytes += u64::from(entry.location.length);
     }
 
     /// Removes the entries of `channel` that match, and returns whether any did.

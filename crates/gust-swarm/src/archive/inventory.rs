@@ -76,6 +76,7 @@ pub(super) fn compare_inventory(
     for block in offered {
         let sequences = block.first_sequence..=get_last_sequence(block);
         let entries = catalog.index().get_range(channel, sequences.clone()).iter();
+        let entries = entries.filter(|entry| is_supplementary || !entry.is_evictable);
         let coded = coded[coded.partition_point(|id| id.sequence < block.first_sequence)..].iter();
         let mut ids: Vec<_> = (entries.map(|entry| entry.id))
             .chain(

@@ -36,10 +36,6 @@ struct Record {
 }
 
 impl Record {
-    fn measure_shard(&self) -> u64 {
-        u64::from(self.length) * u64::from(self.shard.is_some())
-    }
-
     fn measure_unproven(&self) -> u64 {
         u64::from(self.length) * u64::from(self.options.class == WriteClass::Unproven)
     }
@@ -82,6 +78,7 @@ impl MemoryStore {
                     length: parts.iter().map(measure_part).sum::<u64>() as u32,
                     parts: parts.into(),
                     options,
+                    is_evictable: options.class.is_evictable(),
                     clock_seconds,
                     ..Record::default()
                 };
@@ -183,6 +180,7 @@ impl MemoryStore {
                 id: SegmentId::from_last_header(header),
                 location: self.get_location(index),
                 saved_at_seconds: record.options.saved_at_seconds,
+                is_evictable: record.is_evictable,
             })
         });
         Recovered {
@@ -228,7 +226,7 @@ impl MemoryStore {
             return Some(record.create_response(token, Err(DiskError::Reserved)));
         }
         let excess_bytes = (self.used_bytes + length).saturating_sub(self.quota_bytes);
-        let eviction = (excess_bytes > 0).then(|| self.evict_shards(excess_bytes));
+        let eviction = (excess_bytes > 0).then(|| self.evict_records(excess_bytes));
         if let Some(None) = eviction {
             return Some(record.create_response(token, Err(DiskError::Full)));
         }
@@ -239,8 +237,8 @@ impl MemoryStore {
         eviction.flatten()
     }
 
-    /// Deletes the oldest shards after the last that is not evictable, if that frees `byte_count`.
-    fn evict_shards(&mut self, byte_count: u64) -> Option<DiskResponse> {
+    /// Deletes the oldest evictable records after the last shard that is not, if that frees `byte_count`.
+    fn evict_records(&mut self, byte_count: u64) -> Option<DiskResponse> {
         let is_pinned = |record: &Record| record.shard.is_some() && !record.is_evictable;
         let first_index = self
             .records
@@ -249,16 +247,22 @@ impl MemoryStore {
             .map_or(0, |index| index + 1);
         let mut freed_bytes = 0;
         let last_index = (first_index..self.synced_count()).find(|&index| {
-            freed_bytes += self.records[index].measure_shard();
+            let record = &self.records[index];
+            freed_bytes += u64::from(record.length) * u64::from(record.is_evictable);
             freed_bytes >= byte_count
         })?;
         for record in self.records.range_mut(first_index..=last_index) {
-            record.length *= u32::from(record.shard.take().is_none());
+            if record.is_evictable {
+                *record = Record {
+                    clock_seconds: record.clock_seconds,
+                    ..Record::default()
+                };
+            }
         }
         self.used_bytes -= freed_bytes;
         let [first_file, last_file] =
             [first_index, last_index].map(|index| self.get_location(index).file);
-        Some(DiskResponse::ShardsEvicted {
+        Some(DiskResponse::Evicted {
             first_file,
             last_file,
         })

@@ -530,7 +530,12 @@ impl Repairs {
             ..
         } = *job;
         let deadline = environment.now.instant + DOWNLOAD_TIMEOUT;
-        let is_needed = |id| environment.catalog.needs_segment(channel, id);
+        let is_supplementary = job.is_supplementary();
+        let is_needed = |id| {
+            environment
+                .catalog
+                .needs_segment(channel, id, is_supplementary)
+        };
         match job.pop_request(|id| self.is_downloading(id), is_needed) {
             Some(RepairRequest::Segment(
                 ListedSegment {

@@ -2,6 +2,7 @@
 //! record rarely comes alone, so it is followed by the rest of its file, and then the whole disk.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use gust_wire::Instant;
 
@@ -53,18 +54,18 @@ impl<T: Clone> Scrubber<T> {
         self.failed.push((location, record));
     }
 
-    pub fn expire_files(&mut self, last_file: u32) {
+    pub fn expire_files(&mut self, files: RangeInclusive<u32>) {
         // A read that overlaps the deletion of its file fails too, and is no reason to read the whole disk.
         if self
             .last_damaged_file
-            .take_if(|file| *file <= last_file)
+            .take_if(|file| files.contains(file))
             .is_some()
         {
             self.damaged_files.clear();
             self.routine = Vec::new();
         }
         for records in [&mut self.urgent, &mut self.routine, &mut self.failed] {
-            records.retain(|(location, _)| location.file > last_file);
+            records.retain(|(location, _)| !files.contains(&location.file));
         }
     }
 

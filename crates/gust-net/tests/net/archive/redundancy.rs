@@ -86,6 +86,33 @@ fn segments_without_shards_outlast_a_withholding_fifth_and_two_crashes() {
 }
 
 #[test]
+fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
+    for (has_receipt, is_home_lost) in [(false, false), (true, false), (false, true)] {
+        let mut network = VirtualNetwork::start_with_capabilities(15);
+        let (order, parts) = (network.get_order(), &sign_stream(1, SEQUENCES, 0));
+        let (holder, later_sequences) = (order[HOME_COUNT], START + 45..=START + 49);
+        network.store_parts(&order[..HOME_COUNT], parts);
+        network.run_for_seconds(15);
+        assert!(network.find_holders(SEQUENCES).contains(&holder));
+        let stored_bytes = network.get_relay(holder).archive_stats().stored_bytes;
+        if has_receipt {
+            network.store_parts(&[holder], parts);
+        }
+        network.restart_relay(holder);
+        if is_home_lost {
+            network.cut_power(order[0]);
+        }
+        network.run_for_seconds(30);
+        network.hosts[holder].disk.set_quota(stored_bytes);
+        network.store_parts(&[holder], &sign_stream(1, later_sequences.clone(), 0));
+        let is_required = has_receipt || is_home_lost;
+        let [is_kept, is_saved] = [SEQUENCES, later_sequences]
+            .map(|sequences| network.find_holders(sequences).contains(&holder));
+        assert_eq!((is_kept, is_saved), (is_required, !is_required));
+    }
+}
+
+#[test]
 fn substitute_that_follows_a_live_channel_by_repair_counts_as_a_copy() {
     let mut network = VirtualNetwork::start(20);
     let (order, parts) = (network.get_order(), sign_stream(1, START..=START + 119, 0));

@@ -1,6 +1,7 @@
 //! Stores the shards that a relay is sent, and reads them back.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, Delegated, Hash, Rejection, SecretKey, Signed};
 use gust_wire::{
@@ -197,8 +198,8 @@ impl Holder {
         }
     }
 
-    pub fn expire_files(&mut self, last_file: u32) {
-        self.scrubber.expire_files(last_file);
+    pub fn expire_files(&mut self, files: RangeInclusive<u32>) {
+        self.scrubber.expire_files(files);
     }
 
     fn start_read(

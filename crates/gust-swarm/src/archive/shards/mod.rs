@@ -192,17 +192,17 @@ impl Shards {
                     (Reader::Rebuild | Reader::Scrub, _) => {}
                 }
             }
-            DiskResponse::ShardsEvicted {
+            DiskResponse::Evicted {
                 first_file,
                 last_file,
             } => {
-                self.holder.expire_files(last_file);
+                self.holder.expire_files(first_file..=last_file);
                 environment.shards.remove_entries(|entry| {
                     (first_file..=last_file).contains(&entry.location.file)
                 });
             }
             DiskResponse::Expired { last_file } => {
-                self.holder.expire_files(last_file);
+                self.holder.expire_files(0..=last_file);
                 environment
                     .shards
                     .remove_entries(|entry| entry.location.file <= last_file);
