@@ -6,5 +6,4 @@
 - **Fix:** It is charged to the same byte rate as the repair of segments.
 - **Cost:** Shard repair is slower, and shares the rate.
 - **Test:** `shard_repair_keeps_to_the_rate_limit`.
-- **Still open:** A later run erased a home too, and measured 124 Mbit/s. By reading, an emptied home counts only the offers
-  that have arrived, so it starts at the rate for segments with under three copies although four exist.
+- **Later:** A run that erased a home too measured 124 Mbit/s; see bug-segment-repair-bursts.md.

@@ -286,13 +286,19 @@ impl Archive {
 
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, context: &mut ArchiveContext) {
-        let now = context.now.instant;
+        let (now, called_at) = (context.now.instant, self.now);
+        if self.find_resume_time().is_some_and(|due_at| now >= due_at) {
+            self.run_step(context, |protocols, environment| {
+                protocols.repairs.resume_jobs(environment);
+                protocols.shards.resume_jobs();
+            });
+        }
         if now < self.next_tick_at {
             return;
         }
         // After a pause, the parts that would complete a segment are still unread.
         let was_paused =
-            now - self.next_tick_at >= 2 * TICK_INTERVAL && now - self.now >= 2 * TICK_INTERVAL;
+            now - self.next_tick_at >= 2 * TICK_INTERVAL && now - called_at >= 2 * TICK_INTERVAL;
         self.next_tick_at = now + TICK_INTERVAL;
         self.run_step(context, |protocols, environment| {
             if !was_paused {
@@ -316,7 +322,19 @@ impl Archive {
 
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        Some(self.next_tick_at)
+        self.find_resume_time()
+            .into_iter()
+            .chain([self.next_tick_at])
+            .min()
+    }
+
+    /// Returns when a rate limit next lets repair proceed.
+    fn find_resume_time(&self) -> Option<Instant> {
+        let times = [
+            self.repair_rate.poll_timeout(),
+            self.protocols.repairs.poll_timeout(),
+        ];
+        times.into_iter().flatten().min()
     }
 
     /// Returns the next event.

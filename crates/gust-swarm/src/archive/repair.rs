@@ -79,6 +79,9 @@ struct Download {
     is_test: bool,
     priority: RepairPriority,
     saved_at_seconds: u64,
+    /// Charged at the start, since all downloads could otherwise begin within the limit and exceed it together.
+    reserved_bytes: u64,
+    received_bytes: u64,
 }
 
 impl Repairs {
@@ -132,6 +135,21 @@ impl Repairs {
         self.downloads.values().any(|download| {
             download.segment.id() == id && !self.suspects.contains_key(&download.source)
         })
+    }
+
+    /// Returns the limit for `priority`, and the bytes a second that it allows at least.
+    fn get_rate<'a>(
+        &'a mut self,
+        environment: &'a mut Environment,
+        priority: RepairPriority,
+    ) -> (&'a mut RepairRate, u64) {
+        match priority.is_urgent() {
+            true => (
+                &mut self.urgent_rate,
+                environment.budgets.get_background_downlink(),
+            ),
+            false => (environment.repair_rate, 0),
+        }
     }
 
     fn find_job(&mut self, connection: ConnectionId, channel: ChannelId) -> Option<&mut Job> {
@@ -276,12 +294,15 @@ impl Repairs {
             return Ok(());
         };
         let byte_count = measure_part(&part);
-        if download.priority.is_urgent() {
-            let bytes_per_second = environment.budgets.get_background_downlink();
-            self.urgent_rate
-                .charge_bytes(now, byte_count, bytes_per_second);
-        } else {
-            environment.repair_rate.charge_bytes(now, byte_count, 0);
+        let charged_bytes = download.reserved_bytes.max(download.received_bytes);
+        download.received_bytes += byte_count;
+        let (rate, min_bytes_per_second) = self.get_rate(environment, download.priority);
+        if download.received_bytes > charged_bytes {
+            rate.charge_bytes(
+                now,
+                download.received_bytes - charged_bytes,
+                min_bytes_per_second,
+            );
         }
         download.deadline += compute_transfer_time(byte_count, MIN_DOWNLOAD_BYTES_PER_SECOND);
         match download.segment.push_part(&mut download.verifier, part) {
@@ -330,7 +351,17 @@ impl Repairs {
             .record_download(environment.now.instant, channel);
         for job in self.jobs.iter_mut().filter(|job| job.channel == channel) {
             job.mark_stored(download.segment.id().sequence);
+            if job.connection == download.connection {
+                job.segment_bytes = Some(download.received_bytes);
+            }
         }
+        let (rate, min_bytes_per_second) = self.get_rate(environment, download.priority);
+        rate.refund_bytes(
+            download
+                .reserved_bytes
+                .saturating_sub(download.received_bytes),
+            min_bytes_per_second,
+        );
     }
 
     pub fn handle_not_held(
@@ -358,6 +389,19 @@ impl Repairs {
     /// Returns the next channel of which a relay failed a test.
     pub fn poll_failed_channel(&mut self) -> Option<ChannelId> {
         self.failed_channels.pop()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.urgent_rate.poll_timeout()
+    }
+
+    /// Starts the downloads that waited for a rate limit.
+    pub fn resume_jobs(&mut self, environment: &mut Environment) {
+        self.urgent_rate.handle_timeout(environment.now.instant);
+        environment
+            .repair_rate
+            .handle_timeout(environment.now.instant);
+        self.advance_jobs(environment);
     }
 
     pub fn handle_tick(&mut self, environment: &mut Environment) {
@@ -448,11 +492,17 @@ impl Repairs {
             is_test: true,
             priority: RepairPriority::Normal,
             saved_at_seconds: id.sequence,
+            reserved_bytes: 0,
+            received_bytes: 0,
         };
         self.start_download(environment.outbox, download);
     }
 
     fn fail_download(&mut self, now: Instant, download: &Download) {
+        // A source that sends nothing must not keep reserving the rate.
+        if let Some(job) = self.find_job(download.connection, download.channel) {
+            job.segment_bytes = None;
+        }
         self.suspects
             .insert(download.source, now + SUSPICION_DURATION);
         if let Some(test) = self
@@ -467,13 +517,8 @@ impl Repairs {
 
     /// Starts requests, the most urgent first, until the limits are reached or no job can proceed.
     fn advance_jobs(&mut self, environment: &mut Environment) {
-        let now = environment.now.instant;
         for priority in RepairPriority::ALL {
-            let rate = match priority.is_urgent() {
-                true => &self.urgent_rate,
-                false => &*environment.repair_rate,
-            };
-            if !rate.is_exhausted(now) && environment.catalog.accepts_repair(now) {
+            if environment.catalog.accepts_repair(environment.now.instant) {
                 self.rotate_jobs(environment, priority);
             }
         }
@@ -481,8 +526,9 @@ impl Repairs {
 
     /// Gives each job of at least `priority` a turn, for as long as one can proceed.
     fn rotate_jobs(&mut self, environment: &mut Environment, priority: RepairPriority) {
-        let mut blocked_count = 0;
+        let (now, mut blocked_count) = (environment.now.instant, 0);
         while self.downloads.len() < MAX_DOWNLOADS
+            && !self.get_rate(environment, priority).0.is_exhausted(now)
             && blocked_count < self.jobs.len()
             && let Some(mut job) = self.jobs.pop_front()
         {
@@ -492,11 +538,15 @@ impl Repairs {
             if job.listing.is_some()
                 || job.get_priority() > Some(priority)
                 || self.is_source_saturated(job.source)
+                || job.segment_bytes.is_none()
+                    && self.downloads.values().any(|download| {
+                        download.connection == job.connection && download.channel == job.channel
+                    })
                 || job.is_waiting(|id| self.is_downloading(id))
             {
                 blocked_count += 1;
             } else if environment.budgets.try_acquire(
-                environment.now.instant,
+                now,
                 WorkClass::Repair,
                 SEGMENT_OPERATION_COUNT,
             ) {
@@ -556,7 +606,15 @@ impl Repairs {
                     is_test: false,
                     priority,
                     saved_at_seconds,
+                    reserved_bytes: job.segment_bytes.unwrap_or(0),
+                    received_bytes: 0,
                 };
+                let (rate, min_bytes_per_second) = self.get_rate(environment, priority);
+                rate.charge_bytes(
+                    download.started_at,
+                    download.reserved_bytes,
+                    min_bytes_per_second,
+                );
                 self.start_download(environment.outbox, download);
             }
             Some(RepairRequest::Listing(block)) => {

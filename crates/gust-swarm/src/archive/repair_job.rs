@@ -30,6 +30,8 @@ pub(super) struct Job {
     pub channel: ChannelId,
     /// The block whose listing is awaited, and the deadline.
     pub listing: Option<(InventoryBlock, Instant)>,
+    /// The length of the latest download, which is expected of the next.
+    pub segment_bytes: Option<u64>,
     is_supplementary: bool,
     created_at: Instant,
     /// Orders urgent work differently on each relay, so that they do not all lack the same segments.
@@ -89,6 +91,7 @@ impl Job {
             source,
             channel,
             listing: None,
+            segment_bytes: None,
             is_supplementary: false,
             created_at: now,
             order_seed,

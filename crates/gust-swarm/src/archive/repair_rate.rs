@@ -11,6 +11,9 @@ pub struct RepairRate {
     bytes_per_second: u64,
     /// When the bytes received so far conform to the rate.
     limited_until: Instant,
+    /// The limit has been exhausted since `resumed_at`.
+    is_paused: bool,
+    resumed_at: Instant,
 }
 
 impl RepairRate {
@@ -18,6 +21,8 @@ impl RepairRate {
         Self {
             bytes_per_second: bytes_per_second.max(1),
             limited_until: Instant::default(),
+            is_paused: false,
+            resumed_at: Instant::default(),
         }
     }
 
@@ -27,9 +32,27 @@ impl RepairRate {
 
     /// Charges `byte_count` at the configured rate, or at `min_bytes_per_second` if that is higher.
     pub fn charge_bytes(&mut self, now: Instant, byte_count: u64, min_bytes_per_second: u64) {
-        // Unused time carries over for one tick, which is how often a limited repair resumes.
-        self.limited_until = self.limited_until.max(now - TICK_INTERVAL)
+        // Unused time carries over only if the timer was late, so that repair starts with no burst.
+        let carry_over = TICK_INTERVAL * u32::from(now == self.resumed_at);
+        self.limited_until = self.limited_until.max(now - carry_over)
             + compute_transfer_time(byte_count, self.bytes_per_second.max(min_bytes_per_second));
+        self.is_paused |= self.is_exhausted(now);
+    }
+
+    /// Takes back a charge for `byte_count` that never arrived.
+    pub fn refund_bytes(&mut self, byte_count: u64, min_bytes_per_second: u64) {
+        self.limited_until = self.limited_until
+            - compute_transfer_time(byte_count, self.bytes_per_second.max(min_bytes_per_second));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.is_paused.then_some(self.limited_until)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.is_paused && !self.is_exhausted(now) {
+            (self.is_paused, self.resumed_at) = (false, now);
+        }
     }
 }
 

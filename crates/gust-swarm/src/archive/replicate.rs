@@ -34,6 +34,8 @@ const MAX_LAGGING_COUNT: usize = HOME_COUNT - 1;
 /// In a network with shards, a segment gets supplementary copies once it is this old. Spreading
 /// normally takes 25 s.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(55);
+/// A publisher keeps what it has yet to spread, but may be dead once nothing new has been offered for this long.
+const PUBLISHER_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(super) struct Replication {
@@ -384,9 +386,11 @@ impl Replication {
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
-            let has_shards = environment.control.records().roster().len() >= SHARD_COUNT;
-            round.offer.blocks =
-                summarize_channel(environment, channel, SPREAD_TIMEOUT * u32::from(has_shards));
+            round.offer.blocks = summarize_channel(
+                environment,
+                channel,
+                compute_supplementary_delay(environment, channel),
+            );
             round.offer.audit = None;
             if round
                 .offer
@@ -399,6 +403,21 @@ impl Replication {
         }
         state.round = None;
     }
+}
+
+/// Returns how long the segments of `channel` wait for shards before they get supplementary copies.
+fn compute_supplementary_delay(environment: &Environment, channel: ChannelId) -> Duration {
+    let now = environment.now.instant;
+    let entries = environment.catalog.index().get_entries(channel).iter();
+    let latest = entries
+        .filter(|entry| entry.id.is_complete)
+        .max_by_key(|entry| entry.offer_from);
+    let is_publisher_idle = !environment.budgets.is_recovering(now)
+        && latest.is_some_and(|entry| {
+            entry.is_from_publisher && now >= entry.offer_from + PUBLISHER_IDLE_TIMEOUT
+        });
+    let has_shards = environment.control.records().roster().len() >= SHARD_COUNT;
+    SPREAD_TIMEOUT * u32::from(has_shards && !is_publisher_idle)
 }
 
 /// Returns the inventory of the statements of `channel`, and of the segments stored `delay` ago or earlier.

@@ -23,7 +23,14 @@ define_messages! {
         /// Between relays: asks which shard the receiver holds of each block, named by first sequence and hash.
         List { channel: ChannelId, blocks: Vec<(u64, Hash)> } = 5,
         /// Answers `List` in the same order, and says whether the relay would store another shard.
-        Listing { channel: ChannelId, indices: Vec<Option<u8>>, has_capacity: bool } = 6,
+        Listing {
+            channel: ChannelId,
+            indices: Vec<Option<u8>>,
+            has_capacity: bool,
+            /// The relay's plain copies: the first sequence and the mask of each inventory block.
+            #[serde(default, deserialize_with = "crate::decode_appended")]
+            plain_masks: Option<Vec<(u64, u64)>>,
+        } = 6,
         // Version 0.5.0 used number 7.
     }
 }

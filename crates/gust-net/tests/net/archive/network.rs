@@ -70,6 +70,11 @@ pub fn sign_stream(serial: u64, sequences: RangeInclusive<u64>, variant: u32) ->
 
 /// Signs a broadcast of `segment_count` segments of 250 KB that ends at [`START`].
 pub fn sign_large_stream(segment_count: u64) -> Vec<Part> {
+    sign_sized_stream(segment_count, 5)
+}
+
+/// The same with `part_count` parts of 50 KB in each segment.
+pub fn sign_sized_stream(segment_count: u64, part_count: u64) -> Vec<Part> {
     let first_sequence = START + 1 - segment_count;
     let key = create_session_key(&derive_key("channel", 0), 1, first_sequence..=START);
     let broadcast = gust_log::BroadcastId {
@@ -78,10 +83,10 @@ pub fn sign_large_stream(segment_count: u64) -> Vec<Part> {
     };
     let mut writer = gust_log::LogWriter::new(broadcast, None);
     let payload = gust_log::Payload::new(vec![7; 50_000]);
-    let drafts = (0..5 * segment_count).map(|index| gust_log::PartDraft {
+    let drafts = (0..part_count * segment_count).map(|index| gust_log::PartDraft {
         payload: payload.clone(),
         flags: gust_log::PartFlags {
-            is_last: index % 5 == 4,
+            is_last: index % part_count == part_count - 1,
             ..Default::default()
         },
         ..Default::default()

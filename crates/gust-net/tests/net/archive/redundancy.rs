@@ -3,12 +3,12 @@
 use std::ops::RangeInclusive;
 
 use gust_log::HOME_COUNT;
-use gust_viewer::fetch::FetchItem;
+use gust_viewer::fetch::{FetchItem, MissingReason};
 use gust_wire::{ArchiveMessage, Listing, Message};
 
 use super::network::{
-    START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_seal, sign_stream,
-    sign_vouches,
+    START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_seal,
+    sign_sized_stream, sign_stream, sign_vouches,
 };
 use super::repair::withhold_segments;
 
@@ -171,6 +171,62 @@ fn segments_with_under_three_copies_are_repaired_first_and_beyond_the_rate_limit
 }
 
 #[test]
+fn repair_of_large_segments_keeps_to_the_rate_limit_in_any_five_seconds() {
+    let mut network = VirtualNetwork::start(5);
+    network.store_parts(&[0, 1, 2, 3], &sign_sized_stream(30, 94));
+    let mut samples = vec![0; 5];
+    for _ in 0..25 {
+        network.run_for_seconds(1);
+        samples.push(network.get_relay(4).archive_stats().stored_bytes);
+    }
+    assert_eq!(network.get_relay(4).archive_stats().segment_count, 30);
+    let peak_bytes = samples.windows(6).map(|window| window[5] - window[0]).max();
+    assert!(
+        peak_bytes <= Some(5 * 12_500_000 + 4_750_000),
+        "{peak_bytes:?}"
+    );
+}
+
+#[test]
+fn last_segments_of_a_dead_publisher_get_further_copies_within_20_seconds() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let (order, sequences) = (network.get_order(), START + 4..=START + 33);
+    let parts = sign_stream(1, sequences.clone(), 0);
+    for segment in parts.chunks(5) {
+        network.store_parts(&order[..HOME_COUNT], segment);
+        network.run_for_seconds(1);
+    }
+    assert_eq!(
+        network.find_holders(START + 4..=START + 4),
+        order[..HOME_COUNT]
+    );
+    for &index in &order[2..8] {
+        withhold_segments(&mut network, index);
+    }
+    network.run_for_seconds(19);
+    order[..2]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    assert_eq!(collect_parts(&network.fetch_range(sequences)), parts);
+}
+
+#[test]
+fn colluders_that_pass_every_audit_and_withhold_later_cause_no_loss() {
+    let mut network = VirtualNetwork::start_with_capabilities(23);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    let (colluders, honest) = order.split_at(4);
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    for indices in honest[..10].chunks(2) {
+        network.run_for_seconds(30);
+        indices.iter().for_each(|&index| network.cut_power(index));
+    }
+    for &index in colluders {
+        withhold_segments(&mut network, index);
+    }
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+#[test]
 fn listing_of_an_emptied_relay_shows_no_absence_until_it_is_refilled() {
     let mut network = VirtualNetwork::start(4);
     let sequences = START - 1199..=START;
@@ -250,8 +306,7 @@ fn stolen_key_cannot_exclude_a_vouched_segment_of_the_same_key() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_new_segments_outlast_three_withholding_homes_and_two_crashes() {
+fn fetch_reports_new_segments_unreachable_until_one_of_two_crashed_honest_homes_returns() {
     let mut network = VirtualNetwork::start_with_capabilities(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
@@ -263,22 +318,30 @@ fn known_issue_new_segments_outlast_three_withholding_homes_and_two_crashes() {
         .iter()
         .for_each(|&index| network.cut_power(index));
     let items = network.fetch_range(SEQUENCES);
-    let is_segment = |item: &FetchItem| matches!(item, FetchItem::Segment(_));
-    assert!(items.iter().all(is_segment), "known issue: {items:?}");
+    assert!(
+        matches!(&items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unreachable),
+        "{items:?}"
+    );
+    network.start_relay(order[0]);
+    network.run_for_seconds(5);
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_unvouched_segment_is_stored_beside_a_thiefs_variants() {
+fn thief_who_fills_the_slots_of_a_sequence_is_exposed_and_only_delays_the_save() {
     let mut network = VirtualNetwork::start(1);
-    let mut count_stored = |variant| {
+    for variant in 1..=8 {
         network.store_parts(&[0], &sign_stream(1, START..=START, variant));
-        network.get_relay(0).archive_stats().segment_count
+    }
+    let is_saved = |network: &mut VirtualNetwork| {
+        let replies = network.store_parts(&[0], &sign_stream(1, START..=START, 0));
+        replies
+            .iter()
+            .any(|reply| matches!(reply, Message::Archive(ArchiveMessage::Receipt(_))))
     };
-    let thief_count = (1..=8).map(&mut count_stored).max().unwrap();
-    assert!(thief_count > 0);
-    assert!(
-        count_stored(0) > thief_count,
-        "known issue: the slots are full"
-    );
+    assert!(!is_saved(&mut network));
+    assert!(network.get_relay(0).records().is_compromised(get_channel()));
+    network.revoke_keys(2);
+    network.send_messages(0, sign_vouches(2, &sign_stream(1, START..=START, 0)));
+    assert!(is_saved(&mut network));
 }

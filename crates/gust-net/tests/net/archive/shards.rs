@@ -223,6 +223,24 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
 }
 
 #[test]
+fn segments_of_which_only_shards_remain_get_five_plain_copies_again() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let (parts, order) = (spread_stream(&mut network), network.get_order());
+    order[..HOME_COUNT]
+        .iter()
+        .for_each(|&index| network.replace_disk(index));
+    network.run_for_seconds(80);
+    let holders = network.find_holders(SEQUENCES);
+    assert!(holders.starts_with(&order[..HOME_COUNT]), "{holders:?}");
+    assert_eq!(holders.len(), HOME_COUNT + 1);
+    for indices in order[..24].chunks(2) {
+        indices.iter().for_each(|&index| network.cut_power(index));
+        network.run_for_seconds(30);
+    }
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+#[test]
 fn lost_shards_go_to_the_domains_that_hold_the_fewest() {
     const LARGE_DOMAIN: usize = 19;
     let mut network = VirtualNetwork::start(0);

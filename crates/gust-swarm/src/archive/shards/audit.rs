@@ -5,15 +5,17 @@
 //! believes another, so one honest holder is enough.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, Hash};
 use gust_wire::{
-    Block, ConnectionId, DATA_SHARD_COUNT, Instant, MAX_MISSING_SHARD_COUNT,
+    Block, ConnectionId, DATA_SHARD_COUNT, Instant, MAX_INVENTORY_BLOCKS, MAX_MISSING_SHARD_COUNT,
     MAX_SHARD_LISTING_LENGTH, SHARD_CANDIDATE_COUNT, SHARD_COUNT, Shard, ShardMessage,
 };
 
 use super::links::{Links, list_candidates};
+use super::restore::Restorer;
 use crate::WorkClass;
 use crate::archive::environment::Environment;
 use crate::archive::placement::MAX_ORDER_LENGTH;
@@ -26,6 +28,8 @@ const SAMPLE_LENGTH: usize = 4;
 /// Channels that one relay audits at once, and blocks that it repairs at once.
 const MAX_AUDIT_COUNT: usize = 32;
 const MAX_REPAIR_COUNT: usize = 4;
+/// A relay that hears from under half of the holders is probably cut off itself.
+const MIN_ANSWER_COUNT: usize = SHARD_COUNT / 2;
 /// A handshake and a listing, in operations of the budget.
 const OPERATIONS_PER_RELAY: u64 = 10;
 
@@ -62,6 +66,7 @@ struct Query {
 struct Answer {
     indices: Vec<Option<u8>>,
     has_capacity: bool,
+    plain_masks: Vec<(u64, u64)>,
 }
 
 #[derive(Debug)]
@@ -82,7 +87,12 @@ impl Auditor {
     }
 
     /// Starts to audit the channels in which it is this relay's turn, and advances the other audits.
-    pub fn handle_tick(&mut self, environment: &mut Environment, links: &mut Links) {
+    pub fn handle_tick(
+        &mut self,
+        environment: &mut Environment,
+        links: &mut Links,
+        restorer: &mut Restorer,
+    ) {
         let (now, now_seconds) = (environment.now.instant, environment.now.unix_ms / 1000);
         let previous_seconds = std::mem::replace(&mut self.ticked_at_seconds, now_seconds);
         // A relay that is late itself would take the others for lost.
@@ -122,7 +132,10 @@ impl Auditor {
                 {
                     audit.extra_rank_count = silent_count.min(spare_count);
                     audit.blocks.extend(query.blocks);
-                } else {
+                } else if query.relays.len() - silent_count >= MIN_ANSWER_COUNT {
+                    let answers = query.relays.iter().flat_map(|(_, answer)| answer);
+                    let plain_masks = answers.flat_map(|answer| answer.plain_masks.iter().copied());
+                    restorer.plan_restoration(environment, channel, plain_masks);
                     let repairs = query.plan_repairs(
                         environment,
                         channel,
@@ -151,6 +164,7 @@ impl Auditor {
         channel: ChannelId,
         indices: Vec<Option<u8>>,
         has_capacity: bool,
+        plain_masks: &[(u64, u64)],
     ) {
         if let Some(query) = self
             .audits
@@ -162,6 +176,11 @@ impl Auditor {
             query.relays[index].1 = Some(Answer {
                 indices,
                 has_capacity,
+                plain_masks: plain_masks
+                    .iter()
+                    .copied()
+                    .take(MAX_INVENTORY_BLOCKS)
+                    .collect(),
             });
         }
     }
@@ -309,12 +328,11 @@ impl Query {
                 recipients,
             })
         };
-        // A relay that hears from under half of the holders is probably cut off itself.
-        let blocks = self
-            .blocks
+        self.blocks
             .iter()
-            .filter(|_| answers.clone().count() >= SHARD_COUNT / 2);
-        blocks.enumerate().filter_map(plan_repair).collect()
+            .enumerate()
+            .filter_map(plan_repair)
+            .collect()
     }
 }
 
@@ -329,10 +347,15 @@ fn is_turn(environment: &Environment, channel: ChannelId, previous_seconds: u64)
         && oldest.is_some_and(|entry| u64::from(entry.summary.index) == round % SHARD_COUNT as u64)
 }
 
+/// Returns the last sequences that a block can have to be worth a repair.
+pub fn compute_repaired_range(environment: &Environment) -> RangeInclusive<u64> {
+    let newest_sequence = (environment.now.unix_ms / 1000).saturating_sub(MIN_AGE.as_secs());
+    environment.catalog.compute_retained_from(environment.now)..=newest_sequence
+}
+
 /// Returns the blocks that are worth a repair, in random order except that the oldest is last.
 fn list_blocks(environment: &mut Environment, channel: ChannelId) -> Vec<(u64, Hash)> {
-    let newest_sequence = (environment.now.unix_ms / 1000).saturating_sub(MIN_AGE.as_secs());
-    let retained = environment.catalog.compute_retained_from(environment.now)..=newest_sequence;
+    let retained = compute_repaired_range(environment);
     let entries = environment.shards.get_entries(channel, 0).iter().rev();
     let mut blocks: Vec<_> = entries
         .filter(|entry| retained.contains(entry.summary.content.sequences().end()))

@@ -9,6 +9,7 @@ use gust_wire::{
     Shard, ShardMessage, ShardReceipt, ShardSummary,
 };
 
+use super::audit::compute_repaired_range;
 use super::index::ShardEntry;
 use crate::archive::disk_queue::DiskClass;
 use crate::archive::environment::Environment;
@@ -106,6 +107,16 @@ impl Holder {
             return Ok(Some(Vec::new()));
         }
         shard.verify(environment.control.network_id())?;
+        if is_from_relay
+            && sender.is_some()
+            && compute_repaired_range(environment).contains(summary.content.sequences().end())
+        {
+            environment.repair_rate.charge_bytes(
+                environment.now.instant,
+                shard.data.len() as u64,
+                0,
+            );
+        }
         // They are written first, so the receipt covers them.
         for statement in shard
             .manifest
@@ -271,7 +282,7 @@ pub fn is_acceptable(environment: &mut Environment, manifest: &Delegated<BlockMa
 }
 
 /// Returns whether a relay of version 0.5.0 may hold `channel`. It deletes plain copies once their shards have receipts.
-fn may_release_copies(environment: &mut Environment, channel: ChannelId) -> bool {
+pub fn may_release_copies(environment: &mut Environment, channel: ChannelId) -> bool {
     let later_type = Message::from(ArchiveMessage::Expedite).message_type();
     let roster = environment.control.records().roster();
     let order = environment

@@ -1,6 +1,6 @@
 //! Wide storage: a relay as the spreader of a publisher's blocks, and as the holder of one shard of each.
 //!
-//! [`Shards`] only routes between `holder`, `spread`, `rebuild` and `audit`.
+//! [`Shards`] only routes between `holder`, `spread`, `rebuild`, `restore` and `audit`.
 
 mod audit;
 mod block_reader;
@@ -8,6 +8,7 @@ mod holder;
 mod index;
 mod links;
 mod rebuild;
+mod restore;
 mod spread;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ use self::holder::{Holder, Reader};
 pub use self::index::{ShardEntry, ShardIndex};
 use self::links::Links;
 use self::rebuild::{Progress, Rebuilder};
+use self::restore::{Restorer, list_plain_masks};
 use self::spread::Spreader;
 use super::environment::Environment;
 use super::{ArchiveSettings, DiskResponse};
@@ -50,6 +52,7 @@ pub struct Shards {
     next_read_token: u64,
     rebuilder: Rebuilder,
     auditor: Auditor,
+    restorer: Restorer,
     /// Each with the blocks that have failed it.
     requests: Vec<(SegmentRequest, Vec<Hash>)>,
     /// Something has happened that a job may be waiting for.
@@ -65,6 +68,7 @@ impl Shards {
             next_read_token: 0,
             rebuilder: Rebuilder::default(),
             auditor: Auditor::default(),
+            restorer: Restorer::default(),
             requests: Vec::new(),
             has_changed: false,
         }
@@ -137,6 +141,7 @@ impl Shards {
                         })
                         .collect(),
                     has_capacity: self.holder.has_capacity(environment),
+                    plain_masks: list_plain_masks(environment, channel),
                 };
                 environment.outbox.send_control(connection, listing);
             }
@@ -145,9 +150,14 @@ impl Shards {
                 channel,
                 indices,
                 has_capacity,
-            } => self
-                .auditor
-                .handle_listing(connection, channel, indices, has_capacity),
+                plain_masks,
+            } => self.auditor.handle_listing(
+                connection,
+                channel,
+                indices,
+                has_capacity,
+                &plain_masks.unwrap_or_default(),
+            ),
         }
         Ok(())
     }
@@ -214,10 +224,16 @@ impl Shards {
         None
     }
 
+    /// Lets the repairs proceed that waited for the rate limit.
+    pub fn resume_jobs(&mut self) {
+        self.has_changed = true;
+    }
+
     pub fn handle_tick(&mut self, environment: &mut Environment) {
         self.has_changed = true;
         self.holder.scrub_shards(environment);
-        self.auditor.handle_tick(environment, &mut self.links);
+        self.auditor
+            .handle_tick(environment, &mut self.links, &mut self.restorer);
         self.links.close_idle(environment, |connection| {
             self.spreader.is_awaiting(connection)
                 || self.rebuilder.is_awaiting(connection)
@@ -250,10 +266,13 @@ impl Shards {
         self.rebuilder.advance_jobs(environment, &mut self.links);
         for (request, mut excluded) in std::mem::take(&mut self.requests) {
             let segment = (request.channel, request.id);
-            match self
-                .rebuilder
-                .poll_segment(environment, &mut self.holder, segment, &mut excluded)
-            {
+            match self.rebuilder.poll_segment(
+                environment,
+                &mut self.holder,
+                segment,
+                &mut excluded,
+                WorkClass::Read,
+            ) {
                 Progress::Done(parts) => finished.push((request, parts)),
                 Progress::Pending
                     if environment.now.instant - request.started_at < REQUEST_TIMEOUT =>
@@ -278,6 +297,8 @@ impl Shards {
                 .finish_repair(environment, &mut self.links, hash, block);
             self.has_changed = true;
         }
+        self.restorer
+            .advance_jobs(environment, &mut self.holder, &mut self.rebuilder);
         // Sends the first requests of the jobs that have just started.
         self.rebuilder.advance_jobs(environment, &mut self.links);
         finished

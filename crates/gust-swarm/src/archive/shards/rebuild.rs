@@ -112,11 +112,12 @@ impl Rebuilder {
         holder: &mut Holder,
         (channel, id): (ChannelId, SegmentId),
         excluded: &mut Vec<Hash>,
+        class: WorkClass,
     ) -> Progress<Vec<Part>> {
         while let Some(stripes) = environment.shards.find_stripes(channel, id, excluded) {
             let (mut blocks, mut is_pending) = (Vec::new(), false);
             for &stripe in &stripes {
-                match self.poll_block(environment, holder, (channel, stripe), WorkClass::Read) {
+                match self.poll_block(environment, holder, (channel, stripe), class) {
                     Progress::Done(block) => blocks.push(block),
                     Progress::Pending => is_pending = true,
                     Progress::Failed => {}
