@@ -30,7 +30,7 @@ pub struct VouchArgs {
     network: NetworkOption,
     #[command(flatten)]
     state_directory: StateDirectoryOption,
-    /// Vouch for this recording instead of the encoder's record, and add the vouches to the file. Check that all of it is yours, with `gust verify --review`: a vouch cannot be withdrawn
+    /// Vouch for this recording instead of the encoder's record, and add the vouches to the file. Check that all of it is yours, with `gust verify --review`: the identity key's vouch cannot be withdrawn
     #[arg(long, value_name = "FILE")]
     recording: Option<PathBuf>,
     /// First sequence to vouch for

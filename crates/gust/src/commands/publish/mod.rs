@@ -86,7 +86,7 @@ pub struct PublishArgs {
     /// Directory for the high-water mark and unsaved segments [default: ~/.local/state/gust]
     #[arg(long, env = "GUST_STATE_DIRECTORY", value_name = "DIR")]
     state_directory: Option<PathBuf>,
-    /// Limit on unsaved segments, in MiB. Input is paused at the limit
+    /// Limit on unsaved segments, in MiB. At the limit input is paused, or the oldest are dropped if the reachable relays cannot save them
     #[arg(long, default_value_t = DEFAULT_MAX_SPOOL_BYTES >> 20, value_name = "MIB", value_parser = value_parser!(u64).range(16..=1 << 16))]
     spool_mib: u64,
     /// Also write the whole broadcast to this new file, as a signed recording
