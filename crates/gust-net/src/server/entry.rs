@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use gust_wire::{ConnectionId, Priority};
+use gust_wire::{ConnectionId, LiveMessage, Message, Priority, SubscriptionMode};
 use mio::net::TcpStream;
 
 use super::memory_budget::MemoryCharge;
@@ -67,7 +67,7 @@ pub(super) enum WriteQueue {
 
 impl Entry {
     pub fn new(id: ConnectionId, connection: Box<Connection>, now: Instant) -> Self {
-        let is_dialled = id.0.is_multiple_of(2);
+        let is_dialled = is_dialled(id);
         let (read_state, peer_kind) = match is_dialled {
             true => (ReadState::Idle, PeerKind::PriorityClient),
             false => (ReadState::Accepted, PeerKind::Client),
@@ -99,6 +99,22 @@ impl Entry {
             && !self.media_times.is_some_and(|(_, time)| is_recent(time));
     }
 
+    /// Ends a claim to priority if `messages` ask for live media, as no publisher or command does.
+    pub fn check_priority_claim(&mut self, messages: &[Message]) {
+        let is_media_request = |message: &Message| match message {
+            Message::Live(LiveMessage::Subscribe(subscription)) => {
+                subscription.mode == SubscriptionMode::Push
+            }
+            message => matches!(message, Message::Live(LiveMessage::GetParts { .. })),
+        };
+        if self.peer_kind == PeerKind::PriorityClient
+            && !is_dialled(self.id)
+            && messages.iter().any(is_media_request)
+        {
+            self.peer_kind = PeerKind::Client;
+        }
+    }
+
     pub fn record_read(&mut self, now: Instant) {
         self.last_read_time = now;
     }
@@ -122,5 +138,41 @@ impl Entry {
             Priority::Control if self.is_newcomer => Some(WriteQueue::Newcomer),
             priority => Some(WriteQueue::Established(priority)),
         }
+    }
+}
+
+fn is_dialled(id: ConnectionId) -> bool {
+    id.0.is_multiple_of(2)
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_wire::{Start, Subscription};
+
+    use super::*;
+
+    #[test]
+    fn claim_to_priority_ends_with_a_request_for_live_media() {
+        let is_newcomer = |id, mode| {
+            let (now, connection) = (Instant::now(), Connection::accept(None, true).unwrap());
+            let mut entry = Entry::new(ConnectionId(id), Box::new(connection), now);
+            entry.peer_kind = PeerKind::PriorityClient;
+            let subscription = Subscription {
+                channel: gust_log::ChannelId([0; 32]),
+                mode,
+                start: Start::Keyframe,
+                is_insisting: false,
+                is_browser: false,
+            };
+            entry.check_priority_claim(&[LiveMessage::Subscribe(subscription).into()]);
+            entry.update_newcomer_status(now);
+            entry.is_newcomer
+        };
+        assert!(is_newcomer(1, SubscriptionMode::Push));
+        assert!(
+            !is_newcomer(1, SubscriptionMode::Headers),
+            "a publisher's probe"
+        );
+        assert!(!is_newcomer(2, SubscriptionMode::Push), "a dialled link");
     }
 }

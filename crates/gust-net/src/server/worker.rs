@@ -536,6 +536,7 @@ impl Worker {
             ));
         }
         let message_count = messages.len();
+        entry.check_priority_claim(messages);
         let is_newcomer = entry.is_newcomer;
         self.events.extend(messages.drain(..).map(|message| {
             (
@@ -548,7 +549,8 @@ impl Worker {
         }));
 
         if let Err(error) = &result
-            && let Some(alert) = connection.take_alert(error)
+            && let Some(alert) = entry.connection.take_alert(error)
+            && let Some(stream) = &mut entry.stream
         {
             // The connection ends whether or not the alert is written.
             let _ = stream.write(&alert);

@@ -17,8 +17,12 @@ use super::environment::{ArchiveEvent, Environment};
 
 /// The 20 ranks of a wide search, and the pointers of one listing.
 const MAX_TUNNELS_PER_CLIENT: usize = 36;
-/// Each tunnel is an outbound connection. No more are opened in a second either.
+/// Each tunnel is an outbound connection. At most twice as many are opened in a second.
 const MAX_TUNNELS: usize = 256;
+/// The first dials of each client that may use [`Proxy::reserve_budget`].
+const RESERVED_DIAL_COUNT: u64 = 8;
+/// More than an honest holder leaves unacknowledged: its window of 8 MiB and the largest segment.
+const MAX_TUNNEL_BYTES: u64 = 28 << 20;
 /// A tunnel whose client sends nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A tunnel whose holder owes a listing and sends nothing for this long is closed, just before the
@@ -37,6 +41,9 @@ pub(super) struct Proxy {
     keys: BTreeMap<ConnectionId, TunnelKey>,
     unacknowledged_bytes: u64,
     dial_budget: TokenBucket,
+    /// For when `dial_budget` is empty. The more a client has dialled, the more it must leave of this.
+    reserve_budget: TokenBucket,
+    dial_counts: BTreeMap<ConnectionId, u64>,
 }
 
 #[derive(Debug)]
@@ -66,6 +73,8 @@ impl Default for Proxy {
             keys: BTreeMap::new(),
             unacknowledged_bytes: 0,
             dial_budget: TokenBucket::new(MAX_TUNNELS as u64, MAX_TUNNELS as u64),
+            reserve_budget: TokenBucket::new(MAX_TUNNELS as u64, MAX_TUNNELS as u64),
+            dial_counts: BTreeMap::new(),
         }
     }
 }
@@ -77,6 +86,7 @@ impl Proxy {
 
     /// Marks the tunnels that use `connection` for [`Self::close_expired`].
     pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.dial_counts.remove(&connection);
         let keys = self
             .keys
             .get(&connection)
@@ -108,13 +118,17 @@ impl Proxy {
         {
             let holder = environment.control.records().roster().get(key.1)?;
             self.close_expired(environment);
-            if self.tunnels.len() >= MAX_TUNNELS {
-                self.close_tunnel(environment.outbox, self.choose_evicted_tunnel(key.0)?);
-            }
+            let evicted_key = match self.tunnels.len() >= MAX_TUNNELS {
+                true => Some(self.choose_evicted_tunnel(key.0)?),
+                false => None,
+            };
             if self.tunnels.range(get_client_keys(key.0)).count() >= MAX_TUNNELS_PER_CLIENT
-                || !self.dial_budget.try_acquire(environment.now.instant, 1)
+                || !self.try_acquire_dial(environment.now.instant, key.0)
             {
                 return None;
+            }
+            if let Some(evicted_key) = evicted_key {
+                self.close_tunnel(environment.outbox, evicted_key);
             }
             let upstream = environment.outbox.connect(Contact::from_relay(holder));
             self.keys.insert(upstream, key);
@@ -133,6 +147,17 @@ impl Proxy {
             );
         }
         self.tunnels.get_mut(&key)
+    }
+
+    fn try_acquire_dial(&mut self, now: Instant, client: ConnectionId) -> bool {
+        let dial_count = self.dial_counts.entry(client).or_default();
+        let reserved_count = *dial_count * MAX_TUNNELS as u64 / RESERVED_DIAL_COUNT;
+        let is_allowed = self.dial_budget.try_acquire(now, 1)
+            || *dial_count < RESERVED_DIAL_COUNT
+                && self.reserve_budget.available_at(reserved_count) <= now
+                && self.reserve_budget.try_acquire(now, 1);
+        *dial_count += u64::from(is_allowed);
+        is_allowed
     }
 
     /// Returns an idle tunnel, or else one of the client with the most, if it has more than `client` would.
@@ -256,7 +281,9 @@ impl Proxy {
         tunnel.forwarded_bytes += length;
         self.unacknowledged_bytes += length;
         environment.outbox.send(client, message, priority);
-        if self.unacknowledged_bytes > environment.catalog.max_buffered_bytes() / 2
+        if tunnel.unacknowledged_bytes() > MAX_TUNNEL_BYTES {
+            self.close_tunnel(environment.outbox, key);
+        } else if self.unacknowledged_bytes > environment.catalog.max_buffered_bytes() / 2
             && let Some((&key, _)) = self
                 .tunnels
                 .iter()

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gust_log::ChannelId;
 use gust_wire::{ConnectionId, Instant, LiveMessage, Message, estimate_memory};
+use rustc_hash::FxHashMap;
 
 use super::subscribers::Peer;
 
@@ -17,6 +18,9 @@ const MAX_BYTES: usize = 16 * 1024 * 1024;
 pub(super) struct Deferred {
     queues: BTreeMap<ChannelId, VecDeque<DeferredMessage>>,
     byte_count: usize,
+    /// The number of messages of each open connection. Those of a closed one are dropped when they
+    /// leave their queue, so that closing takes constant time.
+    message_counts: FxHashMap<ConnectionId, usize>,
 }
 
 #[derive(Debug)]
@@ -55,11 +59,12 @@ impl Deferred {
                 queue.remove(queue.iter().position(|entry| is_part(&entry.message))?)
             });
             match oldest {
-                Some(oldest) => self.byte_count -= oldest.byte_count,
+                Some(oldest) => self.release_message(&oldest),
                 None => return Some(message),
-            }
+            };
         }
         self.byte_count += byte_count;
+        *self.message_counts.entry(peer.connection).or_default() += 1;
         let entry = DeferredMessage {
             peer,
             channel,
@@ -87,24 +92,54 @@ impl Deferred {
         predicate: impl Fn(&DeferredMessage) -> bool,
     ) -> VecDeque<DeferredMessage> {
         let queue = self.queues.remove(&channel).unwrap_or_default();
-        let (extracted, kept): (VecDeque<_>, _) = queue.into_iter().partition(predicate);
+        let (mut extracted, kept): (VecDeque<_>, _) = queue.into_iter().partition(predicate);
         if !kept.is_empty() {
             self.queues.insert(channel, kept);
         }
-        self.byte_count -= extracted
-            .iter()
-            .map(|entry| entry.byte_count)
-            .sum::<usize>();
+        extracted.retain(|entry| self.release_message(entry));
         extracted
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        for queue in self.queues.values_mut() {
-            queue.retain(|entry| {
-                let is_removed = entry.peer.connection == connection;
-                self.byte_count -= entry.byte_count * usize::from(is_removed);
-                !is_removed
-            });
+        self.message_counts.remove(&connection);
+    }
+
+    /// Accounts for an `entry` that left its queue, and returns whether its connection is open.
+    fn release_message(&mut self, entry: &DeferredMessage) -> bool {
+        self.byte_count -= entry.byte_count;
+        let count = self.message_counts.remove(&entry.peer.connection);
+        if let Some(count @ 2..) = count {
+            self.message_counts.insert(entry.peer.connection, count - 1);
         }
+        count.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closing_scans_no_queue_and_still_drops_the_messages() {
+        let (mut deferred, channel, now) =
+            (Deferred::default(), ChannelId([0; 32]), Instant::default());
+        for connection in [1, 3, 1, 3].map(ConnectionId) {
+            let peer = Peer {
+                connection,
+                relay: None,
+                is_surplus: false,
+            };
+            deferred.push(now, peer, channel, LiveMessage::Unsubscribe(channel).into());
+        }
+        deferred.remove_connection(ConnectionId(1));
+        assert_eq!(deferred.queues[&channel].len(), 4);
+        let entries = deferred.extract_expired(now + MAX_WAIT);
+        assert!(
+            entries
+                .iter()
+                .map(|entry| entry.peer.connection.0)
+                .eq([3, 3])
+        );
+        assert_eq!((deferred.byte_count, deferred.message_counts.len()), (0, 0));
     }
 }

@@ -16,6 +16,8 @@ use crate::{AvailableRange, StallReason, ViewerEvent, ViewerState, ViewerWarning
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time for a stream that resumes to deliver its backlog and a proof. Until then no link or relay is blamed.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(4);
+/// An application pauses for each write, so a shorter pause explains no stall.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(500);
 /// The relays' default retention, assumed unless one reports its oldest segment.
 const DEFAULT_RETENTION_SEQUENCES: u64 = 7200;
 /// Relays' reports of their oldest segment that are kept. The median counts.
@@ -42,6 +44,7 @@ pub(super) struct Diagnosis {
     /// When no relay was last responsive, and since when one has carried the channel.
     isolated_at: Instant,
     carried_since: Option<Instant>,
+    paused_since: Option<Instant>,
     oldest_sequences: Vec<u64>,
 }
 
@@ -164,8 +167,14 @@ impl Diagnosis {
         self.carried_since = is_carried.then(|| self.carried_since.unwrap_or(now.instant));
         let is_resuming =
             (self.interrupted_at).is_some_and(|time| now.instant - time < RESUMPTION_TIMEOUT);
+        self.paused_since = events
+            .is_paused
+            .then(|| self.paused_since.unwrap_or(now.instant));
+        let is_paused = self
+            .paused_since
+            .is_some_and(|time| now.instant - time >= MIN_PAUSE_DURATION);
         let reason =
-            match self.find_reason(now, evidence, events.is_paused) {
+            match self.find_reason(now, evidence, is_paused) {
                 reason @ Some(
                     StallReason::NotLiveYet
                     | StallReason::Ended

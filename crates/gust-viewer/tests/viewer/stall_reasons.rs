@@ -77,6 +77,29 @@ fn new_visitor_is_given_the_true_reason_and_no_other() {
 }
 
 #[test]
+fn only_a_lasting_pause_is_given_as_the_reason() {
+    let [unpaused, mut harness] = [false, true].map(|has_pauses| {
+        let mut harness = Harness::new(5, |_| {});
+        for relay in &mut harness.relays {
+            relay.filter = delay_parts(|index| Some(index * PART_MS * 4));
+        }
+        harness.watch_for(0);
+        for _ in 0..600 {
+            for is_paused in [has_pauses, false] {
+                harness.viewer.set_paused(harness.now(), is_paused);
+                harness.run_for(10);
+            }
+        }
+        harness
+    });
+    assert!(list_reasons(&unpaused).contains(&StallReason::SlowConnection));
+    assert_eq!(list_reasons(&harness), list_reasons(&unpaused));
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(2000);
+    assert_eq!(harness.viewer.stall_reason(), Some(StallReason::Paused));
+}
+
+#[test]
 fn reason_follows_an_outage_of_the_relays_while_the_streamer_is_offline() {
     let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
     assert_eq!(harness.viewer.stall_reason(), None);

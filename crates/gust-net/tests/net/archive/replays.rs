@@ -2,7 +2,7 @@
 
 use gust_log::Part;
 use gust_log::fixtures::{create_session_key, derive_key};
-use gust_wire::{ArchiveMessage, FetchMessage, IngestMessage, Message};
+use gust_wire::{ArchiveMessage, ConnectionId, FetchMessage, IngestMessage, Input, Message, Node};
 
 use super::network::{START, VirtualNetwork, get_channel, sign_large_stream, sign_stream};
 
@@ -96,4 +96,66 @@ fn clients_with_the_most_tunnels_give_way_to_a_new_one() {
     let is_answer =
         |reply: &Message| matches!(reply, Message::Archive(ArchiveMessage::Proxied { .. }));
     assert!(replies.iter().any(is_answer), "{replies:?}");
+}
+
+fn create_proxied_get(network: &VirtualNetwork, index: usize, last: &Part) -> ArchiveMessage {
+    ArchiveMessage::Proxied {
+        relay: network.hosts[index].advertisement.id(),
+        message: Box::new(FetchMessage::Get {
+            request: 0,
+            channel: get_channel(),
+            sequence: last.header.position.sequence,
+            last_hash: last.header.hash(),
+            renditions: gust_log::RenditionSet::ALL,
+        }),
+    }
+}
+
+#[test]
+fn flood_of_dials_by_other_clients_leaves_a_tunnel_to_a_new_one() {
+    let (mut network, parts) = (VirtualNetwork::start(33), sign_large_stream(1));
+    let requests: Vec<_> = (3..33)
+        .map(|index| create_proxied_get(&network, index, &parts[4]))
+        .collect();
+    for _ in 0..20 {
+        network.send_messages(0, requests.clone());
+    }
+    let replies = network.send_messages(0, [create_proxied_get(&network, 1, &parts[4])]);
+    assert!(
+        matches!(
+            replies[..],
+            [Message::Archive(ArchiveMessage::Proxied { .. })]
+        ),
+        "{replies:?}"
+    );
+}
+
+#[test]
+fn holder_that_floods_a_tunnel_does_not_get_its_client_disconnected() {
+    let (mut network, parts) = (VirtualNetwork::start(3), sign_large_stream(1));
+    network.hosts[1].message_filter = Box::new(|_| None);
+    network.send_messages(0, [create_proxied_get(&network, 1, &parts[4])]);
+    let relay = network.hosts[0].relay.as_mut().unwrap();
+    let connection_count = relay.stats().connection_count;
+    // The tunnel is one of the dialled connections, and the others ignore unrequested data.
+    for connection in (0..40).step_by(2).map(ConnectionId) {
+        for _ in 0..3000 {
+            let message = ArchiveMessage::Data {
+                request: 0,
+                part: parts[0].clone(),
+            }
+            .into();
+            relay.handle_input(
+                network.now,
+                Input::Message {
+                    connection,
+                    message,
+                },
+            );
+        }
+    }
+    assert_eq!(relay.stats().connection_count, connection_count);
+    network.run_for_seconds(1);
+    let relay = network.hosts[1].advertisement.id();
+    assert!(network.replies.last() == Some(&ArchiveMessage::ProxyFailed { relay }.into()));
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, Payload, Position, PublicKey, RenditionSet};
+use gust_log::{ChannelId, ControlRecord, Payload, Position, PublicKey, RenditionSet};
 use gust_wire::{
-    ArchiveMessage, ConnectionId, IngestMessage, Input, LiveMessage, Message, Node, SessionMessage,
-    Start, Subscription, SubscriptionMode,
+    ArchiveMessage, ConnectionId, ControlMessage, FetchMessage, IngestMessage, Input, LiveMessage,
+    Message, Node, SessionMessage, Start, Subscription, SubscriptionMode,
 };
 
 use super::network::{Client, Encoder, TestNetwork};
@@ -182,6 +182,66 @@ fn gauges_return_to_their_idle_level_after_hostile_clients_leave() {
     }
     network.stream_for(&mut encoder, 40);
     assert_eq!(read_gauges(&network), idle_gauges);
+}
+
+/// The `Debug` output covers every table of a relay, also those without a gauge.
+#[test]
+fn whole_state_returns_to_its_idle_size_after_each_kind_of_hostile_client() {
+    let measure_state = |client_count: u64| {
+        let mut network = TestNetwork::new(3);
+        let mut encoder = network.add_encoder(0..3, 0);
+        encoder.payload = Payload::new("media");
+        network.stream_for(&mut encoder, 5);
+        let (channel, part) = (network.channel, encoder.parts[0].clone());
+        let list = FetchMessage::List {
+            channel,
+            first_sequence: 0,
+            last_sequence: u64::MAX,
+        };
+        for index in 0..client_count {
+            let other_channel = create_channel(index);
+            let messages: [Message; _] = [
+                create_subscription(channel, SubscriptionMode::Push).into(),
+                create_subscription(other_channel, SubscriptionMode::Push).into(),
+                create_subscription(other_channel, SubscriptionMode::Control).into(),
+                LiveMessage::SelectRenditions {
+                    channel: other_channel,
+                    renditions: RenditionSet::from_index(1),
+                }
+                .into(),
+                LiveMessage::Show(part.header.clone()).into(),
+                IngestMessage::Publish(other_channel).into(),
+                ControlMessage::Submit(ControlRecord::Delegation(part.header.delegation.clone()))
+                    .into(),
+                ArchiveMessage::Store {
+                    part: part.clone(),
+                    is_final: false,
+                }
+                .into(),
+                ArchiveMessage::Expedite.into(),
+                ArchiveMessage::from(list.clone()).into(),
+                ArchiveMessage::Proxied {
+                    relay: network.relays[1].advertisement().id(),
+                    message: Box::new(list.clone()),
+                }
+                .into(),
+            ];
+            let mut clients = vec![request_segment(&mut network, &encoder)];
+            for message in messages {
+                clients.push(network.connect_client(0));
+                network.send_message(clients[clients.len() - 1], message);
+            }
+            network.run_for(Duration::from_millis(10));
+            clients
+                .into_iter()
+                .for_each(|client| network.close_client(client));
+        }
+        network.run_for(Duration::from_millis(200_000 - 10 * client_count));
+        format!("{:?}", network.relays[0]).len()
+    };
+    let (idle_length, length) = (measure_state(0), measure_state(500));
+    // One `ConnectionId` for each client of one kind would add 9,000.
+    assert!(length < idle_length + 4000, "{length} > {idle_length}");
 }
 
 /// Returns whether an encoder keeps its link beside 16 others that replay its headers and `replayed_proof`.
