@@ -179,6 +179,11 @@ impl<N: RelayNode> RunningRelay<N> {
         let (mut settings, limits) =
             identity.build_settings(config, &sockets.addresses, now.unix_ms)?;
         settings.retention = retention;
+        let seeded_contacts = seeds::cache_seeded_contacts(
+            &config.data_directory,
+            &identity.network,
+            seeded_contacts,
+        );
         seeds::apply_seeded_contacts(&mut settings.network, &seeded_contacts);
         server_options.limits = limits.to_server_limits();
         let status = HostStatus::new(now.instant, limits, sockets.browser_expiry);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gust_wire::Contact;
 
-use super::seeds::apply_seeded_contacts;
+use super::seeds::{apply_seeded_contacts, cache_seeded_contacts};
 use super::{RelayAddresses, RelayConfig, RelayError, RelayHost, RelayIdentity, RelayNode};
 use crate::files::TomlFile;
 use crate::server::ServerHandle;
@@ -51,7 +51,11 @@ impl<N: RelayNode> Reloader<N> {
     /// Gives the relay the `contacts` that its seeds named.
     pub fn set_seeded_contacts(&mut self, contacts: Vec<Contact>) -> Result<(), RelayError> {
         self.submit_settings(&self.config, &self.identity, &contacts)?;
-        self.seeded_contacts = contacts;
+        self.seeded_contacts = cache_seeded_contacts(
+            &self.config.data_directory,
+            &self.identity.network,
+            contacts,
+        );
         Ok(())
     }
 
