@@ -50,6 +50,8 @@ struct RecentRecord {
 pub(super) enum Arrival {
     Pushed,
     Reconciled,
+    /// In a neighbour's page of floors whose channels have lost their grant.
+    Ungranted,
 }
 
 impl FloodState {
@@ -97,7 +99,7 @@ impl ControlPlane {
     /// improved the set. A record that improves nothing costs no signature check.
     pub fn submit_record(&mut self, now: Now, outbox: &mut Outbox, record: ControlRecord) -> bool {
         let is_accepted = self.records.is_improved_by(&record)
-            && self.check_admission(&record).is_ok()
+            && self.check_admission(&record, Arrival::Pushed).is_ok()
             && record.verify(&self.network.authorities).is_ok();
         if is_accepted {
             self.accept_record(now, outbox, record, None, Arrival::Pushed);
@@ -192,7 +194,7 @@ impl ControlPlane {
         if !self.records.is_improved_by(record) {
             return Ok(false);
         }
-        self.check_admission(record)?;
+        self.check_admission(record, arrival)?;
         let key = record.key();
         let is_attribute_replacement =
             matches!(key.kind, RecordKind::ChannelAttribute(_)) && self.records.get(key).is_some();
@@ -224,13 +226,21 @@ impl ControlPlane {
     }
 
     /// Ignores the deny list, which changes over time: the set must not depend on arrival order.
-    fn check_admission(&self, record: &ControlRecord) -> Result<(), SubmitRefusal> {
+    fn check_admission(
+        &self,
+        record: &ControlRecord,
+        arrival: Arrival,
+    ) -> Result<(), SubmitRefusal> {
         if !is_valid_on(record, &self.network) {
             Err(SubmitRefusal::OtherNetwork)
         } else if !self.records.lacks_grant(record) {
             Ok(())
         } else if self.network.admission == Admission::Granted {
-            Err(SubmitRefusal::NotAdmitted)
+            let RecordKey { subject, kind } = record.key();
+            let is_admitted = kind == RecordKind::Floor
+                && (self.records.has_lost_grant(subject)
+                    || arrival == Arrival::Ungranted && self.records.can_add_ungranted_channel());
+            is_admitted.then_some(()).ok_or(SubmitRefusal::NotAdmitted)
         } else if self.records.record_count() >= MAX_OPEN_RECORD_COUNT
             && self.records.get(record.key()).is_none()
         {
@@ -248,12 +258,19 @@ impl ControlPlane {
         source: Option<ConnectionId>,
         arrival: Arrival,
     ) {
+        if self.network.admission == Admission::Granted && self.records.lacks_grant(&record) {
+            self.floor_exchange.record_change(record.key());
+            self.records.insert_ungranted(record.clone());
+            self.persist.push_record(record.clone());
+            return self.events.push_back(ControlEvent::RecordAccepted(record));
+        }
         let admitted_records = match &record {
             ControlRecord::Grant(grant) => self.records.take_ungranted(grant.channel),
             _ => Vec::new(),
         };
         self.store_and_forward(now, outbox, record, source, arrival);
         for record in admitted_records {
+            self.floor_exchange.remove_record(record.key());
             self.store_and_forward(now, outbox, record, None, arrival);
         }
     }

@@ -15,6 +15,7 @@ mod roster;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod ungranted;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,6 +38,7 @@ use persist::PersistQueue;
 use postponed::{PostponedProofs, get_pulled_tree};
 pub use record_set::RecordSet;
 pub use roster::Roster;
+use ungranted::FloorExchange;
 
 use crate::Budgets;
 
@@ -102,6 +104,7 @@ pub struct ControlPlane {
     records: RecordSet,
     overlay: Overlay,
     flood: FloodState,
+    floor_exchange: FloorExchange,
     persist: PersistQueue,
     /// `None` once synchronized.
     catch_up: Option<CatchUp>,
@@ -134,6 +137,7 @@ impl ControlPlane {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut plane = Self {
             overlay: Overlay::new(&advertisement, &network.bootstrap, &mut rng),
+            floor_exchange: FloorExchange::new(&records),
             is_denied: records.is_denied(advertisement.id()),
             key,
             advertisement,
@@ -194,9 +198,12 @@ impl ControlPlane {
         self.overlay.responsive_connections().count()
     }
 
-    /// Returns the responsive overlay links.
-    pub fn iter_neighbour_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        self.overlay.responsive_connections()
+    /// Returns the relay of each responsive overlay link.
+    pub fn iter_neighbours(&self) -> impl Iterator<Item = RelayId> {
+        let links = self.overlay.links.values();
+        links
+            .filter(|link| link.is_responsive())
+            .filter_map(|link| link.contact.id)
     }
 
     /// Returns the number of hash-chosen neighbours that have sent nothing recently.
@@ -281,6 +288,7 @@ impl ControlPlane {
         self.overlay.remove_link(connection);
         self.authenticated_peers.remove(&connection);
         self.flood.remove_connection(connection);
+        self.floor_exchange.remove_connection(connection);
     }
 
     /// Runs the timers that are due.
@@ -315,6 +323,7 @@ impl ControlPlane {
             self.advance_reconciliation(now, outbox, connection);
         }
         self.forward_coalesced(now.instant, outbox);
+        self.exchange_ungranted_floors(outbox);
         self.update_catch_up(now, outbox, budgets);
         if now.instant >= self.next_digest_at {
             self.next_digest_at = now.instant + DIGEST_INTERVAL;
@@ -432,6 +441,10 @@ impl ControlPlane {
                 };
                 outbox.send_control(connection, page);
             }
+            ControlMessage::UngrantedFloors(page) => {
+                self.receive_ungranted_floors(now, outbox, connection, &page)
+            }
+            ControlMessage::UngrantedFloorsReceived => self.complete_floor_page(connection),
             ControlMessage::JoinOverlay(relay) => self.handle_join(now, outbox, connection, relay),
             ControlMessage::Digest(digest) => self.handle_digest(now, outbox, connection, digest),
             ControlMessage::Query { session, query } => {

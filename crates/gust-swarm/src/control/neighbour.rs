@@ -86,6 +86,7 @@ impl ControlPlane {
         }
         link.domain = Some(member.domain().clone());
         (link.last_heard_at, link.is_dormant) = (now.instant, false);
+        self.send_ungranted_floors(outbox, connection);
         if self.is_isolated {
             return self.begin_catch_up(now, outbox);
         }

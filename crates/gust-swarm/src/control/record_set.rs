@@ -12,6 +12,9 @@ use gust_wire::{Admission, Digest, Network};
 use super::Roster;
 use super::tree::RecordTree;
 
+/// Channels without a grant beyond which a neighbour can add no other: twice those of the largest planned network.
+pub(super) const MAX_UNGRANTED_CHANNEL_COUNT: usize = 65_536;
+
 /// The highest version of every control record, and the roster derived from them. Cloning is cheap.
 #[derive(Clone, Debug, Default)]
 pub struct RecordSet {
@@ -19,8 +22,8 @@ pub struct RecordSet {
     roster: Arc<Roster>,
     /// Relays that have a deny-list entry, lifted ones included.
     listed_relays: BTreeSet<PublicKey>,
-    /// Stored records of channels whose grant has gone with its authority. They stay in force, but out
-    /// of the digests until the next grant, since a new relay would refuse them.
+    /// The channels whose grant has gone with its authority. Their records stay in force, but out
+    /// of the digests until the next grant, since a new relay may refuse them.
     ungranted: BTreeMap<PublicKey, Vec<ControlRecord>>,
     record_count: usize,
     /// The time at which certificate expiry was last evaluated.
@@ -30,18 +33,25 @@ pub struct RecordSet {
 impl RecordSet {
     /// Collects the records on a relay's disk that are valid on `network` as it is now configured.
     pub fn from_stored(mut records: Vec<ControlRecord>, network: &Network) -> Self {
-        records.retain(|record| is_valid_on(record, network));
+        let mut former_channels = Vec::new();
+        for record in records.extract_if(.., |record| !is_valid_on(record, network)) {
+            if let (ControlRecord::Grant(grant), Admission::Granted) = (record, network.admission) {
+                former_channels.push(grant.channel);
+            }
+        }
         // A grant precedes the records that need it.
         records.sort_by_cached_key(ControlRecord::key);
         let mut set = Self::default();
         for record in records {
             if network.admission == Admission::Granted && set.lacks_grant(&record) {
-                set.ungranted
-                    .entry(record.key().subject)
-                    .or_default()
-                    .push(record);
+                set.insert_ungranted(record);
             } else {
                 set.insert_verified(record);
+            }
+        }
+        for channel in former_channels {
+            if !set.is_granted(channel) {
+                set.ungranted.entry(channel.into()).or_default();
             }
         }
         set
@@ -78,7 +88,10 @@ impl RecordSet {
 
     /// Returns the record with `key`.
     pub fn get(&self, key: RecordKey) -> Option<&ControlRecord> {
-        self.tree.get(key)
+        self.tree.get(key).or_else(|| {
+            let mut ungranted = self.ungranted.get(&key.subject)?.iter();
+            ungranted.find(|record| record.key() == key)
+        })
     }
 
     /// Returns every record.
@@ -156,23 +169,39 @@ impl RecordSet {
         record.authority().is_none() && !self.is_granted(record.key().subject.into())
     }
 
+    /// Returns whether `subject` is known as a channel that has lost its grant.
+    pub(super) fn has_lost_grant(&self, subject: PublicKey) -> bool {
+        self.ungranted.contains_key(&subject)
+    }
+
+    pub(super) fn can_add_ungranted_channel(&self) -> bool {
+        self.ungranted.len() < MAX_UNGRANTED_CHANNEL_COUNT
+    }
+
+    /// Stores a verified improvement for a channel without a grant.
+    pub(super) fn insert_ungranted(&mut self, record: ControlRecord) {
+        let records = self.ungranted.entry(record.key().subject).or_default();
+        records.retain(|held| held.key() != record.key());
+        records.push(record);
+    }
+
+    pub(super) fn iter_ungranted_floors(&self) -> impl Iterator<Item = RecordKey> {
+        let keys = self.ungranted.values().flatten().map(ControlRecord::key);
+        keys.filter(|key| key.kind == RecordKind::Floor)
+    }
+
     /// Removes the stored records that waited for a grant of `channel`.
     pub(super) fn take_ungranted(&mut self, channel: ChannelId) -> Vec<ControlRecord> {
         self.ungranted.remove(&channel.into()).unwrap_or_default()
     }
 
-    /// Returns the denials, grants and roster entries whose keys exceed `after`.
+    /// Returns the authorities' records and the roster entries whose keys exceed `after`.
     pub(super) fn iter_membership(
         &self,
         after: Option<RecordKey>,
     ) -> impl Iterator<Item = &ControlRecord> {
-        let kinds = [
-            RecordKind::Denial,
-            RecordKind::Grant,
-            RecordKind::Advertisement,
-        ];
         (self.tree.iter_after(after))
-            .filter(move |entry| kinds.contains(&entry.key.kind))
+            .filter(|entry| entry.record.authority().is_some())
             .map(|entry| &entry.record)
     }
 
@@ -237,10 +266,7 @@ impl RecordSet {
         kind: RecordKind,
     ) -> Option<&ControlRecord> {
         let subject = subject.into();
-        self.get(RecordKey { subject, kind }).or_else(|| {
-            let mut ungranted = self.ungranted.get(&subject)?.iter();
-            ungranted.find(|record| record.key().kind == kind)
-        })
+        self.get(RecordKey { subject, kind })
     }
 
     fn update_roster_entry(&mut self, subject: PublicKey) {

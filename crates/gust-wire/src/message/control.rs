@@ -38,13 +38,18 @@ define_messages! {
         Answer { session: u32, answer: RecordAnswer } = 9,
         /// Requests the deny-list entries of relays. Answered by `Records` if there are any.
         GetRelayDenials = 10,
-        /// Requests the denials, grants and roster entries that follow the key `after`, in key order.
+        /// Requests the records of the authorities and the roster entries that follow the key `after`, in key order.
         GetMembership { after: Option<RecordKey> } = 11,
         /// Answers `GetMembership` with one page. The last has fewer than [`MAX_RECORDS_PER_MESSAGE`].
         Membership {
             records: Vec<ControlRecord>,
             is_synchronized: bool,
         } = 12,
+        /// Between neighbours: floors of channels that have lost their grant, which no digest covers.
+        /// The next page waits for `UngrantedFloorsReceived`.
+        UngrantedFloors(Vec<ControlRecord>) = 13,
+        /// Acknowledges `UngrantedFloors`.
+        UngrantedFloorsReceived = 14,
     }
 }
 

@@ -75,9 +75,9 @@ pub struct TestRelay {
 }
 
 impl TestRelay {
-    fn new(index: usize, records: RecordSet, now: Now) -> Self {
+    fn new(index: usize, admission: Admission, records: RecordSet, now: Now) -> Self {
         Self {
-            plane: ControlPlane::new(create_config(index, Admission::Open), records, now),
+            plane: ControlPlane::new(create_config(index, admission), records, now),
             outbox: Outbox::default(),
             budgets: Budgets::default(),
             is_paused: false,
@@ -124,18 +124,24 @@ impl TestRelay {
 pub struct TestNetwork {
     pub relays: Vec<TestRelay>,
     pub now: Now,
+    admission: Admission,
     network: VirtualNetwork,
 }
 
 impl TestNetwork {
     /// Starts relays that know only relay 0's address, and waits for a common roster.
     pub fn start(relay_count: usize) -> Self {
+        Self::start_with_admission(relay_count, Admission::Open)
+    }
+
+    pub fn start_with_admission(relay_count: usize, admission: Admission) -> Self {
         let relays = (0..relay_count)
-            .map(|index| TestRelay::new(index, RecordSet::default(), START))
+            .map(|index| TestRelay::new(index, admission, RecordSet::default(), START))
             .collect();
         let mut network = Self {
             relays,
             now: START,
+            admission,
             network: VirtualNetwork::default(),
         };
         network.run_until(|network| {
@@ -151,7 +157,7 @@ impl TestNetwork {
     pub fn restart_relay(&mut self, index: usize, records: RecordSet) {
         self.disconnect_host(index);
         self.deliver_packets();
-        self.relays[index] = TestRelay::new(index, records, self.now);
+        self.relays[index] = TestRelay::new(index, self.admission, records, self.now);
     }
 
     pub fn submit_record(&mut self, index: usize, record: ControlRecord) {

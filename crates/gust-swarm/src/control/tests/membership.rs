@@ -156,3 +156,73 @@ fn a_restored_certificate_does_not_bring_back_a_corrected_domain() {
         assert_eq!(relay.plane.records().roster().get(own.id()), Some(own));
     }
 }
+
+/// Returns a stored set with `records`, and a replaced authority's grant of channel 0.
+fn load_after_authority_change(mut records: Vec<ControlRecord>) -> RecordSet {
+    let grant = ChannelGrant::sign(&derive_key("leaked", 0), get_channel(0), 1);
+    records.push(ControlRecord::Grant(grant));
+    RecordSet::from_stored(records, &create_config(0, Admission::Granted).network)
+}
+
+#[test]
+fn revocations_reach_empty_relays_while_their_channels_await_a_new_grant() {
+    let mut network = TestNetwork::start_with_admission(4, Admission::Granted);
+    let has_every_floor = |network: &TestNetwork| {
+        (0..300).map(get_channel).all(|channel| {
+            let mut relays = network.relays.iter();
+            relays.all(|relay| relay.plane.records().floor(channel) == 5)
+        })
+    };
+    let revocations = (0..300).map(|index| create_revocation(index, 5));
+    network.restart_relay(1, load_after_authority_change(revocations.collect()));
+    network.run_until(has_every_floor);
+    network.restart_relay(1, RecordSet::default());
+    network.run_until(has_every_floor);
+    network.submit_record(2, create_revocation(0, 6));
+    network.run_until(|network| network.relays[1].plane.records().floor(get_channel(0)) == 6);
+}
+
+#[test]
+fn a_client_can_revoke_for_a_channel_that_lost_its_grant_and_for_no_other_ungranted_one() {
+    let config = create_config(0, Admission::Granted);
+    let mut plane = ControlPlane::new(config, load_after_authority_change(Vec::new()), START);
+    let now = run_timers(&mut plane, &mut Outbox::default(), START, 4);
+    let replies = [0, 1].map(|index| {
+        let request = ControlMessage::Submit(create_revocation(index, 5));
+        send_request(&mut plane, now, request)
+    });
+    assert!(
+        matches!(
+            replies,
+            [
+                ControlMessage::Stored { version: 5, .. },
+                ControlMessage::Refused { .. }
+            ]
+        ),
+        "{replies:?}"
+    );
+}
+
+#[test]
+fn only_neighbours_add_ungranted_channels_and_only_up_to_the_limit() {
+    let mut network = TestNetwork::start_with_admission(2, Admission::Granted);
+    let (plane, outbox) = (&mut network.relays[1].plane, &mut Outbox::default());
+    let key = derive_key("filler", 0);
+    for index in 1..record_set::MAX_UNGRANTED_CHANNEL_COUNT {
+        let channel = ChannelId(Hash::compute(&index.to_le_bytes()).0);
+        let revocation = Signed::sign(Revocation { channel, floor: 1 }, &key);
+        plane
+            .records
+            .insert_ungranted(ControlRecord::Revocation(revocation));
+    }
+    let neighbour = plane.overlay.responsive_connections().next().unwrap();
+    for (sender, expected) in [(ConnectionId(1 << 40), [0, 0]), (neighbour, [5, 0])] {
+        let page =
+            ControlMessage::UngrantedFloors(vec![create_revocation(0, 5), create_revocation(1, 5)]);
+        plane.handle_input(network.now, outbox, create_input(sender, page));
+        assert_eq!(
+            [0, 1].map(|index| plane.records().floor(get_channel(index))),
+            expected
+        );
+    }
+}
