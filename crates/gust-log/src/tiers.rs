@@ -29,6 +29,16 @@ impl Default for TierShape {
     }
 }
 
+impl std::fmt::Display for TierShape {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "first size {} and factor {}",
+            self.first_size, self.factor
+        )
+    }
+}
+
 impl TierShape {
     /// Valid numbers of relays in tier 1.
     pub const FIRST_SIZES: RangeInclusive<u16> = HOME_COUNT as u16..=320;
@@ -47,6 +57,12 @@ impl TierShape {
         let mut subject = NetworkAttribute::WHOLE_NETWORK;
         subject.0[24..].copy_from_slice(&unix_seconds.to_be_bytes());
         subject
+    }
+
+    /// Returns the time for which [`Self::create_subject`] returns `subject`, if there is one.
+    pub fn parse_subject(subject: PublicKey) -> Option<u64> {
+        let unix_seconds = u64::from_be_bytes(subject.0.as_chunks().0[3]);
+        (Self::create_subject(unix_seconds) == subject).then_some(unix_seconds)
     }
 
     /// Returns the valid shape in `attribute`, if it has one.

@@ -82,7 +82,7 @@ pub struct Submitter {
     /// The bootstrap relays come first. A relay that has answered holds the record.
     requests: RelayRequests,
     candidates: Vec<Candidate>,
-    /// Holds the deny list.
+    /// Holds the deny list and, for a denial, the members that synchronized relays have named.
     directory: Directory,
     bootstrap_count: usize,
     /// Bootstrap relays beyond the required ones have had their time to answer.
@@ -124,6 +124,10 @@ impl Submitter {
             next_tick_at: now.instant,
             outbox: Outbox::default(),
         };
+        if let ControlRecord::Denial(denial) = &submitter.record {
+            // The relays refuse an invalid one.
+            let _ = submitter.directory.apply_denial(denial);
+        }
         submitter.handle_timeout(now);
         submitter
     }
@@ -172,6 +176,21 @@ impl Submitter {
         })
     }
 
+    /// A denial may leave the network fewer than three domains. It then needs each one that remains.
+    fn has_enough_domains(&self) -> bool {
+        let members = self.directory.order();
+        let is_held_in_domain = |member: &Advertisement| {
+            (self.filter_candidates(QueuedContact::has_answered)).any(|holder| {
+                holder.domain.as_ref() == Some(member.domain())
+                    && !holder
+                        .relay
+                        .is_some_and(|relay| self.directory.is_denied(relay))
+            })
+        };
+        self.progress().domain_count >= SAVED_DOMAIN_COUNT
+            || !members.is_empty() && members.iter().all(is_held_in_domain)
+    }
+
     fn count_missing_bootstrap_relays(&self) -> usize {
         let indices = (0..self.bootstrap_count).filter(|&index| {
             let candidate = &self.candidates[index];
@@ -189,10 +208,18 @@ impl Submitter {
                 let certificate = &welcome.advertisement.certificate;
                 self.candidates[index].is_expired = certificate.is_expired(welcome.unix_ms);
             }
-            Message::Session(SessionMessage::Relays { relays, .. })
-                if self.add_candidates(&relays).is_err() =>
-            {
-                self.requests.fail_request(now, index, &mut self.outbox);
+            Message::Session(SessionMessage::Relays {
+                relays,
+                is_synchronized,
+                ..
+            }) => {
+                let mut result = self.add_candidates(&relays);
+                if is_synchronized && matches!(self.record, ControlRecord::Denial(_)) {
+                    result = result.and_then(|()| self.directory.extend_order(relays));
+                }
+                if result.is_err() {
+                    self.requests.fail_request(now, index, &mut self.outbox);
+                }
             }
             Message::Control(ControlMessage::Stored { key, version })
                 if key == self.record.key() && version >= self.record.version() =>
@@ -265,7 +292,7 @@ impl Submitter {
             .map(|candidate| candidate.domain.as_ref())
             .collect();
         let needs_domain = count_domains(expected.iter().copied().flatten()) < SAVED_DOMAIN_COUNT;
-        let is_saved = self.progress().domain_count >= SAVED_DOMAIN_COUNT;
+        let is_saved = self.has_enough_domains();
         let tried_count = self
             .filter_candidates(|entry| entry.dial_count() > 0)
             .count();
@@ -325,7 +352,7 @@ impl Submitter {
 
     fn compute_result(&self, now: Instant) -> Option<Result<SubmitProgress, SubmitError>> {
         let progress = self.progress();
-        if progress.domain_count >= SAVED_DOMAIN_COUNT {
+        if self.has_enough_domains() {
             let is_waiting = (self.requests.iter()).any(|entry| entry.is_pending(now, HEDGE_DELAY));
             return (!is_waiting).then_some(Ok(progress));
         }

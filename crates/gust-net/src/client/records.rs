@@ -38,7 +38,7 @@ pub async fn query_records(
     }
 }
 
-/// Like [`query_records`], for every denial, grant and roster entry of the network.
+/// Like [`query_records`], for every denial, grant, network attribute and roster entry of the network.
 pub async fn query_membership(
     network: &Network,
 ) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {

@@ -5,13 +5,16 @@ use std::process::Output;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use gust_log::{ControlRecord, TierShape};
 use gust_net::files::TomlFile;
 use gust_wire::Network;
 use serde_json::Value;
 
 use crate::first_contact::serve_responses;
 use crate::harness::*;
-use crate::network::{list_ledger, reserve_port, run_line, start_relay};
+use crate::network::{
+    list_ledger, reserve_port, run_line, spawn_line, start_relay, wait_for_rosters,
+};
 
 const AUTHORITY: &str = "--authority cluster-authority.key";
 const NETWORK: &str = "--network network.toml";
@@ -52,7 +55,8 @@ fn a_denial_overrides_a_record_from_a_fast_clock_or_fails() {
 
 #[test]
 fn an_unconfirmed_denial_is_in_the_ledger() {
-    let cluster = Cluster::start(2, 2);
+    let cluster = Cluster::start(3, 3);
+    cluster.kill_relay(2);
     let deny = format!("network deny {} {AUTHORITY} {NETWORK}", cluster.channel);
     assert_failure(run_command(&cluster, &deny), 1, "failure domains");
     assert_eq!(count_entries(&cluster, AUTHORITY)[2], 1);
@@ -258,4 +262,84 @@ fn a_record_query_succeeds_if_every_connection_takes_over_three_seconds() {
         let records = gust_net::client::query_membership(&network).await.unwrap();
         assert!(!records.is_empty());
     });
+}
+
+#[test]
+fn a_denial_succeeds_once_each_remaining_domain_holds_it() {
+    let cluster = Cluster::start(3, 3);
+    for options in ["", " --undo"] {
+        for RelayEntry { id, .. } in &cluster.relays[1..] {
+            let deny = format!("network deny {id} {AUTHORITY} {NETWORK}{options}");
+            assert_success(run_command(&cluster, &deny));
+        }
+    }
+}
+
+#[test]
+fn a_change_of_authority_keeps_tier_sizes_and_imports_no_backdated_denial() {
+    let cluster = Cluster::start(3, 3);
+    let run = |line: String| assert_success(run_command(&cluster, &line));
+    // `gust network init` writes the ID, and `gust cluster up` does not.
+    let mut network = Network::read_file(&cluster.path("network.toml")).unwrap();
+    network.id = Some(network.id());
+    network.write_file(&cluster.path("network.toml")).unwrap();
+    let thief = format!("{AUTHORITY} {NETWORK} --ledger thief.ledger");
+    let victim = run("key generate --output victim.key".into());
+    run(format!("network deny {victim} {thief}"));
+    for RelayEntry { id, domain, .. } in &cluster.relays {
+        run(format!(
+            "network certify {id} {AUTHORITY} --domain {domain} --output {id}.toml"
+        ));
+    }
+    run(format!(
+        "network tiers --first-size 10 --factor 8 --after 0s {AUTHORITY} {NETWORK}"
+    ));
+    run(format!(
+        "network grant {} {AUTHORITY} {NETWORK}",
+        cluster.channel
+    ));
+    let replace =
+        "network init --replace network.toml --ledger cluster-authority.ledger --directory new";
+    assert_failure(run_command(&cluster, replace), 1, "hold 1 records");
+    run(format!("network tiers --first-size 5 --factor 2 {thief}"));
+    assert_failure(
+        run_command(&cluster, replace),
+        1,
+        "first size 5 and factor 2",
+    );
+
+    run(format!("{replace} --unlisted drop"));
+    run("network reissue --authority new/authority.key --output reissued".into());
+    let file: toml::Table = fs::read_to_string(cluster.path("reissued/records.toml"))
+        .unwrap()
+        .parse()
+        .unwrap();
+    let records: Vec<ControlRecord> = file["records"].clone().try_into().unwrap();
+    let [
+        ControlRecord::Grant(_),
+        ControlRecord::NetworkAttribute(attribute),
+    ] = &records[..]
+    else {
+        panic!("unexpected records {records:?}");
+    };
+    assert_eq!(TierShape::from_attribute(attribute), TierShape::new(10, 8));
+    run(format!("network reissue {AUTHORITY} --output renewed"));
+    run(format!("network submit renewed/records.toml {NETWORK}"));
+}
+
+#[test]
+fn the_only_relay_of_a_network_restarts_while_its_seed_fails() {
+    let (directory, port) = (tempfile::TempDir::new().unwrap(), reserve_port());
+    let (directory, address) = (directory.path(), port.local_addr().unwrap().to_string());
+    let is_available = Arc::new(AtomicBool::new(true));
+    let flag = Arc::clone(&is_available);
+    let seed = serve_responses(move || address.repeat(flag.load(Ordering::Relaxed).into()));
+    assert_success(run_line(directory, &format!("network init --seed {seed}")));
+    wait_for_rosters(&[start_relay(directory, "relay", &port)]);
+    is_available.store(false, Ordering::Relaxed);
+    wait_for_rosters(&[spawn_line(
+        directory,
+        "restarted",
+        "relay run --config relay/relay.toml",
+    )]);
 }

@@ -115,7 +115,9 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         .grant_times()
         .keys()
         .map(|&channel| authority.sign_grant(channel));
-    let records: Vec<_> = denials.chain(grants).collect();
+    let tier_shapes = (ledger.tier_shapes().iter())
+        .map(|(&unix_seconds, &shape)| authority.sign_tier_shape(shape, unix_seconds));
+    let records: Vec<_> = denials.chain(grants).chain(tier_shapes).collect();
     let record_count = records.len();
     create_record_file(records, &args.output.join("records.toml"))
         .context("choose a new --output")?;
@@ -132,7 +134,7 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         }
     }
     eprintln!(
-        "Wrote {} certificates to {}, and {record_count} grants and denials to records.toml there.",
+        "Wrote {} certificates to {}, and {record_count} grants, denials and tier sizes to records.toml there.",
         actions.len(),
         args.output.display()
     );

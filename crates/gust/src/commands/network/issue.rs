@@ -176,13 +176,19 @@ pub async fn schedule_tiers(args: TiersArgs) -> anyhow::Result<()> {
             TierShape::FACTORS
         ))
     })?;
-    let (authority, _) = args.issue.authority.open_authority()?;
+    let (authority, ledger) = args.issue.authority.open_authority()?;
     let unix_seconds = (get_unix_ms() / 1000).saturating_add(args.after.as_secs());
     let record = authority.sign_tier_shape(shape, unix_seconds);
+    let update_ledger = || {
+        ledger.record_actions([Action::ScheduleTiers {
+            unix_seconds,
+            shape,
+        }])
+    };
     args.issue
         .resolve_destination()
         .await?
-        .deliver_records(vec![record], || {})
+        .deliver_records(vec![record], update_ledger)
         .await
 }
 
@@ -268,19 +274,22 @@ async fn send_records(network: &Network, records: Vec<ControlRecord>) -> anyhow:
         eprintln!("The file holds no record, so nothing was sent");
         return Ok(());
     }
-    let records = match <[_; 1]>::try_from(records) {
-        Ok([record]) => return crate::submit::submit_with_progress(network, record).await,
-        Err(records) => records,
-    };
-    ensure!(
-        (records.iter())
-            .all(|record| matches!(record, ControlRecord::Grant(_) | ControlRecord::Denial(_))),
-        "a batch may hold only grants and denials"
-    );
+    let (mut batch, others): (Vec<_>, Vec<_>) = (records.into_iter())
+        .partition(|record| matches!(record, ControlRecord::Grant(_) | ControlRecord::Denial(_)));
+    if batch.len() > 1 {
+        send_batch(network, &std::mem::take(&mut batch)).await?;
+    }
+    for record in batch.into_iter().chain(others) {
+        crate::submit::submit_with_progress(network, record).await?;
+    }
+    Ok(())
+}
+
+async fn send_batch(network: &Network, records: &[ControlRecord]) -> anyhow::Result<()> {
     let progress_bar = crate::diagnostics::create_progress_bar(Some(records.len() as u64));
     let report_progress = |stored_count| progress_bar.set_position(stored_count as u64);
     let progress =
-        submit_batch(network, &records, DriverOptions::default(), report_progress).await?;
+        submit_batch(network, records, DriverOptions::default(), report_progress).await?;
     progress_bar.finish_and_clear();
     eprintln!(
         "Done: at least {} relays in {} failure domains hold each of {} records and pass it on",

@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use gust_log::{ChannelId, PublicKey, RelayCertificate, RelayId};
+use gust_log::{ChannelId, PublicKey, RelayCertificate, RelayId, TierShape};
 use serde::{Deserialize, Serialize};
 
 use crate::options::get_unix_ms;
@@ -57,6 +57,7 @@ pub enum Action {
     Grant(ChannelId),
     Deny(Subject),
     UndoDenial(Subject),
+    ScheduleTiers { unix_seconds: u64, shape: TierShape },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +75,8 @@ pub struct Ledger {
     certificates: BTreeMap<RelayId, RelayCertificate>,
     grant_times: BTreeMap<ChannelId, u64>,
     denial_times: BTreeMap<Subject, u64>,
+    /// By the Unix time in seconds at which each takes effect.
+    tier_shapes: BTreeMap<u64, TierShape>,
     /// The highest time of each subject's certificates and denials, lifted ones included.
     serials: BTreeMap<Subject, u64>,
 }
@@ -118,6 +121,10 @@ impl Ledger {
 
     pub fn denial_times(&self) -> &BTreeMap<Subject, u64> {
         &self.denial_times
+    }
+
+    pub fn tier_shapes(&self) -> &BTreeMap<u64, TierShape> {
+        &self.tier_shapes
     }
 
     /// Returns a serial above that of each denial and certificate of `subject`, even if the clock went back.
@@ -202,7 +209,7 @@ impl Ledger {
         let subject = match &action {
             Action::Deny(subject) | Action::UndoDenial(subject) => Some(*subject),
             Action::Certify(certificate) => Some(Subject::Relay(certificate.relay)),
-            Action::Grant(_) => None,
+            Action::Grant(_) | Action::ScheduleTiers { .. } => None,
         };
         if let Some(subject) = subject {
             let serial = self.serials.entry(subject).or_default();
@@ -215,6 +222,10 @@ impl Ledger {
             Action::Grant(channel) => drop(self.grant_times.insert(channel, time_ms)),
             Action::Deny(subject) => drop(self.denial_times.insert(subject, time_ms)),
             Action::UndoDenial(subject) => drop(self.denial_times.remove(&subject)),
+            Action::ScheduleTiers {
+                unix_seconds,
+                shape,
+            } => drop(self.tier_shapes.insert(unix_seconds, shape)),
         }
         Ok(())
     }

@@ -41,9 +41,9 @@ pub enum NetworkCommand {
         #[command(flatten)]
         authority: AuthorityOptions,
     },
-    /// Renew every certificate, and sign every grant and denial again. Works offline
+    /// Renew every certificate, and sign every grant, denial and tier size again. Works offline
     Reissue(certify::ReissueArgs),
-    /// Send grants or denials that were signed offline
+    /// Send grants, denials or tier sizes that were signed offline
     Submit {
         /// The record file
         file: PathBuf,

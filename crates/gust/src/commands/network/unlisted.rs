@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
-use gust_log::{ControlRecord, RecordKey, RecordKind, RelayCertificate, Signed};
+use gust_log::{ControlRecord, RecordKey, RecordKind, RelayCertificate, Signed, TierShape};
 use gust_net::client::query_membership;
 use gust_wire::Network;
 
 use super::ledger::{Action, Ledger, Subject};
 use crate::options::{add_known_peers, get_unix_ms};
 
-/// What becomes of the denials, grants and certificates that the relays hold and the ledger lacks.
+/// What becomes of the denials, grants, certificates and tier sizes that the relays hold and the ledger lacks.
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum UnlistedPolicy {
     /// Add them to the new ledger
@@ -30,6 +30,8 @@ pub async fn import_unlisted(
     if policy == Some(UnlistedPolicy::Drop) {
         return Ok(Vec::new());
     }
+    // Only 0.4.0 issued records without a ledger, and only its network files have no `id`.
+    let ledger_start_ms = ledger.first_time_ms().filter(|_| network.id.is_none());
     let query = async { anyhow::Ok(query_membership(&add_known_peers(network).await?).await?) };
     let records = query.await.context(
         "cannot compare the ledger with the relays, which must be newer than 0.5.0; \
@@ -41,7 +43,7 @@ pub async fn import_unlisted(
             eprintln!("Not in the ledger: {description}");
             // The ledger cannot list what precedes it. A backdated denial admits nobody.
             let is_old_denial = matches!(action, Action::Deny(_))
-                && (ledger.first_time_ms()).is_some_and(|time_ms| record.version() < time_ms);
+                && ledger_start_ms.is_some_and(|time_ms| record.version() < time_ms);
             undecided_count += usize::from(policy.is_none() && !is_old_denial);
             actions.push(action);
         }
@@ -113,6 +115,19 @@ fn find_missing_action(
                     relay.domain()
                 ),
             ))
+        }
+        ControlRecord::NetworkAttribute(attribute) => {
+            let shape = TierShape::from_attribute(attribute)?;
+            let unix_seconds = TierShape::parse_subject(record.key().subject)?;
+            (ledger.tier_shapes().get(&unix_seconds) != Some(&shape)).then(|| {
+                (
+                    Action::ScheduleTiers {
+                        unix_seconds,
+                        shape,
+                    },
+                    format!("tiers with {shape}"),
+                )
+            })
         }
         _ => None,
     }
