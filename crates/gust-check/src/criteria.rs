@@ -65,7 +65,7 @@ pub struct Criteria {
     pub live_exempt_s: Option<[f64; 2]>,
     /// From the first honest holder of two rivals to the last node's proof (P3).
     pub proof_max_s: f64,
-    /// From two nodes holding one branch each, and reaching one honest witness, to one node holding both (P3).
+    /// From two nodes holding one branch each, and reaching one honest witness or under three of any kind, to one node holding both (P3).
     pub fork_detect_max_s: f64,
     /// The same, from the time at which a witness becomes reachable if none was at first.
     /// The default is three times `fork_detect_max_s`.

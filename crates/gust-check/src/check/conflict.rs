@@ -10,7 +10,8 @@ use super::{Context, format_time};
 use crate::channel_log::is_conflict;
 use crate::distribution::Distribution;
 use crate::interval::{END_OF_TIME, IntervalSet};
-use crate::{Author, Check, Digest, KeySerial, Property, Time};
+use crate::topology::Topology;
+use crate::{Author, Check, Digest, KeySerial, Property, RelayIndex, SiteIndex, Time};
 
 /// The conflicts whose lower key serial is `key`. One revocation ends them all.
 struct Fork {
@@ -161,7 +162,42 @@ fn find_time_holding_both(node: &Node, fork: &Fork) -> Option<Time> {
     fork.pairs.iter().filter_map(find_pair_time).min()
 }
 
-/// Checks that the branches meet once two honest nodes hold one each and reach one honest witness.
+/// Returns when branches that reach `site` must meet: while an honest witness runs there, or an honest
+/// relay runs there and three witnesses are out of its reach.
+fn compute_meeting_times(
+    topology: &Topology,
+    witnesses: &[RelayIndex],
+    site: SiteIndex,
+) -> IntervalSet {
+    // When at least zero, one, two and three witnesses are out of reach.
+    let mut outages = [
+        IntervalSet::all(),
+        Default::default(),
+        Default::default(),
+        Default::default(),
+    ];
+    for witness in witnesses.iter().map(|&relay| topology.get_relay(relay)) {
+        let reachable = witness
+            .running
+            .intersect(topology.get_link(site, witness.site));
+        for count in (1..outages.len()).rev() {
+            let added = outages[count - 1].subtract(&reachable);
+            outages[count].extend(added.iter());
+        }
+    }
+    let mut times = IntervalSet::default();
+    for (index, relay) in topology
+        .iter_honest_relays()
+        .filter(|(_, relay)| relay.site == site)
+    {
+        let outage = &outages[if witnesses.contains(&index) { 0 } else { 3 }];
+        times.extend(relay.running.intersect(outage).iter());
+    }
+    times
+}
+
+/// Checks that the branches meet once two honest nodes hold one each, and either reach one honest
+/// witness or are connected to each other and cut off from most witnesses.
 fn check_detection(
     context: &Context,
     nodes: &[Node],
@@ -185,6 +221,9 @@ fn check_detection(
     }
     let (mut split, mut first_held_time) = (IntervalSet::default(), END_OF_TIME);
     let witnesses = &context.setup.get_channel(context.channel.rank).witnesses;
+    let meeting_times: Vec<_> = (topology.iter_sites())
+        .map(|site| compute_meeting_times(topology, witnesses, site))
+        .collect();
     for pair in &fork.pairs {
         let [left, right] = pair.map(|header| holders[&header].compute_reach(topology));
         let find_start = |reach: &[IntervalSet]| {
@@ -195,18 +234,8 @@ fn check_detection(
                 .unwrap_or(END_OF_TIME)
         };
         first_held_time = first_held_time.min(find_start(&left).max(find_start(&right)));
-        for witness in witnesses
-            .iter()
-            .map(|&relay| topology.get_relay(relay))
-            .filter(|relay| relay.is_honest)
-        {
-            let site = witness.site as usize;
-            split.extend(
-                left[site]
-                    .intersect(&right[site])
-                    .intersect(&witness.running)
-                    .iter(),
-            );
+        for (site, times) in meeting_times.iter().enumerate() {
+            split.extend(left[site].intersect(&right[site]).intersect(times).iter());
         }
     }
     let criteria = &context.setup.criteria;

@@ -419,6 +419,21 @@ fn branches_must_meet_thirty_seconds_after_a_witness_returns() {
 }
 
 #[test]
+fn branches_must_meet_in_ten_seconds_while_three_witnesses_are_out_of_reach() {
+    for (meeting_s, is_valid) in [(30, true), (32, false)] {
+        let mut run = build_fork(3);
+        run.setup.channels[0].witnesses = vec![1, 2, 4];
+        let targets = target_relays(&[1, 2, 4]);
+        run.add_fault(15, Some(50), FaultKind::Pause { targets });
+        deliver_proof(&mut run, 0, meeting_s);
+        let violations = run.check_history().violations;
+        let is_late =
+            (violations.iter()).any(|violation| violation.message.contains("rival branches"));
+        assert_eq!(is_late, !is_valid, "{violations:?}");
+    }
+}
+
+#[test]
 fn fork_that_is_revoked_before_its_deadline_is_not_exercised() {
     let mut run = build_fork(1);
     assert!(

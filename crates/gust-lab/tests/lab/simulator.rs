@@ -385,3 +385,17 @@ fn loaded_network_recovers_from_a_pause_of_every_relay() {
         assert!(violation.message.starts_with("work_ratio"), "{report}");
     }
 }
+
+#[test]
+fn forks_are_proven_on_a_side_of_a_partition_without_homes() {
+    let report = simulate(include_str!(
+        "../../../../scenarios/fork-without-homes.toml"
+    ));
+    assert!(
+        report.passed
+            && !report
+                .not_exercised
+                .contains(&gust_check::Check::ForkDetection),
+        "{report}"
+    );
+}

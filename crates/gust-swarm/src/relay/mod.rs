@@ -290,6 +290,10 @@ impl Relay {
                 self.witness
                     .handle_want(self.context.now.instant, connection, &indices)
             }
+            Message::Checkpoint(CheckpointMessage::Undelivered(entries)) if is_link => {
+                let environment = &mut self.context.borrow_for_witness();
+                self.witness.handle_undelivered(environment, &entries);
+            }
             Message::Live(LiveMessage::Show(_) | LiveMessage::Compare(_)) => {}
             // Requests belong on accepted connections, which have a session and its limits.
             Message::Live(

@@ -37,6 +37,8 @@ struct Entry {
     header: SignedHeader,
     /// The witnesses for which it has been queued.
     offered_ranks: Ranks,
+    /// The homes that have failed to acknowledge it.
+    silent_ranks: Ranks,
 }
 
 impl History {
@@ -72,12 +74,23 @@ impl History {
     }
 
     pub fn add_offered_ranks(&mut self, header: &SignedHeader, ranks: Ranks) {
-        if let Some(history) = self.channels.get_mut(&header.channel)
-            && let Ok(index) = history.find_index(header.position)
-            && history.entries[index].header == *header
-        {
-            history.entries[index].offered_ranks |= ranks;
+        if let Some(entry) = self.find_entry_mut(header) {
+            entry.offered_ranks |= ranks;
         }
+    }
+
+    /// Records that the home of `rank` has not acknowledged `header`, and returns how many have not.
+    pub fn add_silent_rank(&mut self, header: &SignedHeader, rank: usize) -> usize {
+        self.find_entry_mut(header).map_or(0, |entry| {
+            entry.silent_ranks |= 1 << rank;
+            entry.silent_ranks.count_ones() as usize
+        })
+    }
+
+    fn find_entry_mut(&mut self, header: &SignedHeader) -> Option<&mut Entry> {
+        let history = self.channels.get_mut(&header.channel)?;
+        let index = history.find_index(header.position).ok()?;
+        Some(&mut history.entries[index]).filter(|entry| entry.header == *header)
     }
 
     /// Holds `header` and returns its valid rivals. Of two headers at one position it keeps the
@@ -138,6 +151,7 @@ impl ChannelHistory {
         let entry = Entry {
             header: header.clone(),
             offered_ranks: 0,
+            silent_ranks: 0,
         };
         match self.find_index(header.position) {
             Ok(index) if self.entries[index].header.serial() < header.serial() => {

@@ -3,9 +3,11 @@
 //! Every received header is compared with those in memory and on disk. Checkpoints and chain ends
 //! also join a grow-only set, which each channel's witnesses merge: a header stays queued until the
 //! next hop acknowledges it, so a partition, an outage and a restart are one case.
+//! While most homes are silent, the header is gossiped too.
 
 mod environment;
 mod fair_queue;
+mod gossip;
 mod history;
 mod offers;
 mod routes;
@@ -23,8 +25,9 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use environment::Environment;
 use fair_queue::FairQueue;
+use gossip::Gossip;
 use history::{History, Ranks, is_valid};
-use routes::{RANK_COUNT, Routes};
+use routes::{GOSSIP_RANK, RANK_COUNT, Routes};
 use tips::Tips;
 
 /// The witnesses to which a relay offers the headers that it receives itself.
@@ -54,6 +57,7 @@ pub(crate) struct Witness {
     chain_ends: FxHashMap<ChannelId, ChainEnds>,
     waiting: FairQueue<Task>,
     routes: Routes,
+    gossip: Gossip,
     tips: Tips,
     next_sweep_at: Instant,
     events: VecDeque<WitnessEvent>,
@@ -75,6 +79,7 @@ impl Witness {
             chain_ends: FxHashMap::default(),
             waiting: FairQueue::default(),
             routes: Routes::new(rng.u64(..)),
+            gossip: Gossip::new(),
             tips: Tips::default(),
             next_sweep_at: Instant::default(),
             events: VecDeque::new(),
@@ -151,19 +156,18 @@ impl Witness {
                     self.compare_header(environment, sender, header)?;
                     Some(header.clone())
                 }
-                OfferedHeader::Reference {
-                    channel,
-                    position,
-                    digest,
-                } => self
-                    .history
-                    .get_header(*channel, *position)
-                    .filter(|held| compute_digest(held) == *digest && is_valid(held))
-                    .cloned(),
+                reference => self.resolve_reference(reference),
             };
             match header {
+                Some(header) if usize::from(*rank) == GOSSIP_RANK => {
+                    self.start_offer(environment, sender, header, 1 << GOSSIP_RANK);
+                }
                 Some(header) if usize::from(*rank) < RANK_COUNT => {
                     self.accept_entry(environment, sender, &header, 1 << rank);
+                    if usize::from(*rank) < HOME_COUNT {
+                        self.routes
+                            .record_sender(environment, sender, &header, *rank);
+                    }
                 }
                 Some(_) => {}
                 None => wanted_indices.push(index),
@@ -176,6 +180,17 @@ impl Witness {
 
     pub fn handle_want(&mut self, now: Instant, sender: ConnectionId, indices: &[u16]) {
         self.routes.handle_want(now, sender, indices);
+    }
+
+    /// Handles a contact's report that the homes of `entries` are silent.
+    pub fn handle_undelivered(&mut self, environment: &mut Environment, entries: &[OfferEntry]) {
+        for OfferEntry { rank, header } in entries.iter().take(MAX_OFFER_LENGTH) {
+            if usize::from(*rank) < HOME_COUNT
+                && let Some(header) = self.resolve_reference(header)
+            {
+                self.record_silent_home(environment, &header, usize::from(*rank));
+            }
+        }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -193,11 +208,43 @@ impl Witness {
             waiting.serve_items(|task| self.try_run_task(environment, task));
             self.waiting = waiting;
         }
+        self.gossip.queue_headers(environment, &mut self.routes);
         self.routes.send_offers(environment);
+        for (header, rank) in self.routes.take_undelivered() {
+            self.record_silent_home(environment, &header, rank);
+        }
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + TIP_LIFETIME;
             self.tips.remove_older(now - TIP_LIFETIME);
             self.chain_ends.retain(|_, ends| !ends.is_empty());
+        }
+    }
+
+    /// Returns the valid held header that `reference` names.
+    fn resolve_reference(&self, reference: &OfferedHeader) -> Option<SignedHeader> {
+        let OfferedHeader::Reference {
+            channel,
+            position,
+            digest,
+        } = reference
+        else {
+            return None;
+        };
+        let held = self.history.get_header(*channel, *position)?;
+        (compute_digest(held) == *digest && is_valid(held)).then(|| held.clone())
+    }
+
+    /// Gossips a verified `header` once most homes are silent, since the others may be malicious.
+    fn record_silent_home(
+        &mut self,
+        environment: &mut Environment,
+        header: &SignedHeader,
+        rank: usize,
+    ) {
+        if self.history.add_silent_rank(header, rank) > HOME_COUNT / 2
+            && self.history.get_offered_ranks(header) >> GOSSIP_RANK == 0
+        {
+            self.offer_header(environment, header, 1 << GOSSIP_RANK);
         }
     }
 
@@ -253,6 +300,16 @@ impl Witness {
                 environment.outbox.send_control(sender, message);
             }
         }
+        self.start_offer(environment, sender, header, ranks);
+    }
+
+    fn start_offer(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        header: SignedHeader,
+        ranks: Ranks,
+    ) {
         if ranks & !self.history.get_offered_ranks(&header) != 0 {
             self.start_task(environment, sender, Task::Offer(header, ranks));
         }
@@ -337,7 +394,9 @@ impl Witness {
         {
             return;
         }
-        let mut is_witness = false;
+        // Every relay that gossips a header stands in for its witnesses.
+        let mut is_witness =
+            ranks >> GOSSIP_RANK != 0 && self.gossip.insert_header(environment, header);
         for rank in (0..RANK_COUNT).filter(|rank| ranks >> rank & 1 == 1) {
             is_witness |= self.routes.queue_header(environment, header, rank);
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{ChannelId, SignedHeader};
-use gust_wire::{Instant, MAX_OFFER_LENGTH, OfferEntry, OfferedHeader, compute_digest};
+use gust_wire::{Instant, MAX_OFFER_LENGTH, OfferEntry, OfferedHeader};
 use rustc_hash::FxHashMap;
 
 /// Of each channel, a backlog keeps this many of its first headers and as many of its newest. They
@@ -61,11 +61,7 @@ impl OfferQueue {
             header: if index < self.wanted_count {
                 OfferedHeader::Whole(header.clone())
             } else {
-                OfferedHeader::Reference {
-                    channel: header.channel,
-                    position: header.position,
-                    digest: compute_digest(header),
-                }
+                OfferedHeader::create_reference(header)
             },
         });
         entries.collect()

@@ -4,10 +4,13 @@
 //! `r + 5` is offered its headers too. In a large network the certified salts divide the relays
 //! into groups, and a witness in another group is reached through a contact in that group.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SignedHeader};
-use gust_wire::{Backoff, CheckpointMessage, ConnectionId, Instant};
+use gust_wire::{
+    Backoff, CheckpointMessage, ConnectionId, Instant, MAX_OFFER_LENGTH, OfferEntry, OfferedHeader,
+};
 use rustc_hash::FxHashMap;
 
 use super::environment::Environment;
@@ -15,6 +18,10 @@ use super::offers::{Item, OfferQueue};
 
 /// Ranks that can be witnesses: the homes, and three substitutes for each.
 pub(super) const RANK_COUNT: usize = 4 * HOME_COUNT;
+/// The rank of an entry that is for the receiving neighbour and its own neighbours.
+pub(super) const GOSSIP_RANK: usize = RANK_COUNT;
+/// Entries of other relays that a hop remembers, to report if its witness is silent.
+const MAX_FORWARDED_COUNT: usize = 4096;
 /// Up to this size a network is one group.
 const MAX_GROUP_SIZE: usize = 64;
 /// Shortest interval between offers to one hop, apart from those that complete or continue one.
@@ -37,6 +44,8 @@ pub(super) struct Routes {
     hops: FxHashMap<HopId, Hop>,
     /// The hop of each connection with an unanswered offer.
     pending: FxHashMap<ConnectionId, HopId>,
+    /// Headers whose home of that rank is silent, until [`Self::take_undelivered`].
+    undelivered: Vec<(SignedHeader, usize)>,
     rng: fastrand::Rng,
 }
 
@@ -49,6 +58,8 @@ enum HopId {
 #[derive(Debug)]
 struct Hop {
     queue: OfferQueue,
+    /// What other relays have offered for this home since it last answered.
+    forwarded: Vec<(ConnectionId, OfferEntry)>,
     /// The witness, or the current contact.
     relay: Option<RelayId>,
     /// The link of the unanswered offer.
@@ -68,6 +79,7 @@ impl Routes {
             orders: FxHashMap::default(),
             hops: FxHashMap::default(),
             pending: FxHashMap::default(),
+            undelivered: Vec::new(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -100,8 +112,55 @@ impl Routes {
             if !hop.is_silent {
                 break;
             }
+            if rank < HOME_COUNT {
+                self.undelivered.push((header.clone(), rank));
+            }
         }
         false
+    }
+
+    /// Queues `headers` for `neighbour`, and returns false if it has earlier ones to acknowledge.
+    pub fn queue_gossip<'a>(
+        &mut self,
+        now: Instant,
+        neighbour: RelayId,
+        headers: impl Iterator<Item = &'a SignedHeader>,
+    ) -> bool {
+        let hop = (self.hops.entry(HopId::Witness(neighbour))).or_insert_with(Hop::new);
+        if hop.queue.iter_items().nth(MAX_OFFER_LENGTH).is_some() {
+            return false;
+        }
+        for header in headers {
+            hop.queue.push_item(Item {
+                header: header.clone(),
+                rank: GOSSIP_RANK as u8,
+                queued_at: now,
+            });
+        }
+        true
+    }
+
+    /// Remembers that `sender` relies on this relay to deliver `header` to the home of `rank`.
+    pub fn record_sender(
+        &mut self,
+        environment: &Environment,
+        sender: ConnectionId,
+        header: &SignedHeader,
+        rank: u8,
+    ) {
+        if let Some(home) = self.find_witness(environment, header.channel, rank.into())
+            && let Some(hop) = self.hops.get_mut(&HopId::Witness(home.id()))
+            && !hop.queue.is_empty()
+            && hop.forwarded.len() < MAX_FORWARDED_COUNT
+        {
+            let header = OfferedHeader::create_reference(header);
+            hop.forwarded.push((sender, OfferEntry { rank, header }));
+        }
+    }
+
+    /// Returns the headers that a home has newly failed to acknowledge, each with that home's rank.
+    pub fn take_undelivered(&mut self) -> Vec<(SignedHeader, usize)> {
+        std::mem::take(&mut self.undelivered)
     }
 
     pub fn is_home(&mut self, environment: &Environment, channel: ChannelId) -> bool {
@@ -122,6 +181,7 @@ impl Routes {
                 hop.due_at - ANSWER_TIMEOUT + OFFER_INTERVAL
             };
             (hop.connection, hop.is_silent) = (None, false);
+            hop.forwarded = Vec::new();
             hop.backoff.reset();
         }
     }
@@ -130,6 +190,7 @@ impl Routes {
     pub fn send_offers(&mut self, environment: &mut Environment) {
         let now = environment.now.instant;
         let mut undelivered = Vec::new();
+        let mut reports: BTreeMap<ConnectionId, Vec<OfferEntry>> = BTreeMap::new();
         self.hops.retain(|&id, hop| {
             if hop.has_failed(environment) {
                 if !std::mem::replace(&mut hop.is_silent, true) {
@@ -146,6 +207,9 @@ impl Routes {
             }
             if hop.is_silent {
                 hop.queue.thin_backlog(now);
+                for (sender, entry) in std::mem::take(&mut hop.forwarded) {
+                    reports.entry(sender).or_default().push(entry);
+                }
             }
             if hop.connection.is_some() || hop.queue.is_empty() || now < hop.due_at {
                 return true;
@@ -171,6 +235,14 @@ impl Routes {
         });
         for Item { header, rank, .. } in undelivered {
             self.queue_header(environment, &header, usize::from(rank) + HOME_COUNT);
+            if usize::from(rank) < HOME_COUNT {
+                self.undelivered.push((header, rank.into()));
+            }
+        }
+        for (sender, mut entries) in reports {
+            entries.truncate(MAX_OFFER_LENGTH);
+            let report = CheckpointMessage::Undelivered(entries);
+            environment.outbox.send_control(sender, report);
         }
     }
 
@@ -198,6 +270,7 @@ impl Hop {
     fn new() -> Self {
         Self {
             queue: OfferQueue::default(),
+            forwarded: Vec::new(),
             relay: None,
             connection: None,
             due_at: Instant::default(),

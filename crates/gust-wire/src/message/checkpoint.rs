@@ -16,13 +16,15 @@ define_messages! {
         /// Answers `Offer` with the indices of the references to send whole. It acknowledges the
         /// other entries.
         Want(Vec<u16>) = 1,
+        /// From a contact: references to offered headers whose witness is silent.
+        Undelivered(Vec<OfferEntry>) = 2,
     }
 }
 
 /// A header on its way to one witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OfferEntry {
-    /// The witness's index in the channel's storage order.
+    /// The witness's index in the channel's storage order, or 20 for a header that is gossiped.
     pub rank: u8,
     pub header: OfferedHeader,
 }
@@ -36,6 +38,17 @@ pub enum OfferedHeader {
         digest: Digest,
     },
     Whole(SignedHeader),
+}
+
+impl OfferedHeader {
+    /// Returns a reference to `header`.
+    pub fn create_reference(header: &SignedHeader) -> Self {
+        Self::Reference {
+            channel: header.channel,
+            position: header.position,
+            digest: compute_digest(header),
+        }
+    }
 }
 
 /// Returns the first 16 bytes of the record hash of `header`.

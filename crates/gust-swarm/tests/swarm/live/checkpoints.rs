@@ -265,3 +265,40 @@ fn tip_is_passed_on_only_to_peers_that_hold_later_headers() {
     }
     assert!(recipients.contains(&later) && !recipients.contains(&earlier));
 }
+
+#[test]
+fn gossip_is_passed_on_at_a_bounded_rate() {
+    const GOSSIP_RANK: u8 = 20;
+    let mut network = TestNetwork::new(12);
+    let sender = open_connection(&mut network, Some(10));
+    let sequences = FIRST_SEQUENCE..=FIRST_SEQUENCE;
+    let mut entries = (0..).map(|index| {
+        let key = create_session_key(&derive_key("other", index), 1, sequences.clone());
+        let header = create_stream(&key, sequences.clone(), 0).remove(0).header;
+        OfferEntry {
+            rank: GOSSIP_RANK,
+            header: OfferedHeader::Whole(header),
+        }
+    });
+    let mut channels = BTreeSet::new();
+    for _ in 0..2 {
+        for _ in 0..4 {
+            let offer = CheckpointMessage::Offer(entries.by_ref().take(250).collect());
+            count_reactions(&mut network, sender, offer);
+        }
+        for entry in collect_offers(&mut network, true)
+            .into_iter()
+            .flat_map(|offer| offer.1)
+        {
+            assert_eq!(entry.rank, GOSSIP_RANK);
+            if let OfferedHeader::Reference { channel, .. } = entry.header {
+                channels.insert(channel);
+            }
+        }
+    }
+    assert!(
+        (256..=310).contains(&channels.len()),
+        "{} of 2000 headers",
+        channels.len()
+    );
+}

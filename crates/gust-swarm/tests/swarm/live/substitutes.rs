@@ -78,6 +78,7 @@ fn branches_on_a_side_without_witnesses_meet_after_the_partition() {
     show_header(&mut network, 63, &rivals[0]);
     show_header(&mut network, 62, &rivals[1]);
     network.run_for(Duration::from_secs(60));
+    assert_eq!(network.count_compromised(), 8);
     assert_proof_after_outage(&mut network);
 }
 
@@ -120,6 +121,7 @@ fn rival_of_a_checkpoint_from_before_the_outage_is_found_after_it() {
     isolate_homes(&mut network);
     show_header(&mut network, 10, &rival);
     network.run_for(MEETING_DEADLINE);
+    assert_eq!(network.count_compromised(), 7);
     assert_proof_after_outage(&mut network);
 }
 
@@ -149,6 +151,11 @@ fn branches_meet_whenever_the_outage_starts() {
             isolate_homes(&mut network);
             show_header(&mut network, relay_count - 2, &rivals[1]);
             network.run_for(CHECKPOINT_DEADLINE);
+            assert_eq!(
+                network.count_compromised(),
+                relay_count - 5,
+                "delay {delay_ms} ms"
+            );
             assert_proof_after_outage(&mut network);
         }
     }
@@ -188,6 +195,7 @@ fn branches_meet_when_the_homes_resume_after_a_paused_relay() {
     network.run_for(Duration::from_secs(40));
     network.paused.remove(&39);
     network.run_for(MEETING_DEADLINE);
+    assert_eq!(network.count_compromised(), 35);
     assert_proof_after_outage(&mut network);
 }
 
@@ -238,6 +246,7 @@ fn branches_meet_after_an_outage_of_the_groups_of_the_homes() {
     show_header(&mut network, side[0], &rivals[0]);
     show_header(&mut network, side[1], &rivals[1]);
     network.run_for(CHECKPOINT_DEADLINE);
+    assert_eq!(network.count_compromised(), side.len());
     assert_proof_after_outage(&mut network);
 }
 
@@ -263,6 +272,7 @@ fn end_that_only_the_homes_were_shown_meets_its_rival_after_their_outage() {
     show_header(&mut network, 10, &rival);
     show_header(&mut network, 10, &later);
     network.run_for(CHECKPOINT_DEADLINE);
+    assert_eq!(network.count_compromised(), 7);
     assert_proof_after_outage(&mut network);
 }
 
@@ -292,11 +302,7 @@ fn replays_do_not_keep_a_recent_header_from_a_viewer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: branches do not meet on a side without witnesses")]
-fn known_issue_branches_meet_during_a_partition_without_witnesses() {
+fn branches_meet_during_a_partition_without_witnesses() {
     let proof_count = count_proofs_in_partition(64, |from, to| (from < 56) == (to < 56));
-    assert_eq!(
-        proof_count, 8,
-        "known issue: branches do not meet on a side without witnesses"
-    );
+    assert_eq!(proof_count, 8);
 }
