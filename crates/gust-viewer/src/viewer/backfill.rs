@@ -63,8 +63,15 @@ struct Fetch {
     needs_retry: bool,
     /// Too few relays answered the last search to tell whether the next segment is saved.
     is_inconclusive: bool,
-    /// The sequence that the last search showed to be lost.
-    missed_sequence: Option<u64>,
+    /// The search that found only the start of the last segment. It decides whether the rest is lost.
+    fragment_search: Option<SearchState>,
+}
+
+/// How far the search for one sequence has come.
+#[derive(Clone, Copy, Debug)]
+struct SearchState {
+    is_conclusive: bool,
+    is_overdue: bool,
 }
 
 impl Backfill {
@@ -198,7 +205,7 @@ impl Backfill {
                 parts: VecDeque::new(),
                 needs_retry: false,
                 is_inconclusive: false,
-                missed_sequence: None,
+                fragment_search: None,
             }));
         }
         let (upload_deadline, give_up_at) = self.timer.get_deadlines(now, timeline);
@@ -238,6 +245,7 @@ impl Backfill {
         }
         if has_resumed && fetch.parts.is_empty() || is_retry_due {
             (fetch.searched_at, fetch.needs_retry) = (now.instant, false);
+            fetch.fragment_search = None;
             fetcher.retry_from(now, outbox, missing.sequence);
         }
         fetcher.skip_to(now, outbox, missing.sequence);
@@ -294,11 +302,24 @@ impl Backfill {
                 fetch.fetcher.set_upload_deadline(now.instant);
                 fetch.fetcher.settle_search();
             }
-            let is_successor_start =
-                (fetch.fetcher.find_successor()).map(|next| next.is_broadcast_start());
+            let successor = fetch.fetcher.find_successor();
+            let is_successor_start = successor.map(|next| next.is_broadcast_start());
+            let may_have_rest = (successor.and_then(|next| next.previous))
+                .is_none_or(|link| Some(link.position) >= timeline.get_first_missing());
             let item = fetch.fetcher.poll_item(now, &mut pool.outbox)?;
             fetch.is_inconclusive = false;
-            let missed_sequence = fetch.missed_sequence.take();
+            // A hole also covers the rest of a preceding fragment, about which its own search shows nothing.
+            let fragment_search = fetch.fragment_search.take().filter(|_| may_have_rest);
+            let is_rest_absent = fragment_search.is_none_or(|search| search.is_conclusive);
+            if let FetchItem::Segment(segment) = &item
+                && !segment.is_sealed
+            {
+                let is_played = Some(segment.last_header().position) < timeline.next_position();
+                fetch.fragment_search = Some(SearchState {
+                    is_conclusive,
+                    is_overdue: is_overdue && is_played,
+                });
+            }
             if is_revoked(&item) && now.instant < self.vouch_deadline {
                 fetch.needs_retry = true;
                 break;
@@ -317,18 +338,16 @@ impl Backfill {
                 || matches!(&item, FetchItem::Segment(segment) if Some(segment.id.sequence) > missing_sequence);
             if let Some(hole) = find_hole(&item, timeline) {
                 let is_tail = !has_successor && timeline.find_awaited(now).is_none();
-                let is_final = if is_explained(
-                    now.instant,
-                    &hole,
-                    is_successor_start == Some(true),
-                    timeline,
-                ) {
+                let is_final = if is_rest_absent
+                    && is_explained(
+                        now.instant,
+                        &hole,
+                        is_successor_start == Some(true),
+                        timeline,
+                    ) {
                     true
-                } else if is_conclusive && !is_tail {
-                    // Behind a queue, the first answers can be late ones to an earlier request.
-                    let is_repeated = missed_sequence == Some(hole.first_sequence);
-                    fetch.missed_sequence = Some(hole.first_sequence);
-                    is_overdue && (is_repeated || !pool.config.is_pinned)
+                } else if is_conclusive && is_rest_absent && !is_tail {
+                    is_overdue && fragment_search.is_none_or(|search| search.is_overdue)
                 } else {
                     let is_edge_fresh = (timeline.find_edge(now.instant))
                         .is_some_and(|edge| timeline.is_fresh(now, &edge.header));

@@ -667,3 +667,56 @@ fn rewind_waits_for_holders_that_list_a_segment_and_refuse_it() {
         .for_each(|relay| relay.filter = None);
     show.assert_complete(80_000);
 }
+
+#[test]
+fn shortened_copy_does_not_show_that_the_rest_of_a_segment_is_lost() {
+    for is_last_of_broadcast in [false, true] {
+        let mut parts = create_broadcast(&create_key(1), 0..=9);
+        if is_last_of_broadcast {
+            parts.truncate(15);
+            append_broadcast(&mut parts, &create_key(1), 6..=9, true);
+        }
+        let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+        for relay in &mut show.harness.relays {
+            (relay.parts, relay.archive) = (Vec::new(), Some(parts.clone()));
+            // The whole copies of the third segment are refused, and the fourth segment takes 12.5 s.
+            relay.filter = Some(Box::new(|message| {
+                let Message::Archive(ArchiveMessage::Data { part, request }) = &message else {
+                    return vec![(0, message)];
+                };
+                match (
+                    part.header.position.sequence - BASE,
+                    part.header.position.part,
+                ) {
+                    (2, 3..) => vec![(0, ArchiveMessage::NotHeld { request: *request }.into())],
+                    (3, index) => vec![(2500 * (u64::from(index) + 1), message)],
+                    _ => vec![(0, message)],
+                }
+            }));
+        }
+        show.harness.relays[0].archive = Some([&parts[..13], &parts[15..]].concat());
+        show.harness.run_for(40_000);
+        for relay in &mut show.harness.relays {
+            relay.filter = None;
+        }
+        show.assert_complete(90_000);
+    }
+}
+
+#[test]
+fn late_listing_of_a_later_range_denies_nothing() {
+    let parts = create_broadcast(&create_key(1), 0..=9);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    for relay in &mut show.harness.relays {
+        relay.filter = Some(Box::new(|message| {
+            let mut late = message.clone();
+            let Message::Archive(ArchiveMessage::Listing(listing)) = &mut late else {
+                return vec![(0, message)];
+            };
+            listing.segments.retain(|id| id.sequence > BASE);
+            listing.previous_sequence = Some(BASE);
+            vec![(0, late), (0, message)]
+        }));
+    }
+    show.assert_complete(40_000);
+}

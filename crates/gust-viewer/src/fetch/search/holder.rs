@@ -300,6 +300,10 @@ impl Holder {
         else {
             return false;
         };
+        // A proxy still forwards the answer to a request that timed out, which was for a later range.
+        if listing.previous_sequence >= Some(first_sequence) {
+            return false;
+        }
         let mut page = std::mem::take(&mut listing.segments);
         page.truncate(MAX_LISTING_LENGTH);
         page.retain(|id| id.sequence >= first_sequence);
