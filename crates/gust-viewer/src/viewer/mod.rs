@@ -92,7 +92,13 @@ impl Viewer {
     }
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.
+    ///
+    /// If a file or pipe follows a raid after a backlog, [`StartAt::Live`] starts at the time of the raid.
     pub fn watch(&mut self, now: Now, channel: ChannelId, start: StartAt) {
+        let start = (self.session.as_ref())
+            .filter(|_| start == StartAt::Live && !self.pool.config.playback.is_player())
+            .and_then(|session| session.raids().find_late_sequence(now.instant, channel))
+            .map_or(start, StartAt::Sequence);
         self.start_session(now, channel, start, false);
     }
 

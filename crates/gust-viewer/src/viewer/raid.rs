@@ -22,6 +22,9 @@ const MAX_RAID_DISTANCE: u64 = 10;
 /// From the notice to [`ViewerEvent::Raid`]. A relay needs about six round trips to fetch the
 /// target, and the spread keeps its viewers from requesting their backlogs at once.
 const PREPARATION_MS: Range<u64> = 1000..2000;
+/// A raid that is reported this long after its notice is late. An application that switches this long
+/// after the report does not follow it.
+const MAX_RAID_DELAY: Duration = Duration::from_millis(2500);
 
 /// The raid that a session prepares.
 #[derive(Debug, Default)]
@@ -39,6 +42,7 @@ struct Raid {
     received_at: Instant,
     /// When the application is told, until it has been.
     report_at: Option<Instant>,
+    reported_at: Option<Instant>,
     /// The links that subscribe to the target's records, and whether each has answered.
     subscriptions: Vec<(ConnectionId, bool)>,
 }
@@ -68,6 +72,7 @@ impl Raid {
             notice,
             received_at: now,
             report_at: Some(now + Duration::from_millis(pool.rng.u64(PREPARATION_MS))),
+            reported_at: None,
             subscriptions,
         }
     }
@@ -140,6 +145,14 @@ impl Raids {
             .as_ref()
             .filter(|raid| raid.target() == target)?;
         Some(raid.has_records(now, pool))
+    }
+
+    /// Returns the sequence of the notice, if a switch to `target` at `now` follows a raid that was reported late.
+    pub fn find_late_sequence(&self, now: Instant, target: ChannelId) -> Option<u64> {
+        let raid = self.current.as_ref()?;
+        let reported_at = raid.reported_at.filter(|_| raid.target() == target)?;
+        (reported_at - raid.received_at >= MAX_RAID_DELAY && now - reported_at < MAX_RAID_DELAY)
+            .then_some(raid.notice.sequence)
     }
 
     /// Takes what `message` says about the target.
@@ -217,6 +230,7 @@ impl Raids {
             && !control.is_compromised()
             && !control.is_revoked(raid.notice.serial())
         {
+            raid.reported_at = Some(now.instant);
             events.push(ViewerEvent::Raid {
                 target: raid.target(),
             });

@@ -146,3 +146,21 @@ fn rewinding_player_is_told_of_a_raid() {
     harness.run_for(2500);
     assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
 }
+
+#[test]
+fn late_raid_starts_the_target_at_the_notice_unless_it_was_ignored() {
+    for is_followed in [true, false] {
+        let (mut harness, target) = start_with_target();
+        harness.viewer.set_paused(harness.now(), true);
+        harness.send_from(0, create_notice(BASE + 23, target));
+        harness.run_for(3000);
+        harness.viewer.set_paused(harness.now(), false);
+        harness.run_for(if is_followed { 0 } else { 3000 });
+        follow_raid(&mut harness, target);
+        let first = &harness.list_plays()[0].1.part.header;
+        assert_eq!(
+            (first.channel, first.position.sequence),
+            (target, BASE + if is_followed { 23 } else { 29 })
+        );
+    }
+}
