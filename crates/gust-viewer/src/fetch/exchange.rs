@@ -97,6 +97,13 @@ impl StatementExchange {
             && answers.has_quorum(self.search.config().sequences.clone(), |_| false)
     }
 
+    /// Returns in how many domains a relay claims a segment from `sequence` on, below the range.
+    pub fn count_domains_holding(&self, sequence: u64) -> usize {
+        let holders = self.search.holders().iter();
+        let claimants = holders.filter(|holder| holder.previous_sequence() >= Some(sequence));
+        count_domains(claimants.filter_map(|holder| Some(holder.relay()?.domain())))
+    }
+
     fn needs_retry(&self) -> bool {
         self.retry_deadline.is_some()
             && self.search.answers().count_busy(Instant::default()) > 0
