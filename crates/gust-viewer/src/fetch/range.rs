@@ -434,11 +434,11 @@ impl RangeFetcher {
         let cursor = self.window.cursor();
         let mut segment = self.window.choose_branch(&self.search);
         if let Some(segment) = segment.as_mut().filter(|segment| !segment.is_sealed) {
-            segment.is_sealed = self.is_sealed_by_link(segment);
+            segment.is_sealed = self.is_sealed_by_link(now, segment);
         }
         let missing = match &segment {
-            None => Some(self.explain_gap()),
-            Some(segment) => self.find_defect(segment).map(|reason| MissingRange {
+            None => Some(self.explain_gap(now)),
+            Some(segment) => self.find_defect(now, segment).map(|reason| MissingRange {
                 first_sequence: cursor,
                 last_sequence: cursor,
                 reason,
@@ -516,7 +516,7 @@ impl RangeFetcher {
 
     /// Version 0.4.0, whose keys have no added fields, saved fragments without a seal. One ends where the
     /// next broadcast links to it, if every home has answered and no relay knows of more.
-    fn is_sealed_by_link(&self, fragment: &FetchedSegment) -> bool {
+    fn is_sealed_by_link(&self, now: Instant, fragment: &FetchedSegment) -> bool {
         let (judge, last) = (self.window.get_judge(&self.search), fragment.last_header());
         let links_to_end = |next: &FetchedSegment| {
             let header = next.first_header();
@@ -535,11 +535,11 @@ impl RangeFetcher {
                 .iter()
                 .any(links_to_end)
             && self.search.answers().has_every_home()
-            && self.find_defect(fragment) == Some(MissingReason::Partial)
+            && self.find_defect(now, fragment) == Some(MissingReason::Partial)
     }
 
     /// Returns why a recording cannot take `segment`, the best of the sequence at the cursor.
-    fn find_defect(&self, segment: &FetchedSegment) -> Option<MissingReason> {
+    fn find_defect(&self, now: Instant, segment: &FetchedSegment) -> Option<MissingReason> {
         if self.search.config().mode != FetchMode::Recording
             || segment.is_sealed
             || !segment.rivals.is_empty()
@@ -560,7 +560,7 @@ impl RangeFetcher {
             .any(shows_more_parts)
             || judge.find_voucher(segment.id.sequence) > segment.voucher_serial;
         let sequence = segment.id.sequence;
-        Some(if has_more_parts && self.is_unsaved_tail(sequence) {
+        Some(if has_more_parts && self.is_unsaved_tail(now, sequence) {
             MissingReason::NotStored
         } else if has_more_parts
             || !self.window.has_quorum(&self.search, sequence)
@@ -572,21 +572,33 @@ impl RangeFetcher {
         })
     }
 
-    fn explain_gap(&self) -> MissingRange {
+    fn explain_gap(&self, now: Instant) -> MissingRange {
         let last_sequence = self.window.find_gap_end(&self.search);
         let mut range = self
             .collect_evidence()
             .explain_range(self.window.cursor(), last_sequence);
-        if range.reason == MissingReason::Unreachable && self.is_unsaved_tail(range.last_sequence) {
+        if range.reason == MissingReason::Unreachable
+            && self.is_unsaved_tail(now, range.last_sequence)
+        {
             range.reason = MissingReason::NotStored;
         }
         range
     }
 
-    /// A publisher that was killed or revoked may never upload what it signed last. Nobody asked for
-    /// `sequence` by name, so it must not make the rest of the show unavailable.
-    fn is_unsaved_tail(&self, sequence: u64) -> bool {
-        self.search.config().has_show_bound() && self.collect_evidence().is_unsaved_tail(sequence)
+    /// A publisher that was killed or revoked may never upload what it signed last. That must not make
+    /// the video around it unavailable. A range without a show bound omits only the few sequences up to
+    /// `sequence` that were in transit, once the next broadcast has had time to upload them.
+    fn is_unsaved_tail(&self, now: Instant, sequence: u64) -> bool {
+        let (config, evidence) = (self.search.config(), self.collect_evidence());
+        let upload_sequence = evidence
+            .next
+            .map_or(sequence, |next| next.position.sequence);
+        let clock_sequence =
+            self.estimate_start_sequence() + (now - self.started_at.instant).as_secs();
+        let is_lost_in_transit = config.requires_confirmation
+            && sequence - self.window.cursor() < LIVE_SEQUENCE_COUNT
+            && upload_sequence + 2 * LIVE_SEQUENCE_COUNT <= clock_sequence;
+        (config.has_show_bound() || is_lost_in_transit) && evidence.is_unsaved_tail(sequence)
     }
 
     fn collect_evidence(&self) -> Evidence<'_> {

@@ -540,3 +540,21 @@ fn fetch_from_one_disk_ignores_what_the_relay_would_rebuild() {
         );
     }
 }
+
+#[test]
+fn explicit_range_names_a_short_tail_that_a_crash_left_unsaved() {
+    for (lost_count, is_linked) in [(1, false), (4, true), (5, true)] {
+        let signed = sign_broadcast(&[], 1, 0, 3 + lost_count, false);
+        let stored = &signed[..3 * PARTS_PER_SEGMENT];
+        let next = sign_broadcast(if is_linked { &signed } else { stored }, 2, 20, 3, true);
+        let parts = [stored, &next].concat();
+        let mut relays = store_on_homes(&parts, 0);
+        relays[0].statements = sign_identity_vouches(&signed);
+        let items = start_fetch(&relays, create_bounds(0, 22)).finish_fetch();
+        let is_named = matches!(items[3], FetchItem::Missing(range) if range.reason == MissingReason::NotStored);
+        assert_eq!(is_named, lost_count <= 4);
+        assert!(collect_output(items) == is_named.then_some(parts));
+        silence_relays(&mut relays[2..5]);
+        assert_output(&relays, create_bounds(0, 22), None);
+    }
+}
