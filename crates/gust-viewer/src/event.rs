@@ -27,7 +27,7 @@ pub enum ViewerEvent {
     Profile(ChannelProfile),
     /// A message was rejected.
     Rejected {
-        /// The sender, if it has identified itself. A revoked or expired key or a broken link names none.
+        /// The sender, if it has identified itself and `reason` is [`Rejection::is_misbehaviour`].
         relay: Option<RelayId>,
         /// Why.
         reason: Rejection,

@@ -29,11 +29,7 @@ impl EventQueue {
 
     /// Reports a rejection. It names `relay` unless an honest one forwards such messages too.
     pub fn push_rejection(&mut self, relay: Option<RelayId>, reason: Rejection) {
-        let is_excused = matches!(
-            reason,
-            Rejection::Revoked | Rejection::Expired | Rejection::BrokenLink
-        );
-        let relay = relay.filter(|_| !is_excused);
+        let relay = relay.filter(|_| reason.is_misbehaviour());
         self.push(ViewerEvent::Rejected { relay, reason });
     }
 

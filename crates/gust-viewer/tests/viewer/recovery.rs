@@ -475,3 +475,18 @@ fn dripping_relay_that_lists_a_backlog_first_does_not_delay_it() {
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     assert_eq!(harness.list_gaps(), []);
 }
+
+#[test]
+fn relay_that_forwards_an_old_header_after_a_partition_is_not_named() {
+    let mut harness = Harness::start_live(|_| {});
+    for index in [115, 60] {
+        let header = harness.relays[0].parts[index].header.clone();
+        harness.send_from(0, LiveMessage::Header(header));
+    }
+    harness.run_for(500);
+    let expected = gust_viewer::ViewerEvent::Rejected {
+        relay: None,
+        reason: Rejection::Replayed,
+    };
+    assert!(harness.find_event(&expected).is_some());
+}
