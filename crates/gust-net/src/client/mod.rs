@@ -5,6 +5,7 @@ mod journal_files;
 mod peers;
 mod publish;
 mod records;
+mod revocations;
 mod roster_sample;
 mod state_directory;
 mod submit;
@@ -16,6 +17,7 @@ pub use journal_files::read_journal;
 pub use peers::{PeerCache, discover_all_peers, discover_peers};
 pub use publish::Publication;
 pub use records::{query_membership, query_records, wait_for_running_relay};
+pub use revocations::RevocationCache;
 pub use roster_sample::sample_roster;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{

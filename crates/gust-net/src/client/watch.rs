@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ConflictProof, ControlRecord, Manifest, RecordKind};
+use gust_log::{ChannelId, ConflictProof, ControlRecord, Manifest, RecordKind, Rejection};
 use gust_viewer::{
     AvailableRange, ChannelStatus, RenditionChoice, StallReason, StartAt, StatusQuery, Viewer,
     ViewerConfig, ViewerEvent, ViewerState, ViewerWarning,
@@ -93,6 +93,11 @@ impl Watcher {
     /// Resolves the seeds of `network` again, in a task, whenever no relay is reachable.
     pub fn enable_seed_refresh(&mut self, network: Network) {
         self.seed_refresh = Some(SeedRefresh::new(network));
+    }
+
+    /// See [`Viewer::restore_record`].
+    pub fn restore_record(&mut self, record: &ControlRecord) -> Result<(), Rejection> {
+        self.driver.node_mut().restore_record(record)
     }
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.

@@ -211,3 +211,18 @@ fn events_pipe_without_a_reader_blocks_neither_playback_nor_shutdown() {
     send_signal(viewer.child.id(), Signal::TERM);
     assert_eq!(viewer.wait_for_exit(), Some(0));
 }
+
+#[test]
+fn revocation_is_kept_for_a_later_run_that_no_relay_tells() {
+    let cluster = Cluster::start(3, 3);
+    assert_success(cluster.run(REVOKE));
+    let mut viewer = cluster.spawn_viewer("first", &[]);
+    let expected = viewer.wait_for_events("revocation", 1);
+    send_signal(viewer.child.id(), Signal::TERM);
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    let viewer = cluster.spawn_viewer("second", &[]);
+    let floor = viewer.wait_for_events("revocation", 1)["floor"].as_u64();
+    assert_eq!(floor.unwrap(), expected["floor"]);
+}

@@ -10,8 +10,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use gust_log::MAX_SEQUENCE;
-use gust_net::client::Watcher;
+use gust_log::{ChannelId, MAX_SEQUENCE};
+use gust_net::client::{RevocationCache, Watcher};
 use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
 
 use self::codec_lock::CodecLock;
@@ -19,7 +19,7 @@ use self::hls::HlsOutput;
 use self::output::{Output, WriteOutcome};
 use self::report::Reporter;
 use crate::listener::EPHEMERAL_ADDRESS;
-use crate::options::{ViewerOptions, open_peer_cache};
+use crate::options::{ViewerOptions, get_state_home, open_peer_cache};
 use crate::shutdown::ShutdownSignal;
 
 #[derive(Args, Debug)]
@@ -91,6 +91,9 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         watcher.set_peer_cache(cache);
     }
     watcher.enable_seed_refresh(link.network.clone());
+    let mut revocations = (get_state_home().ok())
+        .map(|directory| RevocationCache::new(&directory, link.network.id()));
+    restore_revocations(&mut watcher, revocations.as_ref(), link.channel);
     watcher.watch(link.channel, args.from.unwrap_or_default());
     loop {
         let is_hls_full = hls.as_ref().is_some_and(HlsOutput::is_full);
@@ -128,12 +131,27 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             ViewerEvent::Raid { target } if !args.ignore_raids => {
                 output.handle_gap();
                 hls.iter_mut().for_each(HlsOutput::handle_gap);
+                restore_revocations(&mut watcher, revocations.as_ref(), target);
                 watcher.watch(target, StartAt::Live);
+            }
+            ViewerEvent::Revocation(record) if let Some(cache) = &mut revocations => {
+                cache.save_record(record)
             }
             _ => {}
         }
     }
+    if let Some(cache) = revocations {
+        let _ = tokio::time::timeout(output::CLOSE_TIMEOUT, cache.flush_writes()).await;
+    }
     reporter.close_events()
+}
+
+fn restore_revocations(watcher: &mut Watcher, cache: Option<&RevocationCache>, channel: ChannelId) {
+    for record in cache.iter().flat_map(|cache| cache.read_records(channel)) {
+        if let Err(reason) = watcher.restore_record(&record) {
+            tracing::warn!("ignoring a saved revocation of {channel}: {reason}");
+        }
+    }
 }
 
 async fn serve_player(address: &str, options: &ViewerOptions) -> anyhow::Result<()> {

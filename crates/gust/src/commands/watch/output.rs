@@ -12,7 +12,7 @@ use gust_viewer::Play;
 use tokio::task::JoinHandle;
 
 /// Time for the last write at shutdown. A pipe's reader may never take it.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A file or pipe with at most one part in flight.
 #[derive(Default)]
