@@ -34,6 +34,8 @@ use tips::Tips;
 const HOME_RANKS: Ranks = (1 << HOME_COUNT) - 1;
 /// One in this many new headers is verified on arrival, which disconnects a peer that forges them.
 const VERIFICATION_SAMPLE_PERIOD: u32 = 16;
+/// For this long after a forgery every one is, or forgers could evict valid headers by reconnecting.
+const FULL_VERIFICATION_DURATION: Duration = Duration::from_secs(10);
 /// Operations charged for reading a stored segment of 250 KB and checking it.
 const READ_COST: u64 = 10;
 /// An older header has left its witnesses' memory, so offering it costs each of them a read.
@@ -60,6 +62,7 @@ pub(crate) struct Witness {
     gossip: Gossip,
     tips: Tips,
     next_sweep_at: Instant,
+    full_verification_until: Instant,
     events: VecDeque<WitnessEvent>,
     rng: fastrand::Rng,
 }
@@ -82,6 +85,7 @@ impl Witness {
             gossip: Gossip::new(),
             tips: Tips::default(),
             next_sweep_at: Instant::default(),
+            full_verification_until: Instant::default(),
             events: VecDeque::new(),
             rng,
         }
@@ -258,8 +262,11 @@ impl Witness {
         if self.history.find_identical(header).is_some() || !environment.can_improve_proof(header) {
             return Ok(false);
         }
-        if self.rng.u32(..VERIFICATION_SAMPLE_PERIOD) == 0 {
-            header.verify(header.channel)?;
+        let now = environment.now.instant;
+        if self.rng.u32(..VERIFICATION_SAMPLE_PERIOD) == 0 || now < self.full_verification_until {
+            header
+                .verify(header.channel)
+                .inspect_err(|_| self.full_verification_until = now + FULL_VERIFICATION_DURATION)?;
         }
         for first in self.history.insert_header(environment.now, header)? {
             let second = header.clone();

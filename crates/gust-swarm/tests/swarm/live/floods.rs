@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use gust_log::fixtures::{create_session_key, create_stream};
-use gust_log::{Payload, SignedHeader};
+use gust_log::{Payload, Signed, SignedHeader};
 use gust_wire::{LiveMessage, is_checkpoint};
 
 use super::network::{Encoder, FIRST_SEQUENCE, TestNetwork};
@@ -136,4 +136,37 @@ fn current_rival_overtakes_single_replays_from_a_thousand_connections() {
 #[should_panic(expected = "known issue")]
 fn known_issue_single_replays_from_a_thousand_connections_delay_an_old_rival() {
     assert_eq!(count_proofs_behind_single_replays(40), 12, "known issue");
+}
+
+#[test]
+fn forged_headers_from_many_connections_do_not_evict_a_rival() {
+    let mut network = TestNetwork::new(12);
+    network.is_reachable = |from, to| (from == 11) == (to == 11);
+    let rivals = sign_headers(&network, FIRST_SEQUENCE - 300..FIRST_SEQUENCE - 299);
+    show_headers(&mut network, 11, &rivals[1..2], 1);
+    let mut flood = Vec::new();
+    for mut header in sign_headers(&network, FIRST_SEQUENCE - 200..FIRST_SEQUENCE)
+        .into_iter()
+        .skip(1)
+        .step_by(5)
+    {
+        for part in 1..200 {
+            let mut content = header.record.content().clone();
+            content.position.part = part;
+            content.previous.as_mut().unwrap().position.part = part - 1;
+            header.record = Signed::sign(content, &network.identity);
+            flood.push(header.clone());
+        }
+    }
+    show_headers(&mut network, 11, &flood, 3);
+    let sequences = FIRST_SEQUENCE - 300..=FIRST_SEQUENCE - 300;
+    let key = create_session_key(&network.identity, 1, sequences.clone());
+    show_headers(
+        &mut network,
+        11,
+        &[create_stream(&key, sequences, 2).remove(1).header],
+        1,
+    );
+    network.run_for(std::time::Duration::from_secs(1));
+    assert_eq!(network.count_compromised(), 1);
 }
