@@ -1,5 +1,10 @@
 //! The `AudioSpecificConfig` of AAC (ISO/IEC 14496-3 section 1.6.2), and frames derived from it.
 
+#[cfg(not(target_arch = "wasm32"))]
+mod frame;
+#[cfg(not(target_arch = "wasm32"))]
+mod tables;
+
 use crate::bits::{BitReader, pack_bits};
 
 /// Sample rates by `samplingFrequencyIndex`.
@@ -7,6 +12,8 @@ pub(crate) const SAMPLE_RATES: [u32; 13] = [
     96_000, 88_200, 64_000, 48_000, 44_100, 32_000, 24_000, 22_050, 16_000, 12_000, 11_025, 8_000,
     7_350,
 ];
+#[cfg(not(target_arch = "wasm32"))]
+pub(crate) const OBJECT_TYPE_LOW_COMPLEXITY: u32 = 2;
 const OBJECT_TYPES_HIGH_EFFICIENCY: [u32; 2] = [5, 29];
 const OBJECT_TYPES_LOW_DELAY: [u32; 2] = [23, 39];
 

@@ -6,11 +6,10 @@ use mp4_atom as atom;
 use super::flv::{Content, Packet, get_four_cc_name, take_bytes};
 use super::format::TrackFormat;
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
-use crate::aac::{AacConfig, SAMPLE_RATES, get_program_config_length};
+use crate::aac::{AacConfig, OBJECT_TYPE_LOW_COMPLEXITY, SAMPLE_RATES, get_program_config_length};
 use crate::bits::{BitReader, pack_bits};
 use crate::mp4::Sample;
 
-const OBJECT_TYPE_LOW_COMPLEXITY: u32 = 2;
 const ADTS_HEADER_SIZE: usize = 7;
 
 #[derive(Debug, Default)]
@@ -101,7 +100,9 @@ impl AudioParser {
     ) -> Result<Option<Vec<Sample>>, TransmuxError> {
         let mut frames = Vec::new();
         if !is_adts(&data) {
-            frames.push(std::mem::take(&mut data));
+            let (config, raw) = (self.aac_config.as_ref(), std::mem::take(&mut data));
+            let split = config.and_then(|config| config.split_frames(raw.clone()));
+            frames = split.unwrap_or_else(|| vec![raw]);
         }
         while is_adts(&data) {
             let header = (&data[..]).get_uint(ADTS_HEADER_SIZE);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::format::{AUDIO_TRACK_ID, TrackFormat, VIDEO_TRACK_ID};
 use super::picture::{Picture, PictureKind};
-use super::timing::{AudioClock, VideoClock};
+use super::timing::{AudioClock, FallbackClock, VideoClock};
 use crate::mp4::{Run, Sample};
 
 /// The newest picture is published this long after its arrival, even if none has followed.
@@ -57,6 +57,7 @@ pub(super) struct Fragmenter {
     fragment_duration_ms: u64,
     video: PendingTrack,
     video_clock: VideoClock,
+    fallback_clock: FallbackClock,
     audio: PendingTrack,
     audio_clock: AudioClock,
     /// The formats of the last cut.
@@ -96,7 +97,7 @@ impl Fragmenter {
     }
 
     pub fn has_stuck_timestamps(&self) -> bool {
-        self.video_clock.is_stuck()
+        self.fallback_clock.is_stuck()
     }
 
     pub fn has_sparse_audio(&self) -> bool {
@@ -146,6 +147,7 @@ impl Fragmenter {
             == PictureKind::Dependent {
                 is_bidirectional: true,
             };
+        let time_ms = self.fallback_clock.correct_time(time_ms, now);
         let (time, composition_offset) =
             self.video_clock
                 .assign_time(time_ms, offset_ms, is_bidirectional);
@@ -184,6 +186,8 @@ impl Fragmenter {
             let time =
                 self.audio_clock
                     .assign_time(stated_time, sample_rate, sample.duration.into());
+            self.fallback_clock
+                .record_audio(time * 1000 / u64::from(sample_rate), now);
             stated_time += u64::from(sample.duration);
             // After a hole, the frame starts a new run: a long sample would hide the hole.
             let follows_hole = self.audio.get_end().is_some_and(|end| time > end);

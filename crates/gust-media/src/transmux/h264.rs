@@ -12,8 +12,8 @@ use super::picture::{Picture, PictureKind};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::bits::BitReader;
 use crate::h264::{
-    LENGTH_SIZE, NAL_IDR_SLICE, NAL_PPS, NAL_SLICE, NAL_SPS, SequenceSet, get_type, join_units,
-    remove_emulation_prevention,
+    LENGTH_SIZE, NAL_IDR_SLICE, NAL_PPS, NAL_SLICE, NAL_SPS, ParameterSets, SequenceSet,
+    SliceHeader, get_type, join_units, remove_emulation_prevention,
 };
 
 const NAL_SEI: u8 = 6;
@@ -23,6 +23,8 @@ const PROFILE_HIGH: u8 = 100;
 const START_CODE: &[u8] = &[0, 0, 1];
 /// Bounds the messages without a picture that wait for the next one.
 const MAX_PREFIX_SIZE: usize = 1 << 20;
+/// Bounds the pictures of one message, since each keyframe gets a copy of the parameter sets.
+const MAX_PICTURE_COUNT: usize = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct H264Parser {
@@ -31,6 +33,7 @@ pub(super) struct H264Parser {
     sequence_sets: BTreeMap<u32, Bytes>,
     /// Each with the ID of its sequence parameter set.
     picture_sets: BTreeMap<u32, (u32, Bytes)>,
+    parsed_sets: ParameterSets,
     /// SEI and parameter sets that precede the next picture.
     prefix: Vec<Bytes>,
     prefix_size: usize,
@@ -62,20 +65,63 @@ impl H264Parser {
         build_format(&sets.next()?).ok()
     }
 
-    /// Adds a message, and returns its picture if it has one that can be decoded.
+    /// Adds a message, and returns its pictures in decode order.
     pub fn push_frame(
         &mut self,
         data: Bytes,
         is_flagged_keyframe: bool,
         warnings: &mut Warnings,
-    ) -> Result<Picture, TransmuxError> {
-        let mut units = match (self.split_units(data.clone()), &data[..]) {
+    ) -> Result<Vec<Picture>, TransmuxError> {
+        let units = match (self.split_units(data.clone()), &data[..]) {
             // A sequence header with the packet type of a frame.
             (Err(_), [1, _, _, _, 0xfc..=0xff, 0xe1..=0xff, ..]) => {
                 self.push_config(data).map(|()| Vec::new())?
             }
             (result, _) => result?,
         };
+        let (mut remaining, mut pictures) = (&units[..], Vec::new());
+        while !remaining.is_empty() {
+            if pictures.len() == MAX_PICTURE_COUNT {
+                return Err(TransmuxError::TooManyPictures(MAX_PICTURE_COUNT));
+            }
+            let (frame, rest) = remaining.split_at(self.measure_frame(remaining));
+            pictures.push(self.build_picture(frame.to_vec(), is_flagged_keyframe, warnings)?);
+            remaining = rest;
+        }
+        Ok(pictures)
+    }
+
+    /// Returns how many of `units` belong to the first frame, which may be a pair of fields.
+    fn measure_frame(&mut self, units: &[Bytes]) -> usize {
+        let (mut slice_end, mut field_count, mut plane_count) = (0, 0, 1);
+        for (index, unit) in units.iter().enumerate() {
+            self.parsed_sets.add_unit(unit);
+            let Some(header) = SliceHeader::parse(unit, &self.parsed_sets) else {
+                continue;
+            };
+            let is_start = SliceStart::parse(unit).is_some_and(|slice| slice.first_macroblock == 0);
+            if is_start && field_count >= 2 * plane_count {
+                return slice_end;
+            }
+            if is_start || field_count == 0 {
+                field_count += if header.is_field { 1 } else { 2 };
+            }
+            plane_count = if header.sequence_set.has_colour_planes {
+                3
+            } else {
+                1
+            };
+            slice_end = index + 1;
+        }
+        units.len()
+    }
+
+    fn build_picture(
+        &mut self,
+        mut units: Vec<Bytes>,
+        is_flagged_keyframe: bool,
+        warnings: &mut Warnings,
+    ) -> Result<Picture, TransmuxError> {
         let Some(first_slice) = units
             .iter()
             .position(|unit| matches!(get_type(unit), NAL_SLICE..=NAL_IDR_SLICE))
@@ -90,9 +136,7 @@ impl H264Parser {
         let Some(active_sets) = self.list_active_sets(header.picture_set_id) else {
             return Ok(Picture::from_kind(PictureKind::Unconfigured));
         };
-        if has_several_frames(&slices, &active_sets[0]) {
-            warnings.add_warning(TransmuxWarning::SeveralPictures);
-        }
+        let slice_header = SliceHeader::parse(&slices[0], &self.parsed_sets);
         let mut units = std::mem::take(&mut self.prefix);
         self.prefix_size = 0;
         let is_recovery_point = units.iter().any(|unit| has_recovery_point(unit));
@@ -126,7 +170,11 @@ impl H264Parser {
             self.store_parameter_set(unit)?;
         }
         let data = join_units(&units);
-        Ok(Picture { kind, data })
+        Ok(Picture {
+            kind,
+            data,
+            slice_header,
+        })
     }
 
     /// Accepts length prefixes of the declared or the usual size, and start codes.
@@ -168,6 +216,7 @@ impl H264Parser {
         if unit.len() > MAX_TRACK_SIZE {
             return Err(TransmuxError::OversizedConfig(MAX_TRACK_SIZE));
         }
+        self.parsed_sets.add_unit(unit);
         let (payload, copy) = (
             remove_emulation_prevention(&unit[1..]),
             Bytes::copy_from_slice(unit),
@@ -220,17 +269,6 @@ impl SliceStart {
             picture_set_id: bits.read_golomb()?,
         })
     }
-}
-
-fn has_several_frames(units: &[Bytes], sequence_set: &[u8]) -> bool {
-    let picture_count = (units.iter())
-        .filter(|unit| matches!(get_type(unit), NAL_SLICE | NAL_IDR_SLICE))
-        .filter(|unit| SliceStart::parse(unit).is_some_and(|slice| slice.first_macroblock == 0))
-        .count();
-    picture_count > 1
-        && SequenceSet::parse(sequence_set).is_some_and(|set| {
-            !set.has_colour_planes && picture_count > 1 + usize::from(set.allows_fields)
-        })
 }
 
 fn read_record_units(mut record: Bytes, units: &mut Vec<Bytes>) -> Result<(), TransmuxError> {

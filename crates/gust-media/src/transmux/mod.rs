@@ -1,7 +1,7 @@
 //! Converts FLV tags to fragmented MP4, without transcoding and without I/O.
 //!
 //! ```text
-//! flv (packets) -> video, audio (samples) -> timing -> fragmenter (cuts) -> renditions (chunks)
+//! flv (packets) -> video, audio (samples) -> timing -> interleaver -> fragmenter (cuts) -> renditions
 //! ```
 
 mod audio;
@@ -9,7 +9,9 @@ mod flv;
 mod format;
 mod fragmenter;
 mod h264;
+mod interleaver;
 mod picture;
+mod picture_timer;
 mod renditions;
 mod report;
 mod timing;
@@ -28,7 +30,8 @@ use format::{VIDEO_TRACK_ID, encode_formats};
 use fragmenter::Fragmenter;
 pub(crate) use fragmenter::STILL_TIMEOUT;
 pub use fragmenter::StreamFormat;
-use picture::PictureKind;
+use interleaver::{Frame, Interleaver, Media};
+use picture::{PictureKind, TimedPicture};
 pub(crate) use renditions::PROCESS_TIMEOUT_FACTOR;
 pub use renditions::{DEFAULT_RENDITION_TIMEOUT, MediaChunk};
 use renditions::{RenditionMuxer, TrackSource};
@@ -57,7 +60,10 @@ pub struct Transmuxer {
     /// By [`TagKind`]: a frame that arrived before its time, and waits for its successor.
     early_arrivals: [Option<Arrival>; 2],
     skipped_picture_count: usize,
+    /// When the newest picture of the main track arrived.
+    picture_received_at: Option<Instant>,
     timeline: Timeline,
+    interleaver: Interleaver,
     fragmenter: Fragmenter,
     secondary_parsers: BTreeMap<TrackSource, VideoParser>,
     /// Frames of further tracks that precede the first of the main track.
@@ -159,6 +165,10 @@ impl Transmuxer {
         if self.timeline.has_withheld_track(now) {
             self.warnings.add_warning(TransmuxWarning::WithheldTrack);
         }
+        if let Some(kind) = self.interleaver.get_lagging_kind() {
+            self.warnings
+                .add_warning(TransmuxWarning::LaggingTrack(get_kind_name(kind)));
+        }
         if self.fragmenter.has_stuck_timestamps() {
             self.warnings.add_warning(TransmuxWarning::StuckTimestamps);
         }
@@ -175,7 +185,17 @@ impl Transmuxer {
 
     /// Emits the frames that have waited too long for a successor. Call it while no tag arrives.
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.fragmenter.handle_timeout(now);
+        if self
+            .picture_received_at
+            .is_some_and(|instant| now >= instant + STILL_TIMEOUT)
+        {
+            self.push_waiting_pictures();
+        }
+        self.release_frames(Some(now));
+        // The successor of a delayed picture has already arrived.
+        if self.interleaver.get_lagging_kind() != Some(TagKind::Audio) {
+            self.fragmenter.handle_timeout(now);
+        }
         self.encode_cuts(Some(now));
     }
 
@@ -192,6 +212,8 @@ impl Transmuxer {
                     .add_warning(TransmuxWarning::MissingConfig(get_kind_name(kind)));
             }
         }
+        self.push_waiting_pictures();
+        self.release_frames(None);
         self.fragmenter.flush();
         self.encode_cuts(None);
     }
@@ -240,22 +262,12 @@ impl Transmuxer {
         packet: &Packet,
         time_ms: Option<u64>,
     ) -> Result<(), TransmuxError> {
-        let picture = self
-            .secondary_parsers
-            .entry(source)
-            .or_default()
-            .push_packet(packet, &mut self.warnings)?;
-        if let (
-            Content::Frame {
-                composition_offset_ms,
-                ..
-            },
-            Some(time_ms),
-            false,
-        ) = (packet.content, time_ms, picture.data.is_empty())
-        {
-            self.muxer
-                .push_picture(source, picture, time_ms, composition_offset_ms);
+        let parser = self.secondary_parsers.entry(source).or_default();
+        let mut pictures = parser.push_packet(packet, &mut self.warnings)?;
+        pictures.retain(|picture| !picture.data.is_empty());
+        if let Some(time_ms) = time_ms {
+            let pictures = parser.timer.push_message(pictures, time_ms, packet.content);
+            self.muxer.push_pictures(source, pictures);
         }
         Ok(())
     }
@@ -308,15 +320,18 @@ impl Transmuxer {
                 .add_warning(TransmuxWarning::ExtraTrack(get_kind_name(kind), track_id));
             return Ok(());
         }
-        if let Some(early) = self.early_arrivals[kind as usize].take() {
-            let received_at = arrival.received_at;
-            self.convert_arrival(
-                kind,
-                Arrival {
-                    received_at,
-                    ..early
-                },
-            )?;
+        // A frame of the other track must not establish a new clock ahead of the waiting one.
+        for early_kind in [TagKind::Audio, TagKind::Video] {
+            if let Some(early) = self.early_arrivals[early_kind as usize].take() {
+                let received_at = arrival.received_at;
+                self.convert_arrival(
+                    early_kind,
+                    Arrival {
+                        received_at,
+                        ..early
+                    },
+                )?;
+            }
         }
         let is_frame = arrival.packet.content != Content::Config;
         if is_frame && (self.timeline).is_early(kind, arrival.timestamp_ms, arrival.received_at) {
@@ -375,67 +390,120 @@ impl Transmuxer {
     }
 
     fn convert_video(&mut self, arrival: &Arrival) -> Result<bool, TransmuxError> {
-        let picture = self
+        let pictures = self
             .video
             .push_packet(&arrival.packet, &mut self.warnings)?;
-        let has_started = self.fragmenter.has_picture();
-        let offset_ms = match (&picture.kind, arrival.packet.content) {
-            (PictureKind::Unconfigured, _) => return Ok(false),
-            (PictureKind::Absent, _) | (_, Content::Config) => {
-                if !has_started {
-                    self.fragmenter
-                        .declare_video(self.video.get_declared_format());
-                }
-                return Ok(true);
+        if pictures
+            .iter()
+            .any(|picture| picture.kind == PictureKind::Unconfigured)
+        {
+            return Ok(false);
+        }
+        if pictures.is_empty() {
+            if !self.fragmenter.has_picture() {
+                self.fragmenter
+                    .declare_video(self.video.get_declared_format());
             }
-            (
-                _,
-                Content::Frame {
-                    composition_offset_ms,
-                    ..
-                },
-            ) => composition_offset_ms,
-        };
+            return Ok(true);
+        }
         self.waiting_frames[TagKind::Video as usize].clear();
-        let time_ms =
-            self.timeline
-                .map_timestamp(TagKind::Video, arrival.timestamp_ms, arrival.received_at);
-        if has_started || matches!(picture.kind, PictureKind::Sync(_)) {
-            self.fragmenter
-                .push_picture(picture, time_ms, offset_ms, arrival.received_at);
-            self.queue_source_picture(!has_started);
+        let now = *self.picture_received_at.insert(arrival.received_at);
+        let time_ms = self
+            .timeline
+            .map_timestamp(TagKind::Video, arrival.timestamp_ms, now);
+        let pictures = self
+            .video
+            .timer
+            .push_message(pictures, time_ms, arrival.packet.content);
+        self.push_pictures(pictures, now);
+        if self.fragmenter.has_picture() {
             for arrival in std::mem::take(&mut self.early_frames) {
                 self.push_secondary_arrival(arrival)?;
-            }
-        } else {
-            self.skipped_picture_count += 1;
-            if self.skipped_picture_count == MAX_WAITING_FRAMES {
-                self.warnings.add_warning(TransmuxWarning::MissingKeyframe);
             }
         }
         Ok(true)
     }
 
-    fn convert_audio(&mut self, arrival: &Arrival) -> Result<bool, TransmuxError> {
-        let samples = self
-            .audio
-            .push_packet(&arrival.packet, &mut self.warnings)?;
-        if let Some(format) = self.audio.get_format() {
-            self.fragmenter.set_audio_format(format);
+    /// Stops waiting for the timestamp that follows a message of several pictures.
+    fn push_waiting_pictures(&mut self) {
+        for (&source, parser) in &mut self.secondary_parsers {
+            self.muxer
+                .push_pictures(source, parser.timer.take_waiting());
         }
-        let Some(samples) = samples else {
+        if let Some(received_at) = self.picture_received_at.take() {
+            let pictures = self.video.timer.take_waiting();
+            self.push_pictures(pictures, received_at);
+        }
+    }
+
+    fn push_pictures(&mut self, pictures: Vec<TimedPicture>, received_at: Instant) {
+        for timed in pictures {
+            self.push_frame(
+                Media::Video(timed.picture, timed.offset_ms),
+                timed.time_ms,
+                received_at,
+            );
+        }
+    }
+
+    fn convert_audio(&mut self, arrival: &Arrival) -> Result<bool, TransmuxError> {
+        let Some(samples) = self
+            .audio
+            .push_packet(&arrival.packet, &mut self.warnings)?
+        else {
             return Ok(false);
         };
+        let (Some(format), now) = (self.audio.get_format(), arrival.received_at) else {
+            return Ok(true);
+        };
         if !samples.is_empty() {
-            let time_ms = self.timeline.map_timestamp(
-                TagKind::Audio,
-                arrival.timestamp_ms,
-                arrival.received_at,
-            );
-            self.fragmenter
-                .push_audio(samples, time_ms, arrival.received_at);
+            let time_ms = self
+                .timeline
+                .map_timestamp(TagKind::Audio, arrival.timestamp_ms, now);
+            self.push_frame(Media::Audio(format.clone(), samples), time_ms, now);
+        } else if self.interleaver.get_lagging_kind().is_none() {
+            self.fragmenter.set_audio_format(format);
         }
         Ok(true)
+    }
+
+    fn push_frame(&mut self, media: Media, time_ms: u64, received_at: Instant) {
+        self.interleaver.push_frame(Frame {
+            media,
+            time_ms,
+            received_at,
+        });
+        self.release_frames(Some(received_at));
+    }
+
+    fn release_frames(&mut self, now: Option<Instant>) {
+        while let Some(frame) = self.interleaver.poll_frame(now) {
+            let has_started = self.fragmenter.has_picture();
+            match frame.media {
+                Media::Audio(format, samples) => {
+                    self.fragmenter.set_audio_format(&format);
+                    self.fragmenter
+                        .push_audio(samples, frame.time_ms, frame.received_at);
+                }
+                Media::Video(picture, offset_ms)
+                    if has_started || matches!(picture.kind, PictureKind::Sync(_)) =>
+                {
+                    self.fragmenter.push_picture(
+                        picture,
+                        frame.time_ms,
+                        offset_ms,
+                        frame.received_at,
+                    );
+                    self.queue_source_picture(!has_started);
+                }
+                Media::Video(..) => {
+                    self.skipped_picture_count += 1;
+                    if self.skipped_picture_count == MAX_WAITING_FRAMES {
+                        self.warnings.add_warning(TransmuxWarning::MissingKeyframe);
+                    }
+                }
+            }
+        }
     }
 }
 

@@ -1,12 +1,23 @@
 //! What the video parsers make of one message.
 
 use super::format::TrackFormat;
+use crate::h264::SliceHeader;
 
 #[derive(Debug)]
 pub(super) struct Picture {
     pub kind: PictureKind,
     /// The MP4 sample data.
     pub data: Vec<u8>,
+    /// That of its first slice, if it is H.264.
+    pub slice_header: Option<SliceHeader>,
+}
+
+#[derive(Debug)]
+pub(super) struct TimedPicture {
+    pub picture: Picture,
+    /// The decode time, and the presentation time relative to it.
+    pub time_ms: u64,
+    pub offset_ms: i32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -29,6 +40,7 @@ impl Picture {
         Self {
             kind,
             data: Vec::new(),
+            slice_header: None,
         }
     }
 }

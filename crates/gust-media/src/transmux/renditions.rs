@@ -9,7 +9,7 @@ use gust_log::{MAX_RENDITION_COUNT, Manifest, Rendition, RenditionChunk};
 
 use super::format::{TrackFormat, VIDEO_TRACK_ID, encode_formats};
 use super::fragmenter::Cut;
-use super::picture::{Picture, PictureKind};
+use super::picture::{Picture, PictureKind, TimedPicture};
 use super::report::{TransmuxWarning, Warnings};
 use super::timing::VideoClock;
 use crate::mp4::{Run, Sample, encode_fragment};
@@ -121,15 +121,11 @@ impl RenditionMuxer {
             .is_some()
     }
 
-    pub fn push_picture(
-        &mut self,
-        source: TrackSource,
-        picture: Picture,
-        time_ms: u64,
-        offset_ms: i32,
-    ) {
+    pub fn push_pictures(&mut self, source: TrackSource, pictures: Vec<TimedPicture>) {
         if let Some(track) = self.tracks.get_mut(&source) {
-            track.push_picture(picture, time_ms, offset_ms);
+            for timed in pictures {
+                track.push_picture(timed.picture, timed.time_ms, timed.offset_ms);
+            }
         }
     }
 

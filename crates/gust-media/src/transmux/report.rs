@@ -15,6 +15,9 @@ pub enum TransmuxError {
     /// A decoder configuration exceeds this many bytes.
     #[error("a decoder configuration exceeds {0} bytes")]
     OversizedConfig(usize),
+    /// A video message has more than this many frames.
+    #[error("a video message holds over {0} frames; send one frame in each message")]
+    TooManyPictures(usize),
     /// A tag is shorter than its fields. The transmuxer skips it with a warning.
     #[error("truncated FLV tag: {0}")]
     Truncated(#[from] bytes::TryGetError),
@@ -64,9 +67,9 @@ pub enum TransmuxWarning {
     #[error("the video does not start with a keyframe; it is skipped until one arrives")]
     MissingKeyframe,
     #[error(
-        "the encoder puts several frames in one video message, so all but the first lack a timestamp and players may drop them; send one frame in each message"
+        "the encoder sends its {0} over a second after the other track, which delays the stream as much; reduce the encoder's lookahead, or make it interleave the tracks"
     )]
-    SeveralPictures,
+    LaggingTrack(&'static str),
     #[error("the encoder sent a malformed {0} message, which was skipped")]
     MalformedTag(&'static str),
     #[error(
@@ -90,7 +93,7 @@ pub enum TransmuxWarning {
     )]
     DifferentTimeBases,
     #[error(
-        "the video's timestamps do not advance, so its frame rate is assumed and it may drift from the audio"
+        "the video's timestamps do not advance, so its frames are timed by the audio, or by their arrival"
     )]
     StuckTimestamps,
     #[error(

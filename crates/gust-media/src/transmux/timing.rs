@@ -10,16 +10,20 @@ const MAX_FORWARD_STEP_MS: i64 = 3_000;
 /// A track with no other to keep in step with may pause for this long, however it arrives.
 const MAX_PAUSE_MS: i64 = 60_000;
 /// A track that is this far behind the other has stopped.
-const MAX_INTERLEAVING_MS: i64 = 10_000;
+pub(super) const MAX_INTERLEAVING_MS: i64 = 10_000;
 /// A larger backward step is a reset. A track that starts this far outside the time that the other
 /// has covered has a different base.
 const MAX_SKEW_MS: i64 = 1_000;
 /// Recent offsets that a track tries after a reset, before it gets a new one.
 const MAX_OFFSET_COUNT: usize = 4;
 /// Assumed until two video frames have arrived: 30 frames per second.
-const DEFAULT_FRAME_DURATION_MS: u64 = 33;
+pub(super) const DEFAULT_FRAME_DURATION_MS: u64 = 33;
 /// A longer interval is a pause, and says nothing about the frame rate.
-const MAX_FRAME_DURATION_MS: u64 = 250;
+pub(super) const MAX_FRAME_DURATION_MS: u64 = 250;
+/// Timestamps are stuck once this many pictures in a row, over a longer time than the tick of a coarse
+/// clock, have had the same.
+const MIN_STUCK_COUNT: u64 = 8;
+const MAX_CLOCK_TICK_MS: u64 = 1_500;
 /// The weight of the earlier steps in the mean frame rate.
 const RATE_DECAY: f64 = 0.97;
 /// Audio stays contiguous while it is this close to its timestamps, which is not noticeable.
@@ -226,13 +230,6 @@ impl VideoClock {
         }
     }
 
-    /// Returns whether the timestamps have not risen for seconds of pictures.
-    pub fn is_stuck(&self) -> bool {
-        (self.stated_time).is_some_and(|(_, count)| {
-            count * self.get_frame_duration() > MAX_FORWARD_STEP_MS as u64
-        })
-    }
-
     /// Pictures that share a timestamp, as with a coarse clock or fields, share its step.
     fn measure_frame_rate(&mut self, time_ms: u64) {
         let (stated_ms, count) = self.stated_time.unwrap_or((time_ms, 0));
@@ -245,6 +242,79 @@ impl VideoClock {
                 total_count * RATE_DECAY + count as f64,
             );
         }
+    }
+}
+
+/// Replaces video timestamps that do not advance with the time of the audio that arrives beside them,
+/// or else with the time of arrival.
+#[derive(Debug, Default)]
+pub(super) struct FallbackClock {
+    /// The time of the newest audio frame, or of the first picture, and its arrival.
+    reference: Option<(u64, Instant)>,
+    run: Option<StuckRun>,
+    /// Some picture has had another timestamp than the one before.
+    has_advanced: bool,
+}
+
+/// Consecutive pictures with one timestamp.
+#[derive(Debug)]
+struct StuckRun {
+    stated_ms: u64,
+    first_reference_ms: u64,
+    repeat_count: u64,
+    /// The replaced time of the last picture, relative to `stated_ms`.
+    elapsed_ms: u64,
+    /// The same by the reference, and the mean step of that.
+    target_ms: u64,
+    duration_ms: f64,
+}
+
+impl FallbackClock {
+    pub fn record_audio(&mut self, time_ms: u64, received_at: Instant) {
+        self.reference = Some((time_ms, received_at));
+    }
+
+    /// Returns whether more pictures have had one timestamp than any coarse clock explains.
+    pub fn is_stuck(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| {
+            run.repeat_count >= MIN_STUCK_COUNT && run.elapsed_ms > MAX_CLOCK_TICK_MS
+        })
+    }
+
+    /// Returns the time of a picture whose timestamp maps to `stated_ms`.
+    pub fn correct_time(&mut self, stated_ms: u64, received_at: Instant) -> u64 {
+        let (base_ms, base_at) = *self.reference.get_or_insert((stated_ms, received_at));
+        let reference_ms = base_ms + measure_ms(base_at, received_at) as u64;
+        self.has_advanced |= self.run.take_if(|run| run.stated_ms != stated_ms).is_some();
+        let Some(run) = &mut self.run else {
+            self.run = Some(StuckRun {
+                stated_ms,
+                first_reference_ms: reference_ms,
+                repeat_count: 0,
+                elapsed_ms: 0,
+                target_ms: 0,
+                duration_ms: DEFAULT_FRAME_DURATION_MS as f64,
+            });
+            return stated_ms;
+        };
+        run.repeat_count += 1;
+        let target_ms = reference_ms.saturating_sub(run.first_reference_ms);
+        // Uneven steps would reorder the presentation of B-frames.
+        let interval_ms =
+            target_ms as f64 - std::mem::replace(&mut run.target_ms, target_ms) as f64;
+        let weight = (1.0 / (run.repeat_count + 1) as f64).max(1.0 - RATE_DECAY);
+        // Pictures that arrive before the reference runs say nothing about the frame rate.
+        if target_ms > 0 {
+            run.duration_ms +=
+                (interval_ms.min(MAX_FRAME_DURATION_MS as f64) - run.duration_ms) * weight;
+        }
+        let duration_ms = run.duration_ms as u64;
+        run.elapsed_ms += match target_ms.saturating_sub(run.elapsed_ms) {
+            pause_ms if pause_ms > MAX_FRAME_DURATION_MS => pause_ms,
+            step_ms => step_ms.clamp(shorten_duration(duration_ms), duration_ms * 9 / 8 + 1),
+        };
+        let elapsed_ms = run.elapsed_ms;
+        stated_ms + elapsed_ms * u64::from(!self.has_advanced || self.is_stuck())
     }
 }
 

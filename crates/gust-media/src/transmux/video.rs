@@ -8,6 +8,7 @@ use super::flv::{Content, Packet, get_four_cc_name};
 use super::format::TrackFormat;
 use super::h264::H264Parser;
 use super::picture::{Picture, PictureKind};
+use super::picture_timer::PictureTimer;
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::bits::BitReader;
 use crate::h264::remove_emulation_prevention;
@@ -17,6 +18,7 @@ const OBU_SEQUENCE_HEADER: u8 = 1;
 
 #[derive(Debug, Default)]
 pub(super) struct VideoParser {
+    pub timer: PictureTimer,
     h264: H264Parser,
     /// The HEVC or AV1 format, and the parameter sets that precede each of its keyframes.
     enhanced: Option<(TrackFormat, Vec<u8>)>,
@@ -29,16 +31,19 @@ impl VideoParser {
         enhanced.or_else(|| self.h264.get_declared_format())
     }
 
+    /// Returns the pictures of `packet`.
     pub fn push_packet(
         &mut self,
         packet: &Packet,
         warnings: &mut Warnings,
-    ) -> Result<Picture, TransmuxError> {
+    ) -> Result<Vec<Picture>, TransmuxError> {
         let data = packet.data.clone();
         match (&packet.codec, packet.content) {
             (b"avc1", Content::Config) => self.h264.push_config(data)?,
             (b"avc1", Content::Frame { is_keyframe, .. }) => {
-                return self.h264.push_frame(data, is_keyframe, warnings);
+                let mut pictures = self.h264.push_frame(data, is_keyframe, warnings)?;
+                pictures.retain(|picture| picture.kind != PictureKind::Absent);
+                return Ok(pictures);
             }
             (b"hvc1", Content::Config) => {
                 warnings.add_warning(TransmuxWarning::Hevc);
@@ -49,11 +54,11 @@ impl VideoParser {
                 self.enhanced = Some((parse_av1_config(&data)?, Vec::new()));
             }
             (b"hvc1" | b"av01", Content::Frame { is_keyframe, .. }) => {
-                return Ok(self.build_picture(&data, is_keyframe));
+                return Ok(vec![self.build_picture(&data, is_keyframe)]);
             }
             (&codec, _) => return Err(TransmuxError::VideoCodec(get_four_cc_name(codec))),
         }
-        Ok(Picture::from_kind(PictureKind::Absent))
+        Ok(Vec::new())
     }
 
     fn build_picture(&self, data: &Bytes, is_keyframe: bool) -> Picture {
@@ -62,12 +67,14 @@ impl VideoParser {
             Some((format, parameter_sets)) if is_keyframe => Picture {
                 kind: PictureKind::Sync(format.clone()),
                 data: [parameter_sets, &data[..]].concat(),
+                slice_header: None,
             },
             Some(_) => Picture {
                 kind: PictureKind::Dependent {
                     is_bidirectional: false,
                 },
                 data: data.to_vec(),
+                slice_header: None,
             },
         }
     }

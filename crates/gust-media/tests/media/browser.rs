@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use gust_media::transmux::Transmuxer;
+use gust_media::transmux::{MediaChunk, Tag, TagKind, Transmuxer};
 use gust_media::{FragmentAssembler, PlayedPart, PlayerAdapter};
 
 use crate::support::*;
@@ -115,6 +115,51 @@ fn a_still_picture_is_repeated_exactly_while_audio_continues() {
             assert!(
                 hashes == decode_frames(&clip).video,
                 "{options}, from {start} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_track_that_is_sent_3_s_late_plays_beside_the_other() {
+    let clip = encode_clip("-t 16");
+    let expected = decode_frames(&clip);
+    for kind in [TagKind::Audio, TagKind::Video] {
+        let get_arrival_ms = |tag: &Tag| tag.timestamp_ms + 3000 * u32::from(tag.kind == kind);
+        let mut tags = read_tags(&clip);
+        tags.sort_by_key(get_arrival_ms);
+        let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+        for tag in tags.into_iter().filter(|tag| get_arrival_ms(tag) < 15_000) {
+            let now = start + Duration::from_millis(get_arrival_ms(&tag).into());
+            transmuxer.push_tag(tag, now).unwrap();
+        }
+        let chunks = Vec::from_iter(std::iter::from_fn(|| transmuxer.poll_chunk()));
+        let is_join = |chunk: &MediaChunk| chunk.is_keyframe && chunk.media_time.as_secs() == 6;
+        for first_index in [0, chunks.iter().position(is_join).unwrap()] {
+            let file = adapt_parts(split_into_parts(&chunks[first_index..]));
+            // A browser starts over at each initialization segment.
+            let init_index = file
+                .windows(4)
+                .rposition(|window| window == b"ftyp")
+                .unwrap()
+                - 4;
+            let [video, audio] = decode_timed_frames(STRICT_INPUT, &file[init_index..]);
+            let lead_ms = video.last().unwrap().0 - audio.last().unwrap().0;
+            assert!(
+                lead_ms.abs() < 300,
+                "{kind:?} from chunk {first_index}: {lead_ms} ms"
+            );
+            let hashes = Vec::from_iter(video.into_iter().map(|(_, hash)| hash));
+            assert!(
+                expected
+                    .video
+                    .windows(hashes.len())
+                    .any(|window| window == hashes)
+            );
+            let recent = &audio[audio.len() - 200..];
+            assert!(
+                recent.is_sorted_by(|first, second| first.1 != second.1),
+                "{kind:?}: silence"
             );
         }
     }

@@ -23,7 +23,8 @@ fn assert_carried(options: &str, edit_tags: impl FnOnce(Vec<Tag>) -> Vec<Tag>) -
     let [expected, actual] = [&clip[..], &file].map(|input| decode_timed_frames("-i -", input));
     assert_eq!(
         actual.each_ref().map(Vec::len),
-        expected.each_ref().map(Vec::len)
+        expected.each_ref().map(Vec::len),
+        "{options}"
     );
     let mut offsets_ms = Vec::new();
     for (expected, actual) in expected.iter().flatten().zip(actual.iter().flatten()) {
@@ -31,7 +32,7 @@ fn assert_carried(options: &str, edit_tags: impl FnOnce(Vec<Tag>) -> Vec<Tag>) -
         offsets_ms.push(actual.0 - expected.0);
     }
     let spread_ms = offsets_ms.iter().max().unwrap() - offsets_ms.iter().min().unwrap();
-    assert!(spread_ms <= MAX_TIME_ERROR_MS, "{offsets_ms:?}");
+    assert!(spread_ms <= MAX_TIME_ERROR_MS, "{options}: {offsets_ms:?}");
     warnings
 }
 
@@ -347,7 +348,11 @@ fn one_track_may_be_sent_seconds_after_the_other() {
             tags.sort_by_key(|tag| tag.timestamp_ms + 4000 * u32::from(tag.kind == kind));
             tags
         });
-        assert_eq!(warnings, "");
+        let name = if kind == Video { "video" } else { "audio" };
+        assert_eq!(
+            warnings,
+            format!("{}\n", TransmuxWarning::LaggingTrack(name))
+        );
     }
 }
 
@@ -585,26 +590,99 @@ fn audio_needs_no_timestamps() {
     }
 }
 
-#[test]
-fn the_streamer_is_told_of_several_frames_in_one_message() {
-    let tags = map_frames(read_tags(&encode_clip("-g 1")), Video, |tag| {
-        vec![replace_body(&tag, &[&tag.body, &tag.body[5..]])]
-    });
-    let (_, warnings) = transmux_with_warnings(tags);
-    assert!(warnings.contains("several frames"), "{warnings}");
-
-    let mut first: Option<Tag> = None;
-    let tags = map_frames(read_tags(&encode_clip("")), Audio, |tag| {
-        match first.take() {
-            Some(first) => vec![replace_body(&first, &[&first.body, &tag.body[2..]])],
-            None => {
-                first = Some(tag);
-                Vec::new()
-            }
+/// Joins each `frame_count` consecutive frames of `kind` into the message of the first.
+fn join_frames(tags: Vec<Tag>, kind: TagKind, frame_count: usize) -> Vec<Tag> {
+    let header_size = if kind == Video { 5 } else { 2 };
+    let frames = tags.iter().filter(|tag| is_frame(tag, kind));
+    let frames = Vec::from_iter(frames.map(|tag| tag.body.slice(header_size..)));
+    let (mut groups, mut indexes) = (frames.chunks(frame_count), 0..);
+    map_frames(tags, kind, |tag| {
+        match indexes.next().unwrap() % frame_count {
+            0 => vec![replace_body(
+                &tag,
+                &[&tag.body[..header_size], &groups.next().unwrap().concat()],
+            )],
+            _ => Vec::new(),
         }
-    });
+    })
+}
+
+#[test]
+fn several_pictures_in_one_message_are_all_carried() {
+    for options in [
+        "",
+        "-bf 0",
+        "-g 1",
+        "-r 60 -g 25 -x264-params bframes=3:b-adapt=0:slices=2:repeat-headers=1",
+        "-r 10 -g 13 -x264-params open-gop=1:b-adapt=0",
+        "-s 160x96 -x264-params interlaced=1",
+    ] {
+        for frame_count in [2, 7] {
+            let warnings = assert_carried(options, |tags| join_frames(tags, Video, frame_count));
+            assert_eq!(warnings, "");
+        }
+    }
+}
+
+#[test]
+fn several_raw_aac_frames_in_one_message_are_all_carried() {
+    // Bursts of noise need short windows, noise shaping and every codebook.
+    let noise = "aeval='val(0)+random(0)*pow(mod(t*3,1),6)|val(0)*sin(t*t*999)+random(1)*lt(mod(t,0.7),0.1)',aformat=channel_layouts=stereo";
+    let rates = [8, 12, 16, 24, 32, 48, 64, 96].map(|khz| format!("-ar {khz}000"));
+    let others = [
+        "-ac 1",
+        "-ac 6",
+        "-channel_layout quad",
+        "-b:a 24k",
+        "-b:a 500k",
+    ];
+    for options in rates.iter().map(String::as_str).chain(others) {
+        let warnings = assert_carried(&format!("-af {noise} {options}"), |tags| {
+            join_frames(tags, Audio, 6)
+        });
+        assert!(!warnings.contains("one AAC frame"), "{options}");
+        let tags = read_tags(&encode_clip(&format!("-vn -af {noise} {options}")));
+        let [expected, actual] = [tags.clone(), join_frames(tags, Audio, 2)]
+            .map(|tags| write_file(&split_into_parts(&transmux_tags(tags))));
+        assert!(actual == expected, "{options}");
+    }
+}
+
+#[test]
+fn the_streamer_is_told_of_aac_frames_that_cannot_be_split() {
+    let tags = join_frames(read_tags(&encode_clip("-profile:a aac_main")), Audio, 2);
     let (_, warnings) = transmux_with_warnings(tags);
     assert!(warnings.contains("one AAC frame"), "{warnings}");
+}
+
+#[test]
+fn video_needs_no_timestamps() {
+    for options in ["", "-bf 0", "-r 60", "-r 15 -bf 0", "-r 24"] {
+        let warnings = assert_carried(&format!("-t 10 {options}"), |tags| {
+            shift_timestamps(tags, |tag| {
+                i32::from(tag.kind == Video) * -(tag.timestamp_ms as i32)
+            })
+        });
+        assert!(warnings.contains("timestamps do not advance"), "{warnings}");
+    }
+    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+    for tag in read_tags(&encode_clip("-an -r 50")) {
+        let now = start + Duration::from_millis(tag.timestamp_ms.into());
+        transmuxer
+            .push_tag(
+                Tag {
+                    timestamp_ms: 0,
+                    ..tag
+                },
+                now,
+            )
+            .unwrap();
+    }
+    let last = std::iter::from_fn(|| transmuxer.poll_chunk())
+        .last()
+        .unwrap();
+    let error = (last.captured_at - start).abs_diff(last.media_time);
+    assert!(error.as_millis() as i64 <= MAX_TIME_ERROR_MS, "{error:?}");
 }
 
 #[test]
@@ -677,29 +755,16 @@ fn mvex_follows_the_last_track() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_two_pictures_in_one_message_are_both_carried() {
-    let clip = encode_clip("");
-    let mut first_picture: Option<Tag> = None;
-    let tags = map_frames(read_tags(&clip), Video, |tag| match first_picture.take() {
-        Some(first) => vec![create_frame(
-            &first,
-            &[list_units(&first), list_units(&tag)].concat(),
-        )],
-        None => {
-            first_picture = Some(tag);
-            Vec::new()
-        }
-    });
-    let (file, _) = write_file(&split_into_parts(&transmux_with_warnings(tags).0));
-    let count_pictures = |input: &[u8]| {
-        let packets = run_ffmpeg("-i - -map 0:v -c copy -f framecrc -", input).stdout;
-        packets
-            .split(|&byte| byte == b'\n')
-            .filter(|line| line.starts_with(b"0,"))
-            .count()
-    };
-    let picture_count = count_pictures(&file);
-    assert!(picture_count > 0);
-    assert_eq!(picture_count, count_pictures(&clip), "known issue");
+fn the_clock_may_jump_after_the_first_picture() {
+    for options in [
+        "",
+        "-an",
+        "-r 60",
+        "-r 24",
+        "-x264-params bframes=3:b-adapt=0",
+    ] {
+        assert_carried(options, |tags| {
+            shift_timestamps(tags, |tag| 86_400_000 * i32::from(tag.timestamp_ms > 0))
+        });
+    }
 }
