@@ -145,9 +145,14 @@ impl Payload {
     /// rendition. If they exceed a part, each gives the same share. A [`crate::LogWriter`] commits
     /// to the slices of such a payload.
     pub fn take_renditions(chunks: &mut [RenditionChunk]) -> Self {
+        Self::take_renditions_up_to(chunks, MAX_MEDIA_LENGTH)
+    }
+
+    /// The same with at most `max_length` bytes of media, apart from rounding.
+    pub fn take_renditions_up_to(chunks: &mut [RenditionChunk], max_length: usize) -> Self {
         let total_length: usize = chunks.iter().map(|chunk| chunk.data.len()).sum();
         // Each share is rounded up, so that a keyframe's slice is never empty.
-        let capacity = total_length.min(MAX_MEDIA_LENGTH) as u64;
+        let capacity = total_length.min(max_length).min(MAX_MEDIA_LENGTH) as u64;
         let mut bytes = vec![RenditionSet::ALL.0];
         let slices = chunks.iter_mut().map(|chunk| {
             let length = (chunk.data.len() as u64 * capacity).div_ceil(total_length.max(1) as u64);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_log::{BroadcastId, Link, LogWriter, PartDraft};
 use gust_wire::{Contact, Instant, Now};
 
+use super::claims::Claims;
 use super::segmenter::Step;
 use super::startup::{MAX_PAUSE, StartPlan, Startup};
 use super::{Phase, Publisher};
@@ -55,19 +56,22 @@ impl Publisher {
         let Phase::Starting(startup) = &mut self.phase else {
             return;
         };
-        let Some(plan) = startup.create_plan(
+        let plan = startup.create_plan(
             now,
             &self.discovery,
             &self.homes,
             &self.state,
             &mut self.output,
-        ) else {
-            return;
+        );
+        let Some(plan) = plan.filter(|_| !self.spool.is_full()) else {
+            return startup.claims = Claims::default();
         };
+        let (channel, outbox) = (self.control.channel(), &mut self.output.outbox);
+        (startup.claims).send_claims(now.instant, channel, &self.homes, outbox);
         let starts_at = plan.clock.to_instant(plan.first_sequence);
         if now.instant < starts_at {
             self.next_part_at = Some(starts_at);
-        } else if !self.spool.is_full() {
+        } else if startup.claims.allows_start(now.instant, &self.homes) {
             self.start_broadcast(plan);
         }
     }
@@ -94,17 +98,14 @@ impl Publisher {
     pub(super) fn sign_parts(&mut self, now: Instant) -> Result<(), PublishError> {
         while let Phase::Live(Broadcast { clock, writer }) = &self.phase {
             let (clock, position) = (*clock, writer.next_position());
-            let mut draft =
-                match self
-                    .segmenter
-                    .poll_draft(now, clock, position, self.queue.is_congested())
-                {
-                    Step::Sign(draft) => draft,
-                    Step::WaitUntil(instant) => {
-                        self.next_part_at = Some(instant);
-                        break;
-                    }
-                };
+            let part_limit = self.queue.compute_part_limit(self.segmenter.queued_bytes());
+            let mut draft = match self.segmenter.poll_draft(now, clock, position, part_limit) {
+                Step::Sign(draft) => draft,
+                Step::WaitUntil(instant) => {
+                    self.next_part_at = Some(instant);
+                    break;
+                }
+            };
             if position.part == 0 {
                 self.select_key(position.sequence, clock.to_unix_ms(now))?;
             }

@@ -1,6 +1,7 @@
 //! The publisher's state machine.
 
 mod broadcast;
+mod claims;
 mod confirmation;
 mod homes;
 mod output;

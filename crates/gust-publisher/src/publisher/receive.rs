@@ -137,6 +137,11 @@ impl Publisher {
                 self.fail_home(now.instant, connection, failure);
             }
             _ if !home.is_accepted() => {}
+            Message::Ingest(IngestMessage::Claimed { index, .. }) => {
+                if let Phase::Starting(startup) = &mut self.phase {
+                    startup.claims.handle_answer(connection, index);
+                }
+            }
             Message::Ingest(IngestMessage::Received { position, .. }) => self
                 .queue
                 .handle_acknowledgement(now.instant, connection, position, &mut self.homes),

@@ -117,14 +117,14 @@ impl Segmenter {
         self.is_finishing = true;
     }
 
-    /// Returns the draft for `position`, or when to ask again. While `is_congested`, chunks stay
+    /// Returns the draft for `position`, or when to ask again. Without a `part_limit`, chunks stay
     /// queued and only empty parts are drafted.
     pub fn poll_draft(
         &mut self,
         now: Instant,
         clock: BroadcastClock,
         position: Position,
-        is_congested: bool,
+        part_limit: Option<usize>,
     ) -> Step {
         let [opens_at, closable_at, overdue_at] =
             [0, 1, 2].map(|offset| clock.to_instant(position.sequence + offset));
@@ -138,12 +138,14 @@ impl Segmenter {
             Some(chunk) if chunk.is_discontinuity && position.part > 0 => {
                 (idle_at.min(closable_at), None)
             }
-            Some(_) if !is_congested => (idle_at, Some(self.compute_payload_time(position))),
+            Some(_) if part_limit.is_some() => (idle_at, Some(self.compute_payload_time(position))),
             _ => (idle_at, None),
         };
-        let (mut draft, hint) = if payload_at.is_some_and(|instant| instant <= now) {
+        let (mut draft, hint) = if let Some(part_limit) = part_limit
+            && payload_at.is_some_and(|instant| instant <= now)
+        {
             self.last_payload_at = now;
-            self.take_payload(now, clock, position)
+            self.take_payload(now, clock, position, part_limit)
         } else if empty_at <= now {
             (self.create_empty_draft(now, clock), SegmentHint::None)
         } else {
@@ -204,6 +206,7 @@ impl Segmenter {
         now: Instant,
         clock: BroadcastClock,
         position: Position,
+        part_limit: usize,
     ) -> (PartDraft, SegmentHint) {
         let mut chunk = self
             .chunks
@@ -215,8 +218,8 @@ impl Segmenter {
         }
         self.queued_bytes -= chunk.byte_count();
         let payload = match chunk.renditions.is_empty() {
-            true => Payload::new(chunk.data.split_to(chunk.data.len().min(MAX_PART_LENGTH))),
-            false => Payload::take_renditions(&mut chunk.renditions),
+            true => Payload::new(chunk.data.split_to(chunk.data.len().min(part_limit))),
+            false => Payload::take_renditions_up_to(&mut chunk.renditions, part_limit),
         };
         if chunk.byte_count() > 0 {
             self.queued_bytes += chunk.byte_count();

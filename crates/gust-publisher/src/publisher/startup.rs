@@ -13,6 +13,7 @@ use gust_log::{
 use gust_wire::{IngestMessage, Instant, Now, Outbox};
 
 use super::OUTAGE_WARNING_DELAY;
+use super::claims::Claims;
 use super::homes::Homes;
 use super::output::Output;
 use crate::clock::BroadcastClock;
@@ -47,6 +48,7 @@ pub(super) struct StartPlan {
 
 #[derive(Debug)]
 pub(super) struct Startup {
+    pub claims: Claims,
     started_at: Instant,
     /// The highest verified header of an unrevoked key.
     head: Option<SignedHeader>,
@@ -65,6 +67,7 @@ pub(super) struct Startup {
 impl Startup {
     pub fn new(now: Instant) -> Self {
         Self {
+            claims: Claims::default(),
             started_at: now,
             head: None,
             is_own_head: false,
@@ -79,6 +82,7 @@ impl Startup {
     /// Starts over after a pause, without forgetting another encoder.
     pub fn repeat_checks(&mut self, now: Instant) {
         (self.started_at, self.cut_off_at) = (now, Some(now));
+        self.claims = Claims::default();
     }
 
     pub fn is_new_head(&self, header: &SignedHeader) -> bool {

@@ -66,13 +66,13 @@ pub struct TestNetwork {
 impl TestNetwork {
     pub fn new(relay_count: u64, domain_count: u64) -> Self {
         let create_advertisement = |index| {
-            create_relay(
+            let (key, advertisement) = create_relay(
                 &derive_key("authority", 0),
                 index,
                 &format!("d{}", index % domain_count),
                 100,
-            )
-            .1
+            );
+            Signed::sign_with_fields(advertisement.content().clone(), describe_build(), &key)
         };
         let roster: Vec<_> = (0..relay_count).map(create_advertisement).collect();
         let keys: Vec<_> = roster

@@ -6,7 +6,7 @@ use gust_log::HOME_COUNT;
 use gust_wire::SessionMessage;
 
 use crate::delivery::measure_stream;
-use crate::encoder::{CHUNK_LENGTH, Encoder};
+use crate::encoder::{CHUNK_LENGTH, Encoder, PART_DURATION};
 use crate::network::TestNetwork;
 use crate::relay::Behaviour;
 
@@ -136,5 +136,24 @@ fn a_saturated_uplink_is_not_flooded_with_further_copies() {
         encoder.stream_for(20);
         let sent_seconds = encoder.network.count_sent_bytes() as u64 / rate;
         assert!(sent_seconds < 24, "{sent_seconds} s of uplink in 20 s");
+    }
+}
+
+#[test]
+fn input_above_the_rate_of_the_uplink_is_uploaded_about_once() {
+    for (bytes_per_second, is_file) in [(50_000, true), (125_000, true), (125_000, false)] {
+        let mut encoder = Encoder::start();
+        encoder.network.uplink_bytes_per_second = bytes_per_second;
+        for _ in 0..bytes_per_second as usize * 24 / CHUNK_LENGTH {
+            let chunk = encoder.create_chunk(CHUNK_LENGTH);
+            encoder.push_chunk(chunk);
+            encoder.run_for(PART_DURATION * u32::from(!is_file));
+        }
+        encoder.assert_lossless_finish();
+        let copy_count = encoder.network.count_sent_bytes() as f64 / encoder.input.len() as f64;
+        assert!(
+            copy_count < 1.3,
+            "{copy_count} copies at {bytes_per_second} B/s"
+        );
     }
 }

@@ -61,6 +61,8 @@ pub struct ScriptedRelay {
     pub receives_at: Instant,
     pub publisher: Option<ConnectionId>,
     pub authenticated: Vec<ConnectionId>,
+    /// The claims of other encoders that precede that of the client.
+    pub older_claim_count: u8,
     pub statements: gust_log::StatementSet,
     /// Each part with its arrival time in Unix milliseconds.
     pub parts: BTreeMap<Position, (Part, u64)>,
@@ -77,6 +79,7 @@ impl ScriptedRelay {
             receives_at: Instant::default(),
             publisher: None,
             authenticated: Vec::new(),
+            older_claim_count: 0,
             statements: Default::default(),
             parts: BTreeMap::new(),
         }
@@ -212,6 +215,10 @@ impl TestNetwork {
                 proof.verify(channel).unwrap();
                 assert_eq!(proof.relay, self.relays[index].advertisement.id());
                 return self.relays[index].authenticated.push(connection);
+            }
+            Message::Ingest(IngestMessage::Claim(_)) => {
+                let index = self.relays[index].older_claim_count;
+                IngestMessage::Claimed { channel, index }.into()
             }
             Message::Ingest(IngestMessage::Publish(_)) => {
                 self.relays[index].publisher = Some(connection);

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use gust_log::fixtures::{create_session_key, create_stream};
 use gust_publisher::*;
+use gust_wire::IngestMessage;
 
 use crate::encoder::{Encoder, PART_DURATION};
-use crate::network::get_identity;
+use crate::network::{TestNetwork, get_channel, get_identity};
 use crate::relay::Behaviour;
 
 pub fn run_primary(standby: &mut Encoder, seconds: u64) {
@@ -106,20 +107,52 @@ fn a_standby_takes_over_through_the_relays_that_showed_it_the_primary() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: two encoders")]
-fn known_issue_two_encoders_that_start_in_the_same_second_conflict() {
-    let [mut first, mut second] = [(); 2].map(|()| Encoder::start());
-    second.restart_publisher();
-    for _ in 0..300 {
-        first.run_for(Duration::from_millis(10));
-        for part in &first.parts {
-            second.network.insert_part(2, part.clone());
+fn of_two_encoders_that_start_together_one_signs_however_the_homes_order_their_claims() {
+    for (order_mask, home_count) in (0..32).flat_map(|mask| [(mask, 4), (mask, 5)]) {
+        let mut encoders = [0, 1].map(|encoder_index| {
+            let mut network = TestNetwork::new(home_count, 3);
+            for (rank, relay) in network.relays.iter_mut().enumerate() {
+                relay.older_claim_count = (order_mask >> rank & 1) ^ encoder_index;
+            }
+            Encoder::start_with(network, |_| {})
+        });
+        encoders[1].restart_publisher();
+        for _ in 0..200 {
+            let [running, other] = &mut encoders;
+            running.run_for(Duration::from_millis(100));
+            if let Some(part) = running.parts.last() {
+                other.network.insert_part(2, part.clone());
+            }
+            encoders.reverse();
         }
-        second.run_for(Duration::from_millis(10));
+        let signers = encoders.iter().filter(|encoder| !encoder.parts.is_empty());
+        assert_eq!(
+            signers.count(),
+            1,
+            "order_mask {order_mask}, home_count {home_count}"
+        );
     }
-    assert!(!first.parts.is_empty());
-    assert!(
-        second.parts.is_empty(),
-        "known issue: two encoders sign at once"
-    );
+}
+
+#[test]
+fn homes_that_invent_older_claims_delay_a_start_only_as_a_majority_and_by_8_s() {
+    for (liar_count, max_seconds) in [(2, 2), (5, 10)] {
+        let mut encoder = Encoder::start();
+        for relay in &mut encoder.network.relays[..liar_count] {
+            relay.older_claim_count = u8::MAX;
+        }
+        encoder.stream_for(max_seconds);
+        assert_eq!(encoder.publisher.status().phase, PublisherPhase::Live);
+    }
+}
+
+#[test]
+fn a_standby_claims_nothing_that_would_delay_a_restart_of_the_primary() {
+    let mut standby = Encoder::start();
+    run_primary(&mut standby, 6);
+    standby.run_for(Duration::from_secs(4));
+    let claim = IngestMessage::Claim(get_channel()).into();
+    assert!(!standby.network.sent_messages.contains(&claim));
+    standby.run_for(Duration::from_secs(2));
+    assert!(standby.network.sent_messages.contains(&claim));
 }

@@ -321,6 +321,12 @@ impl Live {
         let id = match &message {
             Message::Live(message) => message.channel(),
             Message::Ingest(IngestMessage::Publish(channel)) => *channel,
+            &Message::Ingest(IngestMessage::Claim(id)) => {
+                self.table.update_feed(context, id, |feed, scope| {
+                    feed.handle_claim(scope, peer.connection)
+                });
+                return;
+            }
             _ => return,
         };
         if is_ready_for(context, id, &message) {

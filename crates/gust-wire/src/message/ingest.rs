@@ -8,6 +8,9 @@ use gust_log::{ChannelId, Delegated, Position, PublisherProof, SignedHeader};
 
 use crate::ReferralReason;
 
+/// A home forgets an [`IngestMessage::Claim`] that is not repeated within this time.
+pub const CLAIM_LIFETIME: std::time::Duration = std::time::Duration::from_secs(2);
+
 define_messages! {
     pub enum IngestMessage {
         /// Asks a relay to act as a home, whatever its rank. Anyone may ask: the link
@@ -35,5 +38,13 @@ define_messages! {
         } = 3,
         /// Precedes a connection's first `Publish`. A link without it never displaces one with it.
         Authenticate(Delegated<PublisherProof>) = 4,
+        /// The publisher is about to start a broadcast. On an authenticated link that is accepted,
+        /// the claim lasts for [`CLAIM_LIFETIME`] or until the link closes. Repeating it renews it.
+        Claim(ChannelId) = 5,
+        /// Answers `Claim`. `index` is the number of other links whose claims are older.
+        Claimed {
+            channel: ChannelId,
+            index: u8,
+        } = 6,
     }
 }

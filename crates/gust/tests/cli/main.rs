@@ -20,6 +20,7 @@ mod publish_signals;
 mod recordings;
 mod relay;
 mod renditions;
+mod simultaneous_start;
 mod storage;
 mod trust;
 mod upgrade;

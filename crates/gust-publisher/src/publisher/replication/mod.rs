@@ -9,6 +9,7 @@
 mod budget;
 mod entry;
 mod message_budget;
+mod uplink;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 pub(super) use self::budget::{CopyBudget, CopyClass};
 use self::entry::{Entry, Transfer};
 use self::message_budget::MessageBudget;
+use self::uplink::UploadRate;
 use super::homes::{Home, Homes};
 use crate::disk::measure_part;
 
@@ -37,11 +39,7 @@ const SLOW_START_ROUND_TRIP_COUNT: u32 = 2;
 const MAX_DELAY: Duration = Duration::from_millis(1000);
 /// With a fifth of the relays malicious, three recipients include an honest one 99% of the time.
 const MAX_ACTIVE_COUNT: usize = 3;
-/// Unacknowledged bytes that one link may always have: a keyframe of a 20 Mbit/s stream.
-const MIN_WINDOW_BYTES: usize = 512 * 1024;
-/// The same while uploads are slow, so that parts do not expire in a socket.
-const SATURATED_WINDOW_BYTES: usize = 128 * 1024;
-/// Above that, the window is what the link acknowledged in this time, which exceeds a round trip.
+/// Above its base, the window is what the link acknowledged in this time, which exceeds a round trip.
 const WINDOW_DURATION: Duration = Duration::from_millis(400);
 
 /// The recent parts, and who holds them.
@@ -53,6 +51,7 @@ pub(super) struct ReplicationQueue {
     primary: Option<(ConnectionId, Instant)>,
     budget: CopyBudget,
     messages: MessageBudget,
+    rate: UploadRate,
     /// How long the latest part took to reach a second home. If all homes are overloaded, the next
     /// is as slow as the last, and must not be replaced for that.
     forwarding_time: Duration,
@@ -64,6 +63,8 @@ pub(super) struct ReplicationQueue {
     latest_delay: Duration,
     /// Uploads that missed their deadline in a row. Each doubles it, in case the uplink is the cause.
     stall_count: u32,
+    /// When the latest of them missed it.
+    stalled_at: Instant,
     /// A part expired that no home held, and none has been acknowledged since.
     has_gap: bool,
     /// Live delivery last resumed at this sequence, and left the earlier ones to the spool.
@@ -142,9 +143,10 @@ impl ReplicationQueue {
         self.messages.charge_message(now);
     }
 
-    /// Returns whether new payloads should wait. In an outage they do not: they go to the spool.
-    pub fn is_congested(&self) -> bool {
-        self.is_window_full
+    /// Returns the greatest length of the next payload, or `None` if it should wait. In an outage it does
+    /// not: it goes to the spool.
+    pub fn compute_part_limit(&self, queued_bytes: usize) -> Option<usize> {
+        (!self.is_window_full).then(|| self.rate.compute_part_limit(queued_bytes))
     }
 
     /// Returns whether live parts are late, so that other traffic should yield.
@@ -155,7 +157,11 @@ impl ReplicationQueue {
 
     /// Returns whether parts reach a home so late that any further connection would harm them.
     pub fn is_saturated(&self) -> bool {
-        self.upload_time >= 2 * STEP_TIMEOUT || self.is_window_full
+        // A window also fills if its home ignores the parts.
+        let is_acknowledging =
+            |primary| self.get_progress(primary).acknowledged_at > self.stalled_at;
+        self.upload_time >= 2 * STEP_TIMEOUT
+            || self.is_window_full && self.primary().is_some_and(is_acknowledging)
     }
 
     /// Returns whether the other homes may still be moving their subscriptions to the primary.
@@ -215,6 +221,9 @@ impl ReplicationQueue {
             Some(transfer) => {
                 let interval = now - std::mem::replace(&mut progress.acknowledged_at, now);
                 let upload_time = now - (transfer.sent_at + round_trip);
+                if !entry.is_held() {
+                    (self.rate).record_upload(now, entry.part.payload.len(), upload_time);
+                }
                 if entry.transfers().len() == 1 {
                     self.budget
                         .record_upload(measure_part(&entry.part), upload_time.min(interval));
@@ -326,7 +335,10 @@ impl ReplicationQueue {
                     if now >= expected_at + SIGNIFICANT_DELAY {
                         silent_since.get_or_insert(expected_at);
                     }
-                    let deadline = expected_at + STEP_TIMEOUT * (1 << self.stall_count.min(2));
+                    let timeout = STEP_TIMEOUT * (1 << self.stall_count.min(2));
+                    // It may share the uplink with the queue of the previous primary.
+                    let duration = 3 * self.rate.estimate_duration(entry.part.payload.len());
+                    let deadline = expected_at + timeout.max(duration);
                     is_overdue |= now >= deadline;
                     // While every home is silent, the fault is the uplink's or everyone's.
                     now >= deadline
@@ -363,7 +375,9 @@ impl ReplicationQueue {
             misses.extend(self.primary().map(|primary| (primary, false)));
         }
         for (connection, is_withholding) in misses {
-            self.stall_count += u32::from(!is_withholding);
+            if !is_withholding {
+                (self.stall_count, self.stalled_at) = (self.stall_count + 1, now);
+            }
             if let Some(Home { reputation, .. }) = homes.get_mut(connection) {
                 reputation.set_delay(now, reputation.delay() + STEP_TIMEOUT);
                 if is_withholding {
@@ -617,10 +631,10 @@ impl ReplicationQueue {
                 _ => {}
             }
         }
-        let min_bytes = match self.upload_time >= 2 * STEP_TIMEOUT {
-            true => SATURATED_WINDOW_BYTES,
-            false => MIN_WINDOW_BYTES,
-        };
+        // A home that replaces a slow one shares the uplink with what that one has queued.
+        let is_probing = self.upload_time >= 2 * STEP_TIMEOUT
+            || self.get_progress(connection).acknowledged_at < self.stalled_at;
+        let min_bytes = self.rate.compute_base_window(is_probing);
         unacknowledged_bytes < min_bytes.max(acknowledged_bytes)
     }
 

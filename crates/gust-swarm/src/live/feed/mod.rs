@@ -397,6 +397,10 @@ impl Feed {
         evicted
     }
 
+    pub fn handle_claim(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        self.publishers.handle_claim(scope, connection);
+    }
+
     pub fn remove_publisher(&mut self, connection: ConnectionId) {
         self.publishers.remove(connection);
     }

@@ -1,10 +1,10 @@
 //! The links on which publishers deliver one channel to this relay.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use gust_log::{Position, SignedHeader, VerifiedHeader};
-use gust_wire::{ConnectionId, IngestMessage, Instant, LiveMessage};
+use gust_wire::{CLAIM_LIFETIME, ConnectionId, IngestMessage, Instant, LiveMessage};
 
 use crate::live::scope::Scope;
 
@@ -23,6 +23,8 @@ struct Publisher {
     /// The highest header that it has delivered. Anyone can send `Publish`, so a link has
     /// **standing** only once it has delivered one.
     head: Option<VerifiedHeader>,
+    /// From its claim to start a broadcast until that claim expires.
+    claim: Range<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -111,10 +113,35 @@ impl Publishers {
             key_serial,
             is_pushing: false,
             head: None,
+            claim: Range::default(),
         });
         self.entries
             .retain(|publisher| Some(publisher.connection) != evicted);
         evicted
+    }
+
+    /// Records or renews the claim of `connection`, and tells it how many claims are older. Only links
+    /// with an unrevoked key count.
+    pub fn handle_claim(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let (now, channel) = (scope.now, scope.channel);
+        let mut entries = self.entries.iter_mut();
+        let Some(Publisher { claim, .. }) = entries.find(|entry| entry.connection == connection)
+        else {
+            return;
+        };
+        let claimed_at = if claim.contains(&now) {
+            claim.start
+        } else {
+            now
+        };
+        *claim = claimed_at..now + CLAIM_LIFETIME;
+        let older = self.entries.iter().filter(|other| {
+            other.key_serial.is_some()
+                && other.claim.contains(&now)
+                && (other.claim.start, other.connection) < (claimed_at, connection)
+        });
+        let index = older.count() as u8;
+        scope.send_control(connection, IngestMessage::Claimed { channel, index });
     }
 
     pub fn remove(&mut self, connection: ConnectionId) {

@@ -1,0 +1,85 @@
+//! Orders encoders that are ready to start at the same time, when neither has a head to show.
+//!
+//! Each home queues the claims that it receives. Only one encoder can be first at most homes, and it
+//! starts at once. The others wait long enough to see its head. That wait is bounded, so homes that
+//! lie or stay silent can delay a start but not prevent it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::{ChannelId, HOME_COUNT};
+use gust_wire::{
+    CLAIM_LIFETIME, Capabilities, ConnectionId, IngestMessage, Instant, Message, Outbox,
+};
+
+use super::homes::Homes;
+
+/// Time for an encoder that is ready to sign, and for its head to reach the next one.
+const TURN_DURATION: Duration = Duration::from_secs(2);
+/// Bounds the delay that a home can impose.
+const MAX_INDEX: u8 = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct Claims {
+    claims: BTreeMap<ConnectionId, Claim>,
+    /// Since when nothing else has prevented the start.
+    ready_at: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+struct Claim {
+    next_renewal_at: Instant,
+    /// The index in the home's queue, once it has answered.
+    index: Option<u8>,
+}
+
+impl Claims {
+    /// Claims the channel at each home that supports it, and renews the claims that are due.
+    pub fn send_claims(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        homes: &Homes,
+        outbox: &mut Outbox,
+    ) {
+        let message = Message::from(IngestMessage::Claim(channel));
+        self.claims
+            .retain(|&connection, _| homes.get(connection).is_some());
+        for home in homes.iter_responsive(now) {
+            if Capabilities::from_relay(&home.relay).contains(message.message_type())
+                && let claim = self.claims.entry(home.connection).or_default()
+                && now >= claim.next_renewal_at
+            {
+                claim.next_renewal_at = now + CLAIM_LIFETIME / 2;
+                outbox.send_control(home.connection, message.clone());
+            }
+        }
+    }
+
+    pub fn handle_answer(&mut self, connection: ConnectionId, index: u8) {
+        if let Some(claim) = self.claims.get_mut(&connection) {
+            claim.index = Some(index);
+        }
+    }
+
+    /// Returns whether an encoder that is otherwise ready may start.
+    pub fn allows_start(&mut self, now: Instant, homes: &Homes) -> bool {
+        let answers = homes
+            .iter_responsive(now)
+            .filter_map(|home| Some((home.rank(), self.claims.get(&home.connection)?.index)));
+        let first_count = answers
+            .clone()
+            .filter(|&(_, index)| index == Some(0))
+            .count();
+        let home_count = answers.clone().count();
+        if first_count == home_count || first_count > home_count.max(HOME_COUNT) / 2 {
+            return true;
+        }
+        // If no encoder is first at most homes, the queue of the highest-ranked one decides.
+        let deciding = answers
+            .filter_map(|(rank, index)| Some((rank, index?)))
+            .min();
+        let index = deciding.map_or(0, |(_, index)| index.min(MAX_INDEX));
+        now - *self.ready_at.get_or_insert(now) >= TURN_DURATION * (1 + u32::from(index))
+    }
+}
