@@ -4,8 +4,9 @@
 use std::time::{Duration, Instant};
 
 use gust_fuzz::media::{encode_clip, read_tags};
+use gust_log::Manifest;
 use gust_media::transmux::Transmuxer;
-use gust_media::{FragmentAssembler, PlayedPart};
+use gust_media::{Fragment, FragmentAssembler, PlayedPart};
 
 gust_fuzz::define_target!(
     ["-f flv", "-an -f flv", "-vn -f flv"].map(encode_clip),
@@ -18,19 +19,43 @@ fn check_input(input: &[u8]) -> bool {
         .into_iter()
         .try_for_each(|tag| transmuxer.push_tag(tag, Instant::now()));
     transmuxer.flush();
-    let mut assembler = FragmentAssembler::default();
+    let mut assemblers: Vec<FragmentAssembler> = Vec::new();
+    let (mut init, mut is_first_group) = (None, true);
     while let Some(chunk) = transmuxer.poll_chunk() {
-        // The init of several video tracks is a manifest, and their media is not in `data`.
-        if !chunk.renditions.is_empty() {
-            continue;
-        }
-        let part = PlayedPart {
-            payload: chunk.data,
-            is_keyframe: chunk.is_keyframe,
-            init: Some(chunk.init),
-            ..PlayedPart::default()
+        let has_new_init = init.replace(chunk.init.clone()) != init;
+        // Each rendition must reassemble, although one may have nothing in a chunk.
+        let renditions = match Manifest::from_init(&chunk.init).unwrap() {
+            Some(manifest) => Vec::from_iter(
+                (manifest.renditions.into_iter().zip(&chunk.renditions))
+                    .map(|(entry, slice)| (slice.data.clone(), slice.is_keyframe, entry.init)),
+            ),
+            None => vec![(chunk.data.clone(), chunk.is_keyframe, chunk.init)],
         };
-        assert!(assembler.push_part(part).unwrap().len() <= 1);
+        assemblers.truncate(usize::from(!has_new_init || renditions.len() == 1) * renditions.len());
+        assemblers.resize_with(renditions.len(), Default::default);
+        let mut fragments = Vec::new();
+        for (assembler, (payload, is_keyframe, init)) in assemblers.iter_mut().zip(renditions) {
+            let part = PlayedPart {
+                payload,
+                is_keyframe,
+                init: Some(init),
+                ..PlayedPart::default()
+            };
+            fragments = assembler.push_part(part).unwrap();
+            assert!(fragments.len() <= 1);
+        }
+        let is_next_group = chunk.is_keyframe && fragments.iter().all(Fragment::has_video);
+        is_first_group = has_new_init || is_first_group && !is_next_group;
+        // Only pictures that are presented before the first keyframe of a format are undecodable.
+        if chunk.renditions.is_empty() && (!is_first_group || has_audio_run(&chunk.data)) {
+            assert_eq!(fragments.len(), 1);
+        }
     }
     result.is_ok()
+}
+
+fn has_audio_run(fragment: &[u8]) -> bool {
+    let moof_size = u32::from_be_bytes(*fragment.first_chunk().unwrap()) as usize;
+    let mut windows = fragment[..moof_size].windows(12);
+    windows.any(|window| window.starts_with(b"tfhd") && window.ends_with(&[0, 0, 0, 2]))
 }

@@ -157,3 +157,19 @@ fn input_above_the_rate_of_the_uplink_is_uploaded_about_once() {
         );
     }
 }
+
+#[test]
+fn a_silent_new_push_home_gets_no_time_for_slow_start() {
+    let mut encoder = start_with_distant_relays(0..20);
+    encoder.run_for(3 * DISTANT_DELAY);
+    encoder
+        .network
+        .send_to_publisher(0, SessionMessage::Draining);
+    encoder.network.set_behaviour([1], Behaviour::Silent);
+    encoder.run_for(DISTANT_DELAY + Duration::from_millis(1));
+    assert_eq!(encoder.list_push_homes(), [0, 1]);
+    let chunk = encoder.create_chunk(CHUNK_LENGTH);
+    encoder.push_chunk(chunk);
+    encoder.run_for(Duration::from_millis(800));
+    assert_eq!(encoder.list_push_homes(), [0, 1, 2]);
+}

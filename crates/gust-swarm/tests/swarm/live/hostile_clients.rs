@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ControlRecord, Payload, Position, PublicKey, RenditionSet};
 use gust_wire::{
-    ArchiveMessage, ConnectionId, ControlMessage, FetchMessage, IngestMessage, Input, LiveMessage,
-    Message, Node, SessionMessage, Start, Subscription, SubscriptionMode,
+    ArchiveMessage, CLAIM_LIFETIME, ConnectionId, ControlMessage, FetchMessage, IngestMessage,
+    Input, LiveMessage, Message, Node, SessionMessage, Start, Subscription, SubscriptionMode,
 };
 
 use super::network::{Client, Encoder, TestNetwork};
@@ -294,4 +294,45 @@ fn only_a_key_of_the_channel_displaces_an_authenticated_publisher() {
         !is_encoder_kept(|network| create_proof(network, 5, 0)),
         "its own restarts"
     );
+}
+
+#[test]
+fn only_a_current_claim_with_a_key_delays_another_encoder() {
+    let mut network = TestNetwork::new(3);
+    let [keyless, first, second, third] = [false, true, true, true].map(|has_key| {
+        let (link, relay) = (
+            network.connect_client(0),
+            network.relays[0].advertisement().id(),
+        );
+        if has_key {
+            let proof = network.create_key(5).sign_publisher_proof(relay);
+            network.send_message(link, IngestMessage::Authenticate(proof));
+        }
+        network.send_message(link, IngestMessage::Publish(network.channel));
+        link
+    });
+    network.run_for(CLAIM_LIFETIME);
+    let assert_index = |network: &mut TestNetwork, link, index| {
+        let (channel, message_count) = (network.channel, network.get_messages(link).len());
+        network.send_message(link, IngestMessage::Claim(channel));
+        network.run_for(CLAIM_LIFETIME / 10);
+        let expected = IngestMessage::Claimed { channel, index }.into();
+        assert!(
+            network.get_messages(link)[message_count..].contains(&expected),
+            "index {index}"
+        );
+    };
+    for (link, index) in [
+        (keyless, 0),
+        (second, 0),
+        (first, 1),
+        (third, 2),
+        (second, 0),
+    ] {
+        assert_index(&mut network, link, index);
+    }
+    network.close_client(second);
+    assert_index(&mut network, third, 1);
+    network.run_for(CLAIM_LIFETIME);
+    assert_index(&mut network, third, 0);
 }

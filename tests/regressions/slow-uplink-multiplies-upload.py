@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
-"""Input above the uplink's rate is not held back: the publisher uploads it many times over.
+"""Input above the uplink's rate must be held back, and not be uploaded many times over.
 
 Trigger: `gust publish --input` of a 3 MB file on a 1 Mbit/s uplink, where one copy takes 25 s.
 With --control the uplink carries 20 Mbit/s.
 """
 import os
+import sys
 import time
+from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "known_issues"))
 from client_harness import IS_CONTROL, run_script, start_cluster
 from link_harness import Link, enter_network_namespace
 
