@@ -182,25 +182,16 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     // A segment that a crash cut short may come back with further parts of the same chain.
     let is_saved = |sign: &Sign| saved_header.is_none_or(|header| sign.part.header == header);
     let payloads = fetch.result.as_ref().ok();
-    // By P1, a revoked key's segment does not dispute an unrevoked key's.
-    let is_revoked = |sign: &Sign| {
-        let mut revocations = context.channel.revocations.iter();
-        revocations
-            .any(|revocation| revocation.time <= end_time && sign.part.key < revocation.floor)
-    };
-    let may_be_rival = |sign: &Sign| {
-        is_saved(sign)
-            && (fetch.warning == FetchWarning::Disputed
-                || is_revoked(sign) && !contains_sign(payloads, &is_revoked))
-    };
-    // Without a vouch, a cold client cannot tell which of two signed branches was saved.
+    // Without a vouch, a cold client cannot tell which of two signed branches was saved, so it
+    // reports a dispute and offers both.
     let is_ambiguous = !is_vouch_due
+        && fetch.warning == FetchWarning::Disputed
         && !contains_sign(payloads, &is_saved)
         && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
         && fetch
             .rival_results
             .iter()
-            .any(|rival| contains_sign(Some(rival), &may_be_rival));
+            .any(|rival| contains_sign(Some(rival), &is_saved));
     let are_rivals_signed = fetch
         .rival_results
         .iter()

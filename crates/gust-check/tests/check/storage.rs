@@ -213,12 +213,12 @@ fn unsigned_rival_branch_is_a_violation() {
 }
 
 #[test]
-fn rival_may_be_undisputed_only_if_the_saved_key_alone_is_revoked() {
+fn undisputed_rival_is_a_violation_whichever_keys_are_revoked() {
     let mut rival = build_rival(14);
     let saved_key = rival.part.key;
     rival.part.key += 1;
     let payloads = [&list_payloads()[..4], &[rival.part.payload]].concat();
-    for floor in [saved_key, saved_key + 2] {
+    for floor in saved_key..=saved_key + 2 {
         let mut run = build_fetch(56, Ok(payloads.clone()));
         if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
             fetch.rival_results = vec![list_payloads()];

@@ -18,11 +18,13 @@ pub(super) struct Auditor {
 impl Auditor {
     pub fn new(environment: &Environment, party: Party, mut fetch: Fetch, now: Now) -> Self {
         fetch.result = Err("the fetch had not finished at the end of the run".into());
-        let config = FetchConfig::new(
+        let mut config = FetchConfig::new(
             &ViewerConfig::new(&environment.build_network(party)),
             environment.get_channel_id(fetch.channel),
             fetch.sequence..=fetch.sequence,
         );
+        // As in `gust fetch`.
+        config.requires_confirmation = true;
         let seed = environment.plan.scenario.seed ^ party.to_index();
         Self {
             fetcher: Fetcher::new(now, config, seed),
@@ -43,6 +45,9 @@ impl Role for Auditor {
             parts.map(|part| recorder.digest_media(part)).collect()
         };
         match self.fetcher.poll_item(now)? {
+            FetchItem::Segment(segment) if segment.is_unconfirmed && !segment.is_disputed => {
+                fetch.result = Err("unreachable relays may hold another branch".into());
+            }
             FetchItem::Segment(segment) => {
                 fetch.result = Ok(digest_payloads(&segment));
                 fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();

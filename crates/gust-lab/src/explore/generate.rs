@@ -126,8 +126,9 @@ impl Generator {
         let at_s = self.draw_seconds(0, 25);
         let behaviour_count = self.choose([1, 2, 4, 16]);
 
-        let (drawn, added) =
-            Behaviour::value_variants().split_at(Behaviour::BackdateFreshness as usize);
+        // Later behaviours are left out, so that each seed keeps its scenario.
+        let (drawn, added) = Behaviour::value_variants()[..Behaviour::HideSegments as usize]
+            .split_at(Behaviour::BackdateFreshness as usize);
         let mut behaviours: Vec<_> = drawn.sample(&mut self.rng, behaviour_count).collect();
         behaviours.extend(added.iter().filter(|_| self.has_added_behaviours));
         let behaviours = Value::try_from(behaviours).expect("behaviours serialize as strings");

@@ -12,7 +12,7 @@ use crate::scenario::Behaviour;
 use crate::workload::SeededRng;
 
 /// The behaviours that apply throughout instead of being drawn per message.
-const STANDING_BEHAVIOURS: [Behaviour; 8] = [
+const STANDING_BEHAVIOURS: [Behaviour; 10] = [
     Behaviour::DropControl,
     Behaviour::AckAndDrop,
     Behaviour::LieDomain,
@@ -21,6 +21,8 @@ const STANDING_BEHAVIOURS: [Behaviour; 8] = [
     Behaviour::SplitView,
     Behaviour::BackdateFreshness,
     Behaviour::WithholdLater,
+    Behaviour::HideSegments,
+    Behaviour::IgnoreControl,
 ];
 
 /// What a malicious relay does.

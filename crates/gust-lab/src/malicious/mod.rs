@@ -2,6 +2,7 @@
 
 mod attack;
 mod commands;
+mod denial;
 mod forgery;
 mod ingest;
 mod malformed;
@@ -56,6 +57,7 @@ impl Node for MaliciousRelay {
             if attack.is_hidden_input(&input) {
                 return;
             }
+            attack.discard_control_records(&mut input);
             attack.inspect_input(&mut input, &self.connections);
         }
         self.relay.handle_input(now, input);

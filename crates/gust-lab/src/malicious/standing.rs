@@ -9,11 +9,12 @@ use gust_log::{
 };
 use gust_wire::{
     ArchiveMessage, Command, ConnectionId, ControlMessage, IngestMessage, Input, LiveMessage,
-    Message, RecordAnswer, SessionMessage, ShardMessage, SubscriptionMode,
+    Message, SessionMessage, ShardMessage, SubscriptionMode,
 };
 use rand::prelude::*;
 
 use super::attack::Attack;
+use super::denial::{hide_segments, remove_channel_records};
 use crate::inspect::{get_header, get_part};
 use crate::scenario::Behaviour;
 
@@ -98,6 +99,9 @@ impl Attack {
 
     /// Returns the message to send in place of `message`, if any.
     pub fn apply_standing_behaviours(&mut self, mut message: Message) -> Option<Message> {
+        if self.has_behaviour(Behaviour::HideSegments) {
+            message = hide_segments(message)?;
+        }
         let drops_control = self.has_behaviour(Behaviour::DropControl);
         let lures = self.has_behaviour(Behaviour::Lure);
         let is_stored_part = matches!(message, Message::Archive(_)) && get_part(&message).is_some();
@@ -132,14 +136,7 @@ impl Attack {
             {
                 return None;
             }
-            Message::Control(
-                ControlMessage::Records(records)
-                | ControlMessage::Channel { records, .. }
-                | ControlMessage::Answer {
-                    answer: RecordAnswer::Records { records, .. },
-                    ..
-                },
-            ) if drops_control => records.retain(|record| record.channel().is_none()),
+            Message::Control(control) if drops_control => remove_channel_records(control),
             // Telling every peer would only get the relay shunned.
             Message::Session(SessionMessage::Welcome(welcome))
                 if self.has_behaviour(Behaviour::LieDomain) && self.rng.random() =>

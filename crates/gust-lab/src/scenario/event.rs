@@ -208,6 +208,8 @@ pub enum Behaviour {
     ForceLowQuality,
     SwapRenditions,
     Throttle,
+    HideSegments,
+    IgnoreControl,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

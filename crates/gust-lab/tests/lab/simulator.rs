@@ -228,6 +228,21 @@ fn random_fault_scenarios_have_no_violation() {
 }
 
 #[test]
+fn random_fault_scenarios_have_no_violation_if_liars_deny_what_they_hold() {
+    const LIST_START: &str = "behaviours = [";
+    let scenarios = (0..).map(|seed| generate_scenario(seed, false));
+    std::thread::scope(|scope| {
+        for text in scenarios.filter(|text| text.contains(LIST_START)).take(16) {
+            scope.spawn(move || {
+                let replacement = format!("{LIST_START}'hide_segments', 'ignore_control', ");
+                let report = simulate(&text.replace(LIST_START, &replacement));
+                assert!(report.violations.is_empty(), "{report}");
+            });
+        }
+    });
+}
+
+#[test]
 fn viewers_follow_a_raid_notice_on_their_open_connections() {
     let report = simulate(&format!(
         "{BASE_SCENARIO}
