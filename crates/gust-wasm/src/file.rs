@@ -15,12 +15,16 @@ use crate::record_store;
 
 /// Verifies `file` against the channel that it names, and the revocations that this browser knows.
 #[wasm_bindgen(js_name = verifyFile, unchecked_return_type = "VerifiedFile")]
-pub fn verify_file(file: Vec<u8>) -> Result<JsValue, JsError> {
+pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
     let is_clip = is_mp4(&file);
     let channel = read_claimed_channel(open_file(&file)?)?;
     let (mut contents, gaps) = read_gaps(open_file(&file)?, channel)?;
     for record in record_store::load_control(channel).to_records() {
         contents.control.apply_record(&record)?;
+    }
+    if let Some(length) = contents.find_trusted_length().filter(|_| !is_clip) {
+        file.truncate(length as usize);
+        return verify_file(file);
     }
     contents.check_trust()?;
     let movie = if is_clip {

@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use gust_log::{ChannelId, Rendition, RenditionSet};
+use gust_log::{ChannelId, Link, Rendition, RenditionSet};
 use gust_viewer::Play;
 use tokio::sync::watch;
 
@@ -19,7 +19,11 @@ use playlist::{ChannelKey, Playlist};
 pub const PLAYLIST_PATH: &str = "/stream.m3u8";
 
 const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
-/// How long a playlist request waits for the first segment. Players fail on an empty playlist.
+const UNAVAILABLE_RESPONSE: (StatusCode, &str) = (
+    StatusCode::SERVICE_UNAVAILABLE,
+    "no verified video is available\n",
+);
+/// How long a request waits for the first segment, or for a withheld one. Players fail on an empty playlist.
 const FIRST_SEGMENT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Collects a viewer's output into HLS segments in memory.
@@ -28,6 +32,7 @@ pub struct HlsGateway {
     /// The first keyframe decides them, since players read a master playlist only once.
     variants: watch::Sender<Vec<Variant>>,
     is_rewind: bool,
+    is_ended: bool,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +42,23 @@ struct Variant {
     assembler: FragmentAssembler,
     adapter: PlayerAdapter,
     playlist: Playlist,
+}
+
+impl Variant {
+    /// Returns whether the part `link` belongs to the replay of the withheld segments. A part that skips
+    /// or replaces one of theirs ends the replay, and they are dropped.
+    fn replay_part(&mut self, key: ChannelKey, link: Link) -> bool {
+        let Some(expected) = self.playlist.find_withheld_link() else {
+            return false;
+        };
+        if link == expected || link.position < expected.position {
+            self.playlist.confirm_part(key, link);
+            return true;
+        }
+        self.playlist.discard_withheld();
+        self.assembler.restart_at_keyframe();
+        false
+    }
 }
 
 type Variants = watch::Receiver<Vec<Variant>>;
@@ -52,14 +74,20 @@ impl HlsGateway {
 
     /// Returns whether a rewind must wait for its players to request more segments.
     pub fn is_full(&self) -> bool {
+        if !self.is_rewind || self.is_replaying() {
+            return false;
+        }
         let variants = self.variants.borrow();
         let mut playable = variants
             .iter()
             .filter(|variant| variant.playlist.is_playable())
             .peekable();
-        self.is_rewind
-            && playable.peek().is_some()
-            && playable.all(|variant| variant.playlist.is_full())
+        playable.peek().is_some() && playable.all(|variant| variant.playlist.is_full())
+    }
+
+    /// Returns whether the stream has ended and, in a rewind, a player has requested its last segment.
+    pub fn is_finished(&self) -> bool {
+        self.is_ended && !self.is_replaying() && !self.is_full()
     }
 
     /// Returns the HTTP routes of the playlist and its segments.
@@ -88,7 +116,8 @@ impl HlsGateway {
             .map(|played| &played.manifest);
         let renditions = manifest.map_or(&[][..], |manifest| &manifest.renditions);
         let key = (play.part.header.channel, play.get_trusted_serial());
-        self.push_variants(renditions, Some(key), |variant_index, variant| {
+        let source = Some((key, play.part.header.link()));
+        self.push_variants(renditions, source, |variant_index, variant| {
             let (Some(manifest), Some(rendition)) = (manifest, &variant.rendition) else {
                 return PlayedPart::from(play);
             };
@@ -118,8 +147,12 @@ impl HlsGateway {
         self.update_variants(|variant| variant.assembler.handle_gap());
     }
 
-    /// Stops serving everything added so far, after a revocation or a conflict.
+    /// Stops serving everything added so far, after a revocation or a conflict. It has no effect while
+    /// segments are withheld.
     pub fn discard_segments(&mut self) {
+        if self.is_replaying() {
+            return;
+        }
         self.update_variants(|variant| variant.assembler.restart_at_keyframe());
         self.update_variants(|variant| variant.playlist.discard_segments());
     }
@@ -129,9 +162,38 @@ impl HlsGateway {
         self.update_variants(|variant| variant.playlist.remove_revoked(channel, floor));
     }
 
+    /// If a rewind depends on a key of `channel` below `floor`, withholds the segments that no player has
+    /// requested. Returns the sequence from which the viewer must play again to release them.
+    pub fn withhold_segments(&mut self, channel: ChannelId, floor: u64) -> Option<u64> {
+        let start = {
+            let variants = self.variants.borrow();
+            let playlists = variants.iter().map(|variant| &variant.playlist);
+            if !self.is_rewind
+                || !playlists
+                    .clone()
+                    .any(|playlist| playlist.has_revoked(channel, floor))
+            {
+                return None;
+            }
+            playlists
+                .filter_map(|playlist| playlist.find_unrequested_position(channel))
+                .max()?
+        };
+        self.update_variants(|variant| variant.playlist.withhold_segments(channel, start));
+        Some(start.sequence)
+    }
+
     /// Ends the playlists, after the signed end of the stream.
     pub fn end_stream(&mut self) {
+        self.is_ended = true;
         self.update_variants(|variant| variant.playlist.end_stream());
+    }
+
+    fn is_replaying(&self) -> bool {
+        let variants = self.variants.borrow();
+        variants
+            .iter()
+            .any(|variant| variant.playlist.find_withheld_link().is_some())
     }
 
     fn update_variants(&self, update: impl Fn(&mut Variant)) {
@@ -140,9 +202,9 @@ impl HlsGateway {
     }
 
     fn push_variants(
-        &self,
+        &mut self,
         renditions: &[Rendition],
-        key: Option<ChannelKey>,
+        source: Option<(ChannelKey, Link)>,
         select_part: impl Fn(usize, &Variant) -> PlayedPart,
     ) -> Result<(), Mp4Error> {
         let mut result = Ok(());
@@ -157,10 +219,19 @@ impl HlsGateway {
             }
             for (index, variant) in variants.iter_mut().enumerate() {
                 variant.playlist.is_rewind = self.is_rewind;
+                let was_replaying = variant.playlist.find_withheld_link().is_some();
+                if source.is_some_and(|(key, link)| variant.replay_part(key, link)) {
+                    continue;
+                }
+                // A replay that has diverged supplies the rest of the stream.
+                self.is_ended &= !was_replaying;
+                if self.is_ended {
+                    continue;
+                }
                 match variant.assembler.push_part(select_part(index, variant)) {
                     Ok(fragments) => (fragments.into_iter())
                         .filter_map(|fragment| variant.adapter.adapt_fragment(fragment))
-                        .for_each(|fragment| variant.playlist.push_fragment(&fragment, key)),
+                        .for_each(|fragment| variant.playlist.push_fragment(&fragment, source)),
                     Err(error) => result = Err(error),
                 }
             }
@@ -176,11 +247,7 @@ async fn serve_playlist(State(mut variants): State<Variants>) -> Response {
             .is_some_and(|first| first.playlist.is_playable())
     });
     let Ok(Ok(variants)) = tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, playable).await else {
-        return (
-            StatusCode::SERVICE_UNAVAILABLE,
-            "no verified video is available\n",
-        )
-            .into_response();
+        return UNAVAILABLE_RESPONSE.into_response();
     };
     let format_entry = |(index, variant): (usize, &Variant)| {
         let resolution = match variant
@@ -208,10 +275,17 @@ async fn serve_playlist(State(mut variants): State<Variants>) -> Response {
 }
 
 async fn serve_file(
-    State(variants): State<Variants>,
+    State(mut variants): State<Variants>,
     Path((index, name)): Path<(usize, String)>,
 ) -> Response {
-    let variants = variants.borrow();
+    let number: Option<u64> = name.strip_suffix(".m4s").and_then(|text| text.parse().ok());
+    let released = variants.wait_for(|variants| {
+        let requested = variants.get(index).zip(number);
+        !requested.is_some_and(|(variant, number)| variant.playlist.is_withheld(number))
+    });
+    let Ok(Ok(variants)) = tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, released).await else {
+        return UNAVAILABLE_RESPONSE.into_response();
+    };
     let response = variants.get(index).and_then(|Variant { playlist, .. }| {
         Some(match name.split_once('.')? {
             (_, "m3u8") => build_response(PLAYLIST_TYPE, playlist.to_string()),

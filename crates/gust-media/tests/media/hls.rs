@@ -1,6 +1,9 @@
 use std::net::SocketAddr;
 
+use gust_log::fixtures::{create_session_key, derive_key};
+use gust_log::{BroadcastId, ChannelVerifier, LogWriter, PartDraft, PartFlags, Payload};
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
+use gust_viewer::Play;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -117,25 +120,23 @@ async fn discarded_segments_are_no_longer_served() {
     }
 }
 
-#[tokio::test]
-async fn a_revocation_withdraws_only_the_segments_of_its_keys() {
-    use gust_log::fixtures::{create_session_key, derive_key};
-    use gust_log::{BroadcastId, ChannelVerifier, LogWriter, PartDraft, PartFlags, Payload};
-
-    let (mut gateway, address) = start_gateway().await;
+/// Signs each part of a clip as one segment, with the key `serial`.
+fn create_plays(serial: u64) -> Vec<Play> {
     let identity = derive_key("identity", 0);
     let channel = identity.public_key().into();
     let parts = split_into_parts(&transmux_tags(read_tags(&encode_clip(""))));
-    for serial in [1, 2] {
-        let key = create_session_key(&identity, serial, 1000..=1600);
-        let mut writer = LogWriter::new(
-            BroadcastId {
-                first_sequence: 1000,
-                nonce: 0,
-            },
-            None,
-        );
-        for (part, sequence) in parts.iter().zip(1000..) {
+    let key = create_session_key(&identity, serial, 1000..=1600);
+    let mut writer = LogWriter::new(
+        BroadcastId {
+            first_sequence: 1000,
+            nonce: 0,
+        },
+        None,
+    );
+    parts
+        .iter()
+        .zip(1000..)
+        .map(|(part, sequence)| {
             let draft = PartDraft {
                 payload: Payload::new(part.payload.clone()),
                 init: parts[0].init.clone().map(Payload::new),
@@ -147,15 +148,23 @@ async fn a_revocation_withdraws_only_the_segments_of_its_keys() {
                 capture_time_ms: sequence * 1000,
             };
             let part = writer.append_part(&key, draft).unwrap();
-            let play = gust_viewer::Play {
+            Play {
                 part: ChannelVerifier::new(channel).verify_part(part).unwrap(),
                 rendition: None,
                 relay: identity.public_key().into(),
                 lag_ms: 0,
                 voucher_serial: None,
-            };
-            gateway.push_play(&play).unwrap();
-        }
+            }
+        })
+        .collect()
+}
+
+#[tokio::test]
+async fn a_revocation_withdraws_only_the_segments_of_its_keys() {
+    let (mut gateway, address) = start_gateway().await;
+    let channel = derive_key("identity", 0).public_key().into();
+    for play in [1, 2].into_iter().flat_map(create_plays) {
+        gateway.push_play(&play).unwrap();
     }
     gateway.remove_revoked(derive_key("identity", 1).public_key().into(), 3);
     assert!(fetch_response(address, "/0.m4s").await.contains("200 OK"));
@@ -186,4 +195,71 @@ async fn a_rewind_waits_for_its_player() {
     );
     fetch_response(address, "/0.m4s").await;
     assert!(!gateway.is_full());
+}
+
+#[tokio::test]
+async fn a_rewind_finishes_only_when_its_last_segment_is_requested() {
+    let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+    push_clip(&mut gateway, &encode_clip(""));
+    gateway.end_stream();
+    for number in 0..4 {
+        assert!(!gateway.is_finished());
+        assert!(
+            fetch_response(address, &format!("/{number}.m4s"))
+                .await
+                .contains("200 OK")
+        );
+    }
+    assert!(gateway.is_finished());
+}
+
+async fn fetch_segment(address: SocketAddr, number: u64) -> Option<String> {
+    let response = fetch_response(address, &format!("/{number}.m4s")).await;
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    head.contains("200 OK").then(|| body.to_owned())
+}
+
+#[tokio::test]
+async fn a_rewind_serves_its_unrequested_segments_again_as_far_as_they_are_vouched_for() {
+    let plays = create_plays(1);
+    let channel = plays[0].part.header.channel;
+    let (mut reference, reference_address) = start_gateway().await;
+    plays
+        .iter()
+        .for_each(|play| reference.push_play(play).unwrap());
+    reference.end_stream();
+    for unvouched_count in [0, 1] {
+        let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+        plays
+            .iter()
+            .for_each(|play| gateway.push_play(play).unwrap());
+        assert!(fetch_segment(address, 0).await.is_some());
+        let first_sequence = gateway.withhold_segments(channel, 2).unwrap();
+        gateway.remove_revoked(channel, 2);
+        gateway.discard_segments();
+        assert_eq!(gateway.withhold_segments(channel, 2), None);
+        assert_eq!(fetch_segment(address, 0).await, None);
+
+        let mut request = tokio::spawn(fetch_segment(address, 1));
+        let timeout = std::time::Duration::from_millis(100);
+        assert!(tokio::time::timeout(timeout, &mut request).await.is_err());
+        for play in &plays[first_sequence as usize - 1000..plays.len() - unvouched_count] {
+            let vouched = Play {
+                voucher_serial: Some(2),
+                ..play.clone()
+            };
+            gateway.push_play(&vouched).unwrap();
+        }
+        gateway.end_stream();
+        assert_eq!(
+            request.await.unwrap(),
+            fetch_segment(reference_address, 1).await
+        );
+        let expected = fetch_segment(reference_address, 3)
+            .await
+            .filter(|_| unvouched_count == 0);
+        assert_eq!(fetch_segment(address, 3).await, expected);
+        gateway.remove_revoked(channel, 3);
+        assert_eq!(fetch_segment(address, 1).await, None);
+    }
 }

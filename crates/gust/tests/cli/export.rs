@@ -225,3 +225,41 @@ fn every_file_holds_a_track_that_starts_late_and_changes_format() {
         );
     }
 }
+
+#[test]
+fn clip_of_a_killed_publisher_verifies_after_a_revocation() {
+    let cluster = &Cluster::start(3, 3);
+    let mut publisher = cluster.spawn_publisher(
+        "publisher",
+        &[
+            "--rtmp",
+            "127.0.0.1:0",
+            "--stream-key",
+            "key",
+            "--record",
+            "recording",
+        ],
+    );
+    let server = wait_for_setting(&publisher, "Server:");
+    let arguments = format!(
+        "-re -f lavfi -i testsrc2=s=320x180:r=30:d=6 -pix_fmt yuv420p -c:v libx264 -tune zerolatency -f flv {server}/key"
+    );
+    assert_success(run_ffmpeg(&cluster.path("."), &arguments));
+    publisher.wait_for_events("saved", 4);
+    publisher.child.kill().unwrap();
+    publisher.wait_for_exit();
+    let parts = crate::recordings::read_parts(cluster);
+    let (_, length) = parts
+        .iter()
+        .rfind(|(part, _)| !part.header.flags.is_last)
+        .unwrap();
+    let bytes = fs::read(cluster.path("recording")).unwrap();
+    fs::write(cluster.path("recording"), &bytes[..*length]).unwrap();
+    let export = run_with_channel(cluster, "export recording --output clip.mp4");
+    assert_success(cluster.run(REVOKE));
+    assert_success(run_with_channel(
+        cluster,
+        "verify clip.mp4 --network network.toml",
+    ));
+    assert_failure(export, 0, "is left out");
+}

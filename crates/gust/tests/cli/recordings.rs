@@ -13,7 +13,7 @@ const RECORD: &[&str] = &["--input", "-", "--record", "recording"];
 const VOUCH: &[&str] = &["key", "vouch", "--recording", "recording"];
 
 /// Returns each part of the recording, with the offset of its end.
-fn read_parts(cluster: &Cluster) -> Vec<(Part, usize)> {
+pub fn read_parts(cluster: &Cluster) -> Vec<(Part, usize)> {
     let mut file = &fs::File::open(cluster.path("recording")).unwrap();
     let mut reader = RecordingReader::new(file, cluster.channel.parse().unwrap()).unwrap();
     let read_part = || {

@@ -124,6 +124,17 @@ impl RecordingContents {
             .then_some(self.last_segment_offset)
     }
 
+    /// Returns the length of the file without its last segment, if the publisher vouched for the one before
+    /// and died inside this one. A revocation would invalidate that segment.
+    pub fn find_vouched_length(&self) -> Option<u64> {
+        let [.., previous, last] = &self.segments[..] else {
+            return None;
+        };
+        let is_vouched = |id: &SegmentId| self.statements.find_vouch(id.link(), 0).is_some();
+        (self.is_unfinished && !last.is_complete && is_vouched(previous) && !is_vouched(last))
+            .then_some(self.last_segment_offset)
+    }
+
     /// Fails if the recording is empty or has an untrusted segment.
     pub fn check_trust(&self) -> Result<(), TrustError> {
         if self.segments.is_empty() {

@@ -55,17 +55,30 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         .and_then(StagedOutput::remove_on_shutdown)
         .with_context(describe_failure)?;
     let create_scratch = || output.create_scratch_file().with_context(describe_failure);
-    let mut unsigned = create_scratch()?;
-    let contents = clip::write_clip(
-        BufReader::new(recording),
-        channel,
-        &mut unsigned,
-        &mut create_scratch()?,
-    )
-    .map_err(|error| match error {
-        ClipError::Media(_) => error.into(),
-        error => classify_error(error),
-    })?;
+    let write_clip = |max_length: u64| -> anyhow::Result<_> {
+        let (input, mut unsigned) = (
+            BufReader::new((&recording).take(max_length)),
+            create_scratch()?,
+        );
+        let contents = clip::write_clip(input, channel, &mut unsigned, &mut create_scratch()?)
+            .map_err(|error| match error {
+                ClipError::Media(_) => error.into(),
+                error => classify_error(error),
+            })?;
+        Ok((unsigned, contents))
+    };
+    let (mut unsigned, mut contents) = write_clip(u64::MAX)?;
+    // A clip is verified as a whole, so one segment without a vouch would invalidate all of it.
+    if let Some((length, last)) = contents.find_vouched_length().zip(contents.segments.last())
+        && (&recording).rewind().is_ok()
+    {
+        eprintln!(
+            "note: the partial sequence {} is left out: the streamer has not vouched for it",
+            last.sequence
+        );
+        drop(unsigned);
+        (unsigned, contents) = write_clip(length)?;
+    }
     contents
         .check_trust()
         .map_err(|error| VerificationError(error.to_string()))?;

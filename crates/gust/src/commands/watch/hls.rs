@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gust_log::ChannelId;
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
 use gust_viewer::{ViewerEvent, ViewerState};
 
@@ -17,6 +18,8 @@ pub const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct HlsOutput {
     gateway: HlsGateway,
     has_warned: bool,
+    /// The channel of the last played part.
+    channel: Option<ChannelId>,
 }
 
 impl HlsOutput {
@@ -30,19 +33,30 @@ impl HlsOutput {
         Ok(Self {
             gateway,
             has_warned: false,
+            channel: None,
         })
     }
 
-    pub fn handle_event(&mut self, event: &ViewerEvent) {
+    /// Returns the channel and the sequence from which the viewer must play again, if any.
+    pub fn handle_event(&mut self, event: &ViewerEvent) -> Option<(ChannelId, u64)> {
+        let floor = match event {
+            ViewerEvent::Flush => self.channel.zip(Some(u64::MAX)),
+            ViewerEvent::Revocation(record) => record.channel().zip(Some(record.version())),
+            _ => None,
+        };
+        let replay_start = floor.and_then(|(channel, floor)| {
+            Some((channel, self.gateway.withhold_segments(channel, floor)?))
+        });
         match event {
             ViewerEvent::Play(play) => {
+                self.channel = Some(play.part.header.channel);
                 if let Err(error) = self.gateway.push_play(play)
                     && !std::mem::replace(&mut self.has_warned, true)
                 {
                     tracing::warn!("--hls needs a stream that is published with --rtmp: {error}");
                 }
             }
-            ViewerEvent::Gap(_) => self.handle_gap(),
+            ViewerEvent::Gap(_) => self.gateway.handle_gap(),
             ViewerEvent::Flush => self.gateway.discard_segments(),
             ViewerEvent::Revocation(record) if let Some(channel) = record.channel() => {
                 self.gateway.remove_revoked(channel, record.version())
@@ -50,6 +64,7 @@ impl HlsOutput {
             ViewerEvent::State(ViewerState::Ended) => self.gateway.end_stream(),
             _ => {}
         }
+        replay_start
     }
 
     /// Returns whether a rewind must wait for its players.
@@ -57,7 +72,14 @@ impl HlsOutput {
         self.gateway.is_full()
     }
 
+    /// Returns whether the stream has ended, and a rewind's players have reached its end.
+    pub fn is_finished(&self) -> bool {
+        self.gateway.is_finished()
+    }
+
+    /// Prepares for the parts of another channel.
     pub fn handle_gap(&mut self) {
+        self.channel = None;
         self.gateway.handle_gap();
     }
 

@@ -96,6 +96,10 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     restore_revocations(&mut watcher, revocations.as_ref(), link.channel);
     watcher.watch(link.channel, args.from.unwrap_or_default());
     loop {
+        if let Some(hls) = hls.as_ref().filter(|hls| hls.is_finished()) {
+            hls.drain_players(&mut shutdown).await;
+            break output.check_file()?;
+        }
         let is_hls_full = hls.as_ref().is_some_and(HlsOutput::is_full);
         watcher.set_paused(output.is_writing() || is_hls_full);
         let event = tokio::select! {
@@ -108,8 +112,8 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             () = shutdown.recv() => break output.close().await?,
         };
         reporter.report_event(&event, &watcher)?;
-        if let Some(hls) = &mut hls {
-            hls.handle_event(&event);
+        if let Some((channel, sequence)) = hls.as_mut().and_then(|hls| hls.handle_event(&event)) {
+            watcher.watch(channel, StartAt::Sequence(sequence));
         }
         match event {
             ViewerEvent::Play(play) => {
@@ -121,12 +125,8 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
                 output.start_write(&play)
             }
             ViewerEvent::Gap(_) | ViewerEvent::Flush => output.handle_gap(),
-            ViewerEvent::State(ViewerState::Ended) => {
-                if let Some(hls) = &hls {
-                    hls.drain_players(&mut shutdown).await;
-                }
-                output.check_file()?;
-                break;
+            ViewerEvent::State(ViewerState::Ended) if hls.is_none() => {
+                break output.check_file()?;
             }
             ViewerEvent::Raid { target } if !args.ignore_raids => {
                 output.handle_gap();

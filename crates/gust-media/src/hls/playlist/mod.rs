@@ -1,12 +1,14 @@
 //! A sliding window of HLS media segments and its playlist (RFC 8216).
 
+mod withdrawal;
+
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gust_log::ChannelId;
+use gust_log::{ChannelId, Link};
 
 use crate::Fragment;
 
@@ -52,13 +54,18 @@ struct SegmentInfo {
     starts_with_keyframe: bool,
     /// The lowest key on which its parts depend.
     key: Option<ChannelKey>,
+    /// The parts that it was made from.
+    links: Vec<Link>,
+    /// How many of the last `links` must be played again before the segment is served.
+    withheld_count: usize,
 }
 
 /// A channel, and the serial of one of its session keys.
 pub(super) type ChannelKey = (ChannelId, u64);
 
 impl Playlist {
-    pub fn push_fragment(&mut self, fragment: &Fragment, key: Option<ChannelKey>) {
+    pub fn push_fragment(&mut self, fragment: &Fragment, source: Option<(ChannelKey, Link)>) {
+        let (key, link) = source.unzip();
         let duration = fragment.time.end - fragment.time.start;
         let data = fragment.encode_boxes();
         let is_discontinuity = fragment.is_discontinuity || fragment.has_new_init;
@@ -76,6 +83,8 @@ impl Playlist {
             self.open_info.key = key;
         }
         self.open_info.key = self.open_info.key.min(key);
+        self.open_info.links.extend(link);
+        self.open_info.links.dedup();
         self.open_info.discontinuity_number += u64::from(is_discontinuity);
         self.open_info.init_number += u64::from(fragment.has_new_init);
         self.mime_type.clone_from(&fragment.init.mime_type);
@@ -85,27 +94,9 @@ impl Playlist {
     }
 
     pub fn end_stream(&mut self) {
+        self.discard_withheld();
         self.close_segment();
         self.is_ended = true;
-    }
-
-    pub fn discard_segments(&mut self) {
-        self.close_segment();
-        self.segments.clear();
-    }
-
-    /// Drops the segments up to the last one that depends on a key of `channel` below `floor`.
-    pub fn remove_revoked(&mut self, channel: ChannelId, floor: u64) {
-        let is_revoked = |info: &SegmentInfo| {
-            info.key
-                .is_some_and(|(signer, serial)| signer == channel && serial < floor)
-        };
-        if is_revoked(&self.open_info) {
-            self.close_segment();
-        }
-        if let Some(index) = self.segments.iter().rposition(|(info, _)| is_revoked(info)) {
-            self.segments.drain(..=index);
-        }
     }
 
     /// Returns whether a player can start on this playlist.
@@ -136,13 +127,19 @@ impl Playlist {
     }
 
     /// Returns whether more media could remove a segment that no player has reached from the playlist.
+    /// After the end, returns whether there is such a segment.
     pub fn is_full(&self) -> bool {
         let next_number = self.next_requested_number.load(Ordering::Relaxed);
         let unrequested = self
             .list_segments()
             .filter(|info| info.number >= next_number);
         // The end of the stream can close two segments at once.
-        unrequested.count() + 2 >= MIN_LISTED_COUNT
+        let limit = if self.is_ended {
+            1
+        } else {
+            MIN_LISTED_COUNT - 2
+        };
+        unrequested.count() >= limit
     }
 
     pub fn get_init(&self, number: u64) -> Option<Bytes> {
@@ -161,6 +158,8 @@ impl Playlist {
         self.segments
             .push_back((self.open_info.clone(), data.into()));
         self.open_info.number += 1;
+        self.open_info.links.clear();
+        self.open_info.withheld_count = 0;
         self.open_info.duration = Duration::ZERO;
         let entry_number = self
             .find_entry_segment()
