@@ -181,6 +181,16 @@ pub(super) fn decode_save_times(bytes: &[u8]) -> BTreeMap<u32, u64> {
         .collect()
 }
 
+/// Returns whether the statements file with `bytes` consists of entries that pass their checksums.
+pub(super) fn verify_statements(bytes: &[u8]) -> bool {
+    let mut rest = bytes.strip_prefix(&*encode_file_header());
+    while let Some(bytes @ [_, ..]) = rest {
+        let entry = postcard::take_from_bytes::<Bytes>(bytes).ok();
+        rest = entry.and_then(|(entry, rest)| strip_checksum(&entry).map(|_| rest));
+    }
+    rest.is_some()
+}
+
 fn decode_checked_entries<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
     let decode_entry = |entry: Bytes| postcard::from_bytes_exact(strip_checksum(&entry)?).ok();
     decode_entries(bytes).into_iter().filter_map(decode_entry)

@@ -90,6 +90,7 @@ fn recover_file(
     let total_length = length.min(allocated_bytes) + (statements.len() + seals.len()) as u64;
     let mut summary = FileSummary::new(file, total_length, &headers);
     summary.shard_bytes = shard_bytes;
+    summary.statements_length = statements.len() as u64;
     summary.is_evictable = format::has_evictable_marker(&statements);
     is_readable &= shard_bytes == 0 || !shards.is_empty();
     for (clock_seconds, shard, location) in shards {

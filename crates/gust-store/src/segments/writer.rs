@@ -26,6 +26,8 @@ use crate::WritableFile;
 const MAX_FILE_LENGTH: u32 = 512 << 20;
 /// Requests per fsync, which bounds the wait of the first one.
 const MAX_BATCH_LENGTH: usize = 256;
+/// Statements that one expiry verifies, in a few milliseconds.
+const MAX_VERIFIED_BYTES: u64 = 4 << 20;
 /// Length of an empty segment file and its index.
 const FILE_OVERHEAD_BYTES: u64 = (2 * FILE_HEADER_LENGTH + CHECKSUM_LENGTH) as u64;
 
@@ -37,6 +39,8 @@ pub(super) struct FileSummary {
     byte_count: u64,
     /// The part of `byte_count` that this run wrote as [`WriteClass::Unproven`].
     unproven_bytes: u64,
+    /// Length of its statements file, or 0 once that is reported as lost.
+    pub statements_length: u64,
     /// Length of its shard file.
     pub shard_bytes: u64,
     /// The files hold only evictable shards and supplementary copies, so a save may take their space.
@@ -59,6 +63,8 @@ pub(super) struct Writer {
     /// The required file, and the evictable one.
     active_files: [Option<ActiveFile>; 2],
     next_file_number: u32,
+    /// The file whose statements are verified next.
+    next_verified_number: u32,
     quota_bytes: Arc<AtomicU64>,
     responses: Vec<DiskResponse>,
     buffer: Vec<u8>,
@@ -186,6 +192,7 @@ impl FileSummary {
             number,
             byte_count: measure_files(length, headers.len()),
             unproven_bytes: 0,
+            statements_length: 0,
             shard_bytes: 0,
             is_evictable: false,
             clock_seconds: headers
@@ -211,6 +218,7 @@ impl Writer {
         Self {
             directory,
             next_file_number: closed_files.back().map_or(0, |file| file.number + 1),
+            next_verified_number: 0,
             closed_files,
             expired_files: Vec::new(),
             active_files: [None, None],
@@ -500,6 +508,7 @@ impl Writer {
     }
 
     fn create_file(&mut self, is_evictable: bool) -> io::Result<ActiveFile> {
+        self.report_lost_statements(0);
         let (number, directory) = (self.next_file_number, &self.directory);
         directory
             .file_system
@@ -567,6 +576,7 @@ impl Writer {
                 FileSummary::new(active.number, active.measure_length(), &active.headers);
             summary.clock_seconds = summary.clock_seconds.max(active.clock_seconds);
             summary.shard_bytes = active.shards_length.into();
+            summary.statements_length = active.statements_length;
             summary.is_evictable = active.is_evictable;
             summary.unproven_bytes = active.unproven_bytes;
             let index = self
@@ -595,6 +605,39 @@ impl Writer {
         }
         self.responses
             .extend(last_file.map(|last_file| DiskResponse::Expired { last_file }));
+        self.report_lost_statements(MAX_VERIFIED_BYTES);
+    }
+
+    /// Checks the length of every statements file, and the content of about `max_read_bytes` of them.
+    /// The archive serves statements from memory, so no other read would show their loss before a restart.
+    fn report_lost_statements(&mut self, max_read_bytes: u64) {
+        let mut read_bytes = 0;
+        for file in &mut self.closed_files {
+            if file.statements_length == 0 || file.is_evictable {
+                continue;
+            }
+            let path = self.directory.get_statements_path(file.number);
+            let mut is_intact = !is_deleted(&self.directory.get_segment_path(file.number))
+                && path
+                    .metadata()
+                    .is_ok_and(|metadata| metadata.len() == file.statements_length);
+            if is_intact && read_bytes < max_read_bytes && file.number >= self.next_verified_number
+            {
+                read_bytes += file.statements_length;
+                self.next_verified_number = file.number + 1;
+                is_intact =
+                    std::fs::read(&path).is_ok_and(|bytes| format::verify_statements(&bytes));
+            }
+            if !is_intact {
+                tracing::warn!(path = %path.display(), "a statements file is deleted or damaged");
+                file.statements_length = 0;
+                self.responses
+                    .push(DiskResponse::StatementsLost { file: file.number });
+            }
+        }
+        if read_bytes < max_read_bytes {
+            self.next_verified_number = 0;
+        }
     }
 
     fn measure_unproven(&self) -> u64 {

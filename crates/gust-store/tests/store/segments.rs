@@ -746,3 +746,39 @@ fn deleted_files_take_no_records_and_no_quota() {
         fs::remove_dir_all(directory.path().join("segments")).unwrap();
     }
 }
+
+#[test]
+fn deleted_or_damaged_statements_are_reported_once() {
+    const STATEMENTS: &str = "segments/0000000000.statements";
+    let faults: [fn(&Path); 4] = [
+        |_| {},
+        |path| fs::remove_file(path.join(STATEMENTS)).unwrap(),
+        |path| fs::remove_file(path.join(FIRST_FILE)).unwrap(),
+        |path| invert_byte(&path.join(STATEMENTS), 100),
+    ];
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
+    for (index, apply_fault) in faults.into_iter().enumerate() {
+        let directory = TempDir::new().unwrap();
+        let store = TestStore::open(directory.path());
+        store.store.submit(DiskRequest::WriteStatement {
+            token: 0,
+            clock_seconds: 5,
+            statement: Statement::sign_seal(&key, create_segments(1)[0][0].header.link()),
+        });
+        store.responses.recv().unwrap();
+        apply_fault(directory.path());
+        for clock_seconds in [60, 120] {
+            store.store.submit(DiskRequest::Expire {
+                clock_seconds,
+                cutoff_seconds: 0,
+            });
+        }
+        drop(store.store);
+        let is_loss = |response: &_| matches!(response, DiskResponse::StatementsLost { file: 0 });
+        assert_eq!(
+            store.responses.iter().filter(is_loss).count(),
+            index.min(1),
+            "fault {index}"
+        );
+    }
+}

@@ -59,7 +59,7 @@ pub struct Catalog {
     /// When the retention clock had the given value.
     clock_origin: (Instant, u64),
     next_expiry_at: Instant,
-    last_expired_file: Option<u32>,
+    next_renewal_at: Instant,
     events: VecDeque<CatalogEvent>,
 }
 
@@ -142,7 +142,7 @@ impl Catalog {
             pending_head_count: 0,
             clock_origin: (now.instant, recovered.clock_seconds),
             next_expiry_at: now.instant + settings.expiry_interval(),
-            last_expired_file: None,
+            next_renewal_at: now.instant,
             events: VecDeque::new(),
             settings,
         };
@@ -247,11 +247,11 @@ impl Catalog {
     }
 
     /// Requests the expiry of old files, and returns whether that was due.
-    pub fn expire_files(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.next_expiry_at;
+    pub fn expire_files(&mut self, now: Now) -> bool {
+        let is_due = now.instant >= self.next_expiry_at;
         if is_due {
-            self.next_expiry_at = now + self.settings.expiry_interval();
-            let clock_seconds = self.read_retention_clock(now);
+            self.next_expiry_at = now.instant + self.settings.expiry_interval();
+            let clock_seconds = self.read_retention_clock(now.instant);
             let lifetime = self
                 .settings
                 .retention
@@ -265,6 +265,8 @@ impl Catalog {
                 },
                 0,
             );
+        }
+        if now.instant >= self.next_renewal_at {
             self.expire_statements(now);
         }
         is_due
@@ -491,10 +493,11 @@ impl Catalog {
                 first_file,
                 last_file,
             } => self.remove_files(first_file..=last_file, |entry| entry.is_evictable),
+            DiskResponse::StatementsLost { file } => self.statements.remove_files(file..=file),
             DiskResponse::Expired { last_file } => {
                 self.remove_files(0..=last_file, |_| true);
-                self.last_expired_file = Some(last_file);
-                self.expire_statements(now.instant);
+                self.statements.remove_files(0..=last_file);
+                self.expire_statements(now);
             }
         }
     }
@@ -508,11 +511,11 @@ impl Catalog {
         self.scrubber.expire_files(files);
     }
 
-    /// Drops the statements of the deleted files, and stores those again whose segments remain.
-    fn expire_statements(&mut self, now: Instant) {
-        let Some(last_file) = self.last_expired_file else {
-            return;
-        };
+    /// Drops the statements of the deleted files, and stores those again whose segments remain or
+    /// can be repaired.
+    fn expire_statements(&mut self, now: Now) {
+        self.next_renewal_at = now.instant + WRITE_FAILURE_BACKOFF;
+        let retained_from = self.compute_retained_from(now);
         let is_needed = |statement: &Statement| {
             let entries = self
                 .index
@@ -520,13 +523,11 @@ impl Catalog {
             entries
                 .iter()
                 .any(|entry| statement.names_segment(entry.id.link()))
+                || *statement.sequences().end() >= retained_from
         };
-        let clock_seconds = self.read_retention_clock(now);
-        for request in self
-            .statements
-            .expire_files(last_file, clock_seconds, is_needed)
-        {
-            self.disk.push(DiskClass::Current, request, 0);
+        let clock_seconds = self.read_retention_clock(now.instant);
+        for request in self.statements.renew_unwritten(clock_seconds, is_needed) {
+            self.disk.push(DiskClass::Background, request, 0);
         }
     }
 

@@ -101,6 +101,8 @@ pub enum DiskResponse {
         token: u64,
         result: Result<Box<Shard>, DiskError>,
     },
+    /// The statements in `file` have been deleted or damaged.
+    StatementsLost { file: u32 },
     /// Every file numbered up to `last_file` is deleted.
     Expired { last_file: u32 },
     /// The shards and supplementary copies in every file from `first_file` to `last_file` are deleted.

@@ -128,6 +128,19 @@ impl Archive {
                 .replication
                 .add_channel(now.instant, channel, &mut archive.rng);
         }
+        // The statements of a shard holder came with its manifests.
+        for statement in archive.catalog.statements().iter_durable() {
+            let channel = statement.channel();
+            if archive.catalog.index().get_entries(channel).is_empty()
+                && archive.shard_index.get_entries(channel, 0).is_empty()
+            {
+                (archive.protocols.replication).add_statement(
+                    now.instant,
+                    statement,
+                    &mut archive.rng,
+                );
+            }
+        }
         archive
     }
 
@@ -314,7 +327,7 @@ impl Archive {
             if !environment.budgets.is_recovering(now) {
                 environment.catalog.scrub_segments(now);
             }
-            if environment.catalog.expire_files(now) {
+            if environment.catalog.expire_files(environment.now) {
                 environment.placement.remove_expired(now);
             }
         });
@@ -552,6 +565,13 @@ impl Protocols {
                 .send_refusal(environment, channel, sequence, &origins),
             CatalogEvent::StatementStored(statement, sender) => {
                 let (channel, hash) = (statement.channel(), statement.hash());
+                if environment.catalog.index().get_entries(channel).is_empty() {
+                    self.replication.add_statement(
+                        environment.now.instant,
+                        &statement,
+                        environment.rng,
+                    );
+                }
                 environment
                     .outbox
                     .send_control(sender, ArchiveMessage::StatementStored { channel, hash });

@@ -4,10 +4,12 @@
 //!
 //! Every holder runs its own rounds and believes no other, so one honest holder is enough.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, Hash, Part, RelayId, SAVED_DOMAIN_COUNT};
+use gust_log::{
+    Advertisement, ChannelId, HOME_COUNT, Hash, Part, RelayId, SAVED_DOMAIN_COUNT, Statement,
+};
 use gust_wire::{
     ArchiveMessage, Audit, Capabilities, ConnectionId, Contact, Instant, InventoryBlock, Message,
     Offer, ReplicaStatus, SHARD_COUNT, SessionMessage,
@@ -16,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use super::disk_queue::DiskClass;
 use super::environment::Environment;
-use super::inventory::{compute_audit_hash, summarize_inventory};
+use super::inventory::{compute_audit_hash, summarize_inventory, to_block_start};
 use super::reads::ReadPurpose;
 use super::repair::{Repairs, SEGMENT_OPERATION_COUNT};
 use super::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
@@ -36,6 +38,9 @@ const MAX_LAGGING_COUNT: usize = HOME_COUNT - 1;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(55);
 /// A publisher keeps what it has yet to spread, but may be dead once nothing new has been offered for this long.
 const PUBLISHER_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A relay without segments offers a new statement in this many rounds, and then in one of so many.
+/// Its inventory never equals a home's, so each offer costs listings.
+const STATEMENT_ROUND_COUNT: u32 = 12;
 
 #[derive(Debug, Default)]
 pub(super) struct Replication {
@@ -52,6 +57,10 @@ struct ChannelReplication {
     is_degraded: bool,
     /// The relays that were behind or failed an audit.
     histories: BTreeMap<RelayId, ReplicaHistory>,
+    /// The inventory block and hash of each statement that the relay acknowledged without a segment.
+    statements: BTreeSet<(u64, Hash)>,
+    /// Rounds that were due since the latest of those.
+    statement_round_count: u32,
 }
 
 #[derive(Debug)]
@@ -115,6 +124,20 @@ impl Replication {
             });
     }
 
+    /// Schedules rounds for `statement`, of whose channel the relay holds no segment. The homes may have refused it.
+    pub fn add_statement(&mut self, now: Instant, statement: &Statement, rng: &mut fastrand::Rng) {
+        self.add_channel(now, statement.channel(), rng);
+        let key = (
+            to_block_start(*statement.sequences().start()),
+            statement.hash(),
+        );
+        if let Some(state) = self.channels.get_mut(&statement.channel())
+            && state.statements.insert(key)
+        {
+            state.statement_round_count = 0;
+        }
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(relay) = self.links.relays.remove(&connection) {
             self.links.by_relay.remove(&relay);
@@ -174,8 +197,22 @@ impl Replication {
     /// Reads a random segment for the round's audit, which also scrubs the relay's own disk.
     fn prepare_round(&mut self, environment: &mut Environment, channel: ChannelId) {
         let entries = environment.catalog.index().get_entries(channel);
-        if entries.is_empty() {
-            self.channels.remove(&channel);
+        if entries.is_empty()
+            && let Some(state) = self.channels.get_mut(&channel)
+        {
+            let first_block =
+                to_block_start(environment.catalog.compute_retained_from(environment.now));
+            state.statements.retain(|&(block, _)| block >= first_block);
+            state.statement_round_count += 1;
+            let round_count = state.statement_round_count;
+            if state.statements.is_empty() {
+                self.channels.remove(&channel);
+            }
+            if round_count > STATEMENT_ROUND_COUNT
+                && !round_count.is_multiple_of(STATEMENT_ROUND_COUNT)
+            {
+                return;
+            }
         }
         let offered: Vec<_> = environment
             .catalog
@@ -213,7 +250,13 @@ impl Replication {
         audit: Option<Audit>,
         parts: &[Part],
     ) {
-        let blocks = summarize_channel(environment, channel, Duration::ZERO);
+        let mut blocks = summarize_channel(environment, channel, Duration::ZERO);
+        if let Some(state) = self.channels.get(&channel)
+            && environment.catalog.index().get_entries(channel).is_empty()
+        {
+            let starts: BTreeSet<_> = state.statements.iter().map(|&(block, _)| block).collect();
+            blocks.retain(|block| starts.contains(&block.first_sequence));
+        }
         if let Some(state) = self.channels.get_mut(&channel)
             && state.round.is_none()
             && !blocks.is_empty()

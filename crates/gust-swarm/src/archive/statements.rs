@@ -27,6 +27,8 @@ pub(super) struct Statements {
     writes: BTreeMap<u64, PendingWrite>,
     /// The statements that outlast their file and are being written again, by token.
     renewals: BTreeMap<u64, Statement>,
+    /// The statements that are only in memory, because their file is lost or their renewal failed.
+    unwritten: Vec<Statement>,
     next_token: u64,
 }
 
@@ -54,6 +56,10 @@ impl Statements {
     pub fn contains(&self, statement: &Statement) -> bool {
         self.get(statement.channel())
             .is_some_and(|set| set.contains(statement))
+    }
+
+    pub fn iter_durable(&self) -> impl Iterator<Item = &Statement> {
+        self.files.iter().map(|(_, statement)| statement)
     }
 
     /// Returns the statements that wait for the disk.
@@ -122,8 +128,7 @@ impl Statements {
         if let Some(statement) = self.renewals.remove(&token) {
             match file {
                 Some(file) => self.files.push_back((file, statement)),
-                // The next expiry tries again.
-                None => self.files.push_front((0, statement)),
+                None => self.unwritten.push(statement),
             }
             return None;
         }
@@ -135,16 +140,23 @@ impl Statements {
         None
     }
 
-    /// Drops the statements in the files up to `last_file`, and returns the requests that store
-    /// those again for which `is_needed` holds.
-    pub fn expire_files(
+    /// Leaves the statements in `files` to [`Self::renew_unwritten`].
+    pub fn remove_files(&mut self, files: RangeInclusive<u32>) {
+        let start = self.files.partition_point(|(file, _)| file < files.start());
+        let end = self.files.partition_point(|(file, _)| file <= files.end());
+        self.unwritten
+            .extend(self.files.drain(start..end).map(|(_, statement)| statement));
+    }
+
+    /// Drops the statements that have no file, and returns the requests that store those again for
+    /// which `is_needed` holds.
+    pub fn renew_unwritten(
         &mut self,
-        last_file: u32,
         clock_seconds: u64,
         is_needed: impl Fn(&Statement) -> bool,
     ) -> Vec<DiskRequest> {
         let mut requests = Vec::new();
-        while let Some((_, statement)) = self.files.pop_front_if(|(file, _)| *file <= last_file) {
+        for statement in std::mem::take(&mut self.unwritten) {
             if is_needed(&statement) {
                 self.renewals.insert(self.next_token, statement.clone());
                 requests.push(self.create_request(statement, clock_seconds));

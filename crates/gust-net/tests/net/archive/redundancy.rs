@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use gust_log::HOME_COUNT;
+use gust_swarm::archive::{DiskResponse, MemoryStore};
 use gust_viewer::fetch::{FetchItem, MissingReason};
 use gust_wire::{ArchiveMessage, Listing, Message};
 
@@ -344,4 +345,40 @@ fn thief_who_fills_the_slots_of_a_sequence_is_exposed_and_only_delays_the_save()
     network.revoke_keys(2);
     network.send_messages(0, sign_vouches(2, &sign_stream(1, START..=START, 0)));
     assert!(is_saved(&mut network));
+}
+
+#[test]
+fn vouch_on_a_relay_without_segments_reaches_the_homes() {
+    for is_restarted in [false, true] {
+        let mut network = VirtualNetwork::start(8);
+        let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+        network.store_parts(&order[..HOME_COUNT], &parts);
+        network.send_messages(order[7], sign_vouches(2, &parts));
+        if is_restarted {
+            network.restart_relay(order[7]);
+        }
+        network.run_for_seconds(20);
+        for &index in &order[..HOME_COUNT] {
+            assert_eq!(
+                request_listing(&mut network, index, SEQUENCES)
+                    .statements
+                    .len(),
+                1
+            );
+        }
+    }
+}
+
+#[test]
+fn vouch_of_a_lost_file_is_written_again_once_the_disk_has_room() {
+    let mut network = VirtualNetwork::start(1);
+    network.send_messages(0, sign_vouches(2, &sign_stream(1, SEQUENCES, 0)));
+    let host = &mut network.hosts[0];
+    host.disk = MemoryStore::new(0);
+    (host.relay.as_mut().unwrap())
+        .handle_disk_response(network.now, DiskResponse::StatementsLost { file: 0 });
+    network.run_for_seconds(20);
+    network.hosts[0].disk.set_quota(u64::MAX);
+    network.run_for_seconds(20);
+    assert_eq!(network.hosts[0].disk.recover_index().statements.len(), 1);
 }
