@@ -7,7 +7,7 @@ mod recovery;
 mod shard_file;
 mod writer;
 
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -82,6 +82,16 @@ impl SegmentStore {
         let store = Self::spawn_threads(writer, quota_bytes, &directory, Arc::new(on_response))
             .map_err(SegmentStoreError::at_path(&path))?;
         Ok((store, recovered))
+    }
+
+    /// Returns whether the store deletes its file at `path` when a save needs the space.
+    pub fn is_evictable(path: &Path) -> bool {
+        /// Covers the file header and the first entry, which is the marker.
+        const PREFIX_LENGTH: u64 = 64;
+        let mut bytes = Vec::new();
+        std::fs::File::open(path.with_extension("statements"))
+            .and_then(|file| file.take(PREFIX_LENGTH).read_to_end(&mut bytes))
+            .is_ok_and(|_| format::has_evictable_marker(&bytes))
     }
 
     /// Changes the quota. Nothing is evicted.

@@ -588,6 +588,9 @@ fn shards_and_supplementary_copies_of_any_run_are_evicted_before_a_save_is_refus
                 Ok(DiskResponse::Written { result: Ok(_), .. })
             ));
         }
+        let flags = [FIRST_FILE, "segments/0000000001.segments"]
+            .map(|name| SegmentStore::is_evictable(&directory.path().join(name)));
+        assert_eq!(flags, [false, evictable_count > 0]);
         if is_restarted {
             drop(store);
             store = open_store();

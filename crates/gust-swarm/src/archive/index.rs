@@ -31,6 +31,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    fn measure_evictable(&self) -> u64 {
+        u64::from(self.location.length) * u64::from(self.is_evictable)
+    }
+
     /// Returns the time since the save.
     pub fn measure_age(&self, now: Now) -> Duration {
         let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(self.saved_at_seconds));
@@ -46,6 +50,7 @@ pub(super) struct Index {
     channels: BTreeMap<ChannelId, ChannelIndex>,
     segment_count: u64,
     stored_bytes: u64,
+    evictable_bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +68,7 @@ impl Index {
             channel_count: self.channels.len() as u64,
             segment_count: self.segment_count,
             stored_bytes: self.stored_bytes,
+            evictable_bytes: self.evictable_bytes,
             ..stats
         }
     }
@@ -103,6 +109,7 @@ impl Index {
             Ok(index) if entry.is_evictable && !entries[index].is_evictable => return,
             Ok(index) => {
                 self.stored_bytes -= u64::from(entries[index].location.length);
+                self.evictable_bytes -= entries[index].measure_evictable();
                 entries[index] = entry;
             }
             Err(index) => {
@@ -111,6 +118,7 @@ impl Index {
             }
         }
         self.stored_bytes += u64::from(entry.location.length);
+        self.evictable_bytes += entry.measure_evictable();
     }
 
     /// Removes the entries of `channel` that match, and returns whether any did.
@@ -126,6 +134,7 @@ impl Index {
         for entry in index.entries.extract_if(.., |entry| is_removed(entry)) {
             self.segment_count -= 1;
             self.stored_bytes -= u64::from(entry.location.length);
+            self.evictable_bytes -= entry.measure_evictable();
         }
         if index.entries.is_empty() {
             self.channels.remove(&channel);

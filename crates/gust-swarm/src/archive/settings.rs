@@ -74,6 +74,8 @@ pub struct ArchiveStats {
     pub segment_count: u64,
     /// Bytes in stored segments.
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` that a save may take.
+    pub evictable_bytes: u64,
     /// Stored shards.
     pub shard_count: u64,
     /// Bytes in stored shards.

@@ -51,7 +51,10 @@ impl Snapshot {
                 .filter(|&(_, stored_bytes)| archive.stored_bytes >= stored_bytes)
                 .map(|(error, _)| error),
             is_store_blocked: status.has_control_write_failed || archive.has_stalled_write,
-            is_quota_exhausted: is_quota_exhausted(archive.stored_bytes, limits.disk_bytes),
+            is_quota_exhausted: is_quota_exhausted(
+                archive.stored_bytes - archive.evictable_bytes,
+                limits.disk_bytes,
+            ),
             missing_segment_count: archive.missing_count,
             is_at_connection_limit: transport.connections.get() >= limits.connection_count as u64,
             cpu_percent: transport.cpu_load_percent.get(),

@@ -304,10 +304,11 @@ fn check_disk(config: &RelayConfig) -> Outcome {
     }
 }
 
-/// Omits shards, which are evicted when a save needs their space, and the holes that version 0.5.0 punched.
+/// Omits shards and further copies, which a save evicts, and the holes that version 0.5.0 punched.
 fn measure_used_bytes(directory: &Path) -> u64 {
     (walkdir::WalkDir::new(directory).into_iter().flatten())
         .filter(|entry| entry.path().extension() != Some("shards".as_ref()))
+        .filter(|entry| !gust_store::SegmentStore::is_evictable(entry.path()))
         .flat_map(|entry| entry.metadata())
         .map(|metadata| metadata.len().min(metadata.blocks() * 512))
         .sum()

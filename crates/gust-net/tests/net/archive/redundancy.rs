@@ -104,9 +104,11 @@ fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
             network.cut_power(order[0]);
         }
         network.run_for_seconds(30);
+        let is_required = has_receipt || is_home_lost;
+        let evictable_bytes = network.get_relay(holder).archive_stats().evictable_bytes;
+        assert_eq!(evictable_bytes, stored_bytes * u64::from(!is_required));
         network.hosts[holder].disk.set_quota(stored_bytes);
         network.store_parts(&[holder], &sign_stream(1, later_sequences.clone(), 0));
-        let is_required = has_receipt || is_home_lost;
         let [is_kept, is_saved] = [SEQUENCES, later_sequences]
             .map(|sequences| network.find_holders(sequences).contains(&holder));
         assert_eq!((is_kept, is_saved), (is_required, !is_required));
