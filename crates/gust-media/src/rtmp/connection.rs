@@ -95,7 +95,7 @@ impl Connection {
     pub async fn forward_stream(mut self, stop: oneshot::Receiver<()>) {
         self.emit_event(IngestEvent::Connected(self.address)).await;
         let error = self.transmux_until(stop).await.err();
-        let _ = timeout(self.drain_timeout, self.drain_transcoders()).await;
+        self.drain_transcoders().await;
         self.transmuxer.flush();
         self.emit_chunks().await;
         let reason = error.as_ref().map(ToString::to_string);
@@ -175,9 +175,20 @@ impl Connection {
     async fn drain_transcoders(&mut self) {
         self.feed_transcoders();
         self.transcoders.close_inputs();
-        while let Some((height, output)) = self.transcoders.receive_output().await {
-            self.transmuxer
-                .push_transcoded(height, output, Instant::now());
+        let mut remaining = self.drain_timeout;
+        while !remaining.is_zero() {
+            let started_at = Instant::now();
+            match timeout(STILL_TIMEOUT, self.transcoders.receive_output()).await {
+                Ok(Some((height, output))) => {
+                    self.transmuxer
+                        .push_transcoded(height, output, Instant::now())
+                }
+                Ok(None) => return,
+                Err(_) => self.transmuxer.handle_timeout(Instant::now()),
+            }
+            remaining = remaining.saturating_sub(started_at.elapsed());
+            // A transcoder that has stopped must not hold back the main track.
+            self.emit_chunks().await;
         }
     }
 
@@ -206,6 +217,7 @@ impl Connection {
     }
 
     async fn emit_chunks(&mut self) {
+        let started_at = Instant::now();
         while let Some(warning) = self.transmuxer.poll_warning() {
             self.emit_event(IngestEvent::Warning(warning)).await;
         }
@@ -213,6 +225,7 @@ impl Connection {
             self.emit_event(IngestEvent::Chunk(chunk, self.transmuxer.get_format()))
                 .await;
         }
+        self.transmuxer.excuse_delay(started_at.elapsed());
     }
 
     async fn emit_event(&self, event: IngestEvent) {

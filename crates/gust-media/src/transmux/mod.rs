@@ -143,6 +143,11 @@ impl Transmuxer {
         !self.transcoded_heights.is_empty() && self.muxer.is_backlogged()
     }
 
+    /// Reports that the consumer of the chunks has blocked all input for `duration`.
+    pub(crate) fn excuse_delay(&mut self, duration: Duration) {
+        self.muxer.excuse_delay(duration);
+    }
+
     /// Adds a tag that arrived at `now`. A malformed tag is skipped with a warning.
     pub fn push_tag(&mut self, tag: Tag, now: Instant) -> Result<(), TransmuxError> {
         let result = flv::parse_tag(&tag).and_then(|packets| {
@@ -235,7 +240,8 @@ impl Transmuxer {
 
     fn encode_cuts(&mut self, now: Option<Instant>) {
         while let Some(cut) = self.fragmenter.poll_cut() {
-            self.muxer.push_cut(cut);
+            let cut_at = now.unwrap_or(cut.captured_at);
+            self.muxer.push_cut(cut, cut_at);
         }
         self.muxer.encode_cuts(now, &mut self.warnings);
     }

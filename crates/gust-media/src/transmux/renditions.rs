@@ -18,6 +18,10 @@ use crate::mp4::{Run, Sample, encode_fragment};
 pub const DEFAULT_RENDITION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A transcoder may take this many timeouts to start, and to finish.
 pub(crate) const PROCESS_TIMEOUT_FACTOR: u32 = 3;
+/// It must then make up one second of that delay in this many.
+const CATCH_UP_DIVISOR: u64 = 8;
+/// A transcoder holds this many pictures of a source with B-frames, however fast it is.
+const REORDERED_PICTURE_COUNT: u32 = 3;
 /// Nothing waits for such a track again for this long, and a stream goes no longer without a keyframe
 /// in all its renditions.
 const RETRY_INTERVAL_MS: u64 = 10_000;
@@ -63,7 +67,12 @@ pub(super) enum TrackSource {
 #[derive(Debug, Default)]
 pub(super) struct RenditionMuxer {
     tracks: BTreeMap<TrackSource, SecondaryTrack>,
-    cuts: VecDeque<Cut>,
+    /// Each with the time at which it is due: its arrival, or later if the input is faster than real time.
+    cuts: VecDeque<(Cut, Instant)>,
+    /// That time and the media time of the newest cut.
+    schedule: Option<(Instant, Duration)>,
+    /// What the further tracks have yet to make up of the wait for the first cut.
+    startup_delay: Duration,
     /// When the oldest cut began to wait.
     waiting_since: Option<Instant>,
     /// `None` is the default.
@@ -129,8 +138,36 @@ impl RenditionMuxer {
         }
     }
 
-    pub fn push_cut(&mut self, cut: Cut) {
-        self.cuts.push_back(cut);
+    pub fn push_cut(&mut self, cut: Cut, now: Instant) {
+        let due_at = self.schedule.map_or(now, |(previous_at, media_time)| {
+            let paced_at = previous_at + cut.media_time.saturating_sub(media_time);
+            // Input that is held back arrives only as fast as the slowest track.
+            if self.is_backlogged() {
+                paced_at
+            } else {
+                paced_at.max(now)
+            }
+        });
+        let media_time = self
+            .schedule
+            .map_or(cut.media_time, |(_, time)| time.max(cut.media_time));
+        // Fast input earns no credit beyond the cuts that still wait.
+        let due_at = if self.cuts.is_empty() { now } else { due_at };
+        self.schedule = Some((due_at, media_time));
+        self.cuts.push_back((cut, due_at));
+    }
+
+    /// Does not count `duration`, for which no track was read, against any of them.
+    pub fn excuse_delay(&mut self, duration: Duration) {
+        let due_times = self.cuts.iter_mut().map(|(_, due_at)| due_at);
+        let others = self
+            .schedule
+            .iter_mut()
+            .map(|(due_at, _)| due_at)
+            .chain(&mut self.waiting_since);
+        due_times
+            .chain(others)
+            .for_each(|instant| *instant += duration);
     }
 
     pub fn poll_chunk(&mut self) -> Option<MediaChunk> {
@@ -145,7 +182,7 @@ impl RenditionMuxer {
     /// Encodes the cuts that every track has covered, or that have waited too long. Without `now`
     /// the stream has ended.
     pub fn encode_cuts(&mut self, now: Option<Instant>, warnings: &mut Warnings) {
-        while let Some(cut) = self.cuts.front() {
+        while let Some((cut, due_at)) = self.cuts.front() {
             if let Some(run) = cut.video.as_ref().filter(|run| run.samples[0].is_sync) {
                 self.main_delay_ms = run.samples[0].composition_offset;
             }
@@ -155,7 +192,13 @@ impl RenditionMuxer {
                 .map(|run| Span::new(run, self.main_delay_ms));
             if let Some((span, now)) = span.zip(now) {
                 let waited = now.saturating_duration_since(*self.waiting_since.get_or_insert(now));
+                // A track that is slower than real time keeps no single cut waiting for long.
+                let lateness = now.saturating_duration_since(*due_at);
                 let timeout = self.timeout.unwrap_or(DEFAULT_RENDITION_TIMEOUT);
+                let reorder_delay =
+                    Duration::from_millis(span.end_ms - span.last_ms) * REORDERED_PICTURE_COUNT;
+                let allowance = self.startup_delay.max(reorder_delay.min(timeout));
+                let waited = waited.max(lateness.saturating_sub(allowance));
                 for (source, track) in self
                     .tracks
                     .iter_mut()
@@ -174,9 +217,15 @@ impl RenditionMuxer {
                     track.ignored_until_ms = span.end_ms + RETRY_INTERVAL_MS;
                     warnings.add_warning(TransmuxWarning::LateRendition(source.describe_track()));
                 }
+                let recovered =
+                    Duration::from_millis((span.end_ms - span.first_ms) / CATCH_UP_DIVISOR);
+                self.startup_delay = match cut.sequence_number {
+                    1 => lateness,
+                    _ => self.startup_delay.saturating_sub(recovered).min(lateness),
+                };
             }
             self.waiting_since = None;
-            let Some(cut) = self.cuts.pop_front() else {
+            let Some((cut, _)) = self.cuts.pop_front() else {
                 return;
             };
             if let Some(span) = span.filter(|_| cut.has_sync_picture()) {
@@ -259,7 +308,12 @@ impl RenditionMuxer {
         let is_sync = |member: &Member| match member {
             Member::Main => cut.is_keyframe,
             Member::Secondary(_) if continued.contains(member) => true,
-            Member::Secondary(source) => runs.get(source).is_some_and(|run| run.samples[0].is_sync),
+            Member::Secondary(source) => runs.get(source).is_some_and(|run| {
+                let lag = cut
+                    .media_time
+                    .saturating_sub(Duration::from_millis(run.get_end()));
+                run.samples[0].is_sync && lag <= DEFAULT_RENDITION_TIMEOUT
+            }),
             Member::Audio => true,
         };
         // The manifest changes at a keyframe of all its renditions, so it lists only those that have one.

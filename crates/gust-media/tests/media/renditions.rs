@@ -1,8 +1,10 @@
 //! Several video tracks, from the encoder or from a local ffmpeg.
 
+use std::time::{Duration, Instant};
+
 use gust_log::Manifest;
 use gust_media::PlayedPart;
-use gust_media::transmux::{MediaChunk, Tag, TagKind};
+use gust_media::transmux::{MediaChunk, Tag, TagKind, TransmuxWarning, Transmuxer};
 
 use crate::rtmp::{STREAM_KEY, Server};
 use crate::support::*;
@@ -220,4 +222,41 @@ async fn a_transcode_leaves_the_manifest_when_the_source_becomes_smaller() {
     let chunks = server.receive_stream().await.unwrap();
     assert_eq!(list_names(&chunks[0]), ["90p", "60p"]);
     assert_eq!(list_names(chunks.last().unwrap()), ["46p"]);
+}
+
+#[test]
+fn a_track_at_half_of_real_speed_is_left_out() {
+    let clip = create_multitrack(&["-s 80x46 -g 6"]);
+    let repeat_clip = |index: u32| {
+        clip.iter().map(move |tag| Tag {
+            timestamp_ms: tag.timestamp_ms + 4000 * index,
+            ..tag.clone()
+        })
+    };
+    let mut tags = Vec::from_iter((0..5).flat_map(repeat_clip));
+    let get_arrival_ms = |tag: &Tag| {
+        tag.timestamp_ms << u32::from(tag.kind == TagKind::Video && tag.body[0] >= 0x80)
+    };
+    tags.sort_by_key(get_arrival_ms);
+    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+    let mut media_time = Duration::ZERO;
+    for tag in tags.into_iter().filter(|tag| get_arrival_ms(tag) < 20_000) {
+        let elapsed = Duration::from_millis(get_arrival_ms(&tag).into());
+        transmuxer.push_tag(tag, start + elapsed).unwrap();
+        while let Some(chunk) = transmuxer.poll_chunk() {
+            media_time = chunk.media_time;
+            assert!(
+                media_time.as_secs() < 6 || list_names(&chunk) == ["90p", "audio"],
+                "{media_time:?}"
+            );
+        }
+        assert!(
+            elapsed < media_time + Duration::from_millis(2500),
+            "{media_time:?} after {elapsed:?}"
+        );
+    }
+    assert!(matches!(
+        transmuxer.poll_warning(),
+        Some(TransmuxWarning::LateRendition(_))
+    ));
 }

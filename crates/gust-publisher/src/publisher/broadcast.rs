@@ -114,7 +114,13 @@ impl Publisher {
                 && self.keys.final_sequence() == Some(position.sequence);
             draft.flags.is_end |= is_expiring;
             let is_end = draft.flags.is_end;
-            self.report_input_age(clock.to_unix_ms(now).saturating_sub(draft.capture_time_ms));
+            // An empty part between two stale chunks has no age, and shows no recovery.
+            if !draft.payload.is_empty()
+                || self.segmenter.queued_bytes() > 0
+                || self.segmenter.is_idle()
+            {
+                self.report_input_age(clock.to_unix_ms(now).saturating_sub(draft.capture_time_ms));
+            }
             self.append_part(now, draft);
             self.spool
                 .evict_segments(now, &self.homes, &mut self.output);

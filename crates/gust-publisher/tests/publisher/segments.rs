@@ -194,3 +194,15 @@ fn renditions_are_cut_into_parts_that_restore_each_of_them() {
         .map(|part| part.header.flags.is_keyframe);
     assert_eq!(keyframes.collect::<Vec<_>>(), [true, false, false, false]);
 }
+
+#[test]
+fn stale_input_that_trickles_in_causes_one_warning() {
+    let mut encoder = Encoder::start();
+    for _ in 0..20 {
+        let mut chunk = encoder.create_chunk(100);
+        chunk.captured_at = chunk.captured_at - Duration::from_secs(10);
+        encoder.push_chunk(chunk);
+        encoder.run_for(Duration::from_millis(500));
+    }
+    assert_eq!(encoder.list_warnings().len(), 1);
+}

@@ -4,6 +4,7 @@
 //! `journal/input-age.md` compares the alternatives.
 
 mod byte_stream;
+mod container;
 #[cfg(test)]
 mod tests;
 mod transport_stream;

@@ -1,14 +1,14 @@
 //! Dates the bytes of a pipe.
 //!
 //! Input is at most as old as the time for which the reader did not keep up. After that a source
-//! either sends its backlog, however slowly, or has dropped it. The timestamps of MPEG-TS show which.
+//! either sends its backlog, however slowly, or has dropped it. The timestamps of a container show which.
 //! For other formats the rate of bytes has to.
 
 use std::time::Duration;
 
 use gust_wire::Instant;
 
-use super::transport_stream::ClockReader;
+use super::container::ContainerClock;
 use super::{MediaClock, POLL_INTERVAL};
 
 /// Period over which the reader is judged to keep up.
@@ -40,9 +40,9 @@ pub struct ByteStreamClock {
     /// Exponentially decayed totals of the windows without a backlog, whose quotient is the average rate.
     total_bytes: f64,
     total_seconds: f64,
-    clock_reader: ClockReader,
+    clock_reader: ContainerClock,
     media_clock: MediaClock,
-    /// The newest timestamp of a transport stream.
+    /// The newest timestamp of the container.
     timestamp: Option<Timestamp>,
 }
 
@@ -80,7 +80,7 @@ impl ByteStreamClock {
             idle_duration: Duration::ZERO,
             total_bytes: 0.0,
             total_seconds: 0.0,
-            clock_reader: ClockReader::default(),
+            clock_reader: ContainerClock::default(),
             media_clock: MediaClock::default(),
             timestamp: None,
         }

@@ -238,22 +238,76 @@ fn a_short_stop_of_a_slow_catch_up_is_no_steady_delay() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: a lower bitrate")]
-fn known_issue_a_lower_bitrate_hides_a_slow_catch_up_without_timestamps() {
-    let mut clock = ByteStreamClock::new(to_instant(0));
-    let reads = replay_pause(18, |started_at, now, media_time| {
-        let length = if media_time.as_secs() < 10 {
-            5000
-        } else {
-            4000
-        };
-        clock.record_read(started_at, now, &vec![0; length])
-    });
-    assert!(
-        reads
-            .iter()
-            .all(|&(_, age_ms, estimated_ms)| age_ms <= 5000 || estimated_ms > 5000),
-        "known issue: a lower bitrate makes stale input look live"
+/// Returns 60 s of video and audio in the format of `options`, at a bitrate that falls after 10 s.
+fn encode_container(options: &str) -> Vec<u8> {
+    let arguments = format!(
+        "-v error -f lavfi -i testsrc2=s=64x64:r=25,noise=alls=40:allf=t:enable='lt(t,10)' -f lavfi -i sine=r=8000 \
+         -t 60 -c:v libx264 -preset ultrafast -g 25 -c:a aac {options} -"
     );
+    let output = std::process::Command::new("ffmpeg")
+        .args(arguments.split_whitespace())
+        .output();
+    output.unwrap().stdout
+}
+
+const CONTAINER_OPTIONS: [&str; 4] = [
+    "-f flv",
+    "-f matroska",
+    "-f mp4 -movflags frag_keyframe+empty_moov",
+    "-f mp4 -movflags cmaf -frag_duration 200000",
+];
+
+#[test]
+fn a_lower_bitrate_hides_no_slow_catch_up_in_a_container_with_timestamps() {
+    for options in CONTAINER_OPTIONS {
+        let mut reader = container::ContainerClock::default();
+        let mut clock = ByteStreamClock::new(to_instant(0));
+        let (mut unsent, mut now, mut capture_ms) = (Vec::new(), to_instant(0), 0);
+        for bytes in encode_container(options).chunks(7) {
+            unsent.extend_from_slice(bytes);
+            let Some(media_time) = reader.read_clock(bytes) else {
+                continue;
+            };
+            capture_ms = media_time.as_millis() as u64;
+            let read_ms = if capture_ms < 10_000 {
+                capture_ms
+            } else {
+                11_000 + capture_ms * 9 / 10
+            };
+            while to_instant(read_ms) - now < Duration::from_secs(5)
+                && now + POLL_INTERVAL < to_instant(read_ms)
+            {
+                clock.record_read(now, now + POLL_INTERVAL, &[]);
+                now = now + POLL_INTERVAL;
+            }
+            let started_at = std::mem::replace(&mut now, to_instant(read_ms));
+            let age = now - clock.record_read(started_at, now, &std::mem::take(&mut unsent));
+            assert_eq!(
+                age.as_secs() >= 5,
+                capture_ms >= 10_000,
+                "{options}: {age:?} at {capture_ms} ms"
+            );
+        }
+        assert!(
+            (58_900..60_200).contains(&capture_ms),
+            "{options}: {capture_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn a_damaged_container_dates_no_input_after_its_read() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for original in CONTAINER_OPTIONS.map(encode_container) {
+        for _ in 0..300 {
+            let mut bytes = original.clone();
+            for _ in 0..8 {
+                bytes[rng.usize(..2000)] = rng.choice([0, 1, 0x80, 0xff]).unwrap();
+            }
+            let mut clock = ByteStreamClock::new(to_instant(0));
+            for (now, chunk) in (0..).step_by(50).map(to_instant).zip(bytes.chunks(9999)) {
+                assert!(clock.record_read(now, now, chunk) <= now);
+            }
+        }
+    }
 }
