@@ -278,7 +278,7 @@ fn a_lower_bitrate_hides_no_slow_catch_up_in_a_container_with_timestamps() {
                 && now + POLL_INTERVAL < to_instant(read_ms)
             {
                 clock.record_read(now, now + POLL_INTERVAL, &[]);
-                now = now + POLL_INTERVAL;
+                now += POLL_INTERVAL;
             }
             let started_at = std::mem::replace(&mut now, to_instant(read_ms));
             let age = now - clock.record_read(started_at, now, &std::mem::take(&mut unsent));
