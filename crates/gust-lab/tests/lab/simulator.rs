@@ -414,3 +414,12 @@ fn forks_are_proven_on_a_side_of_a_partition_without_homes() {
         "{report}"
     );
 }
+
+/// On real processes the exemption absorbs the speed of the machine, on which a simulation does not depend.
+#[test]
+fn small_outage_needs_no_exemption_from_liveness() {
+    let text = include_str!("../../../../scenarios/outage-small.toml");
+    let (before, after) = text.split_once("live_exempt_s = [10, 12]").unwrap();
+    let report = simulate(&format!("{before}{after}"));
+    assert!(report.passed, "{report}");
+}
