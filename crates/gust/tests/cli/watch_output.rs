@@ -4,7 +4,7 @@ use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
-use crate::harness::{Cluster, Signal, assert_success};
+use crate::harness::*;
 use crate::video::{run_ffmpeg, wait_for_setting};
 
 #[test]
@@ -46,4 +46,20 @@ fn full_nonblocking_output_is_waited_for() {
     std::thread::sleep(std::time::Duration::from_millis(100));
     assert_eq!(reader.read_to_end(&mut Vec::new()).unwrap(), 16 << 20);
     write.join().unwrap().unwrap();
+}
+
+#[test]
+fn the_default_hls_url_cannot_be_found_by_a_port_scan() {
+    let cluster = Cluster::start(1, 1);
+    let viewer = cluster.spawn_viewer("viewer", &["--hls"]);
+    wait_until("the playlist URL", TIMEOUT, || {
+        viewer.read_stderr().contains(".m3u8")
+    });
+    let stderr = viewer.read_stderr();
+    let (_, url) = stderr.split_once("http://").unwrap();
+    let response = request_path(url.split('/').next().unwrap(), "/stream.m3u8").unwrap();
+    assert!(
+        response.contains(" 404 ") && !response.contains("allow-origin"),
+        "{response}"
+    );
 }

@@ -28,8 +28,14 @@ impl HlsOutput {
             true => HlsGateway::for_rewind(),
             false => HlsGateway::default(),
         };
-        let url = spawn_http_server("--hls", address, gateway.build_router()).await?;
-        eprintln!("HLS playlist: {url}{PLAYLIST_PATH}");
+        let (mut router, mut prefix) = (gateway.build_router(), String::new());
+        // Any web page can scan the loopback ports. Only a fixed port needs a predictable URL.
+        if address.trim().ends_with(":0") {
+            prefix = format!("/{:016x}", getrandom::u64()?);
+            router = axum::Router::new().nest(&prefix, router);
+        }
+        let url = spawn_http_server("--hls", address, router).await?;
+        eprintln!("HLS playlist: {url}{prefix}{PLAYLIST_PATH}");
         Ok(Self {
             gateway,
             has_warned: false,
