@@ -23,4 +23,4 @@ pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{
     DeliveryError, query_network_time, send_raid_notice, submit_batch, submit_record,
 };
-pub use watch::{StatusError, Watcher, query_status};
+pub use watch::{StatusError, Watcher, query_status, query_status_with_options};

@@ -197,8 +197,17 @@ pub async fn query_status(
     config: ViewerConfig,
     channel: ChannelId,
 ) -> Result<ChannelStatus, StatusError> {
+    query_status_with_options(config, channel, DriverOptions::default()).await
+}
+
+/// Like [`query_status`], and judges the channel's headers by the clock of `options`.
+pub async fn query_status_with_options(
+    config: ViewerConfig,
+    channel: ChannelId,
+    options: DriverOptions,
+) -> Result<ChannelStatus, StatusError> {
     let timed_status = async {
-        let status = run_status_query(config.clone(), channel, &[]).await?;
+        let status = run_status_query(config.clone(), channel, &[], options.clone()).await?;
         Ok((status, tokio::time::Instant::now()))
     };
     let ((status, answered_at), records) =
@@ -213,7 +222,7 @@ pub async fn query_status(
     let is_stale =
         status.state == gust_viewer::ChannelState::Live && answered_at.elapsed() > MAX_STATUS_AGE;
     match is_stale || records.iter().any(is_missed) {
-        true => run_status_query(config, channel, &records).await,
+        true => run_status_query(config, channel, &records, options).await,
         false => Ok(status),
     }
 }
@@ -247,8 +256,8 @@ async fn run_status_query(
     config: ViewerConfig,
     channel: ChannelId,
     records: &[ControlRecord],
+    options: DriverOptions,
 ) -> Result<ChannelStatus, StatusError> {
-    let options = DriverOptions::default();
     let query = StatusQuery::with_records(
         options.clock.now(),
         config,

@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
@@ -12,11 +13,13 @@ use gust_log::{
     SessionKey, Signed, compute_min_serial, delegate_key, restrict_key,
 };
 use gust_net::client::{
-    get_channel_directory, query_network_time, query_records, query_status, wait_for_running_relay,
+    get_channel_directory, query_network_time, query_records, query_status_with_options,
+    wait_for_running_relay,
 };
 use gust_net::files::{TomlFile, generate_secret_key};
+use gust_net::{Clock, DriverOptions, SystemClock};
 use gust_viewer::{ChannelStatus, ViewerConfig};
-use gust_wire::Network;
+use gust_wire::{Network, Now};
 use serde::{Deserialize, Serialize};
 
 use super::vouch::{StateDirectoryOption, VouchArgs, restore_history, run_vouch};
@@ -122,10 +125,15 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
     }
     // The key proves that it follows this floor. The local one may be that of a failed revocation.
     let network_floor = floor.unwrap_or(0);
+    ensure!(
+        network_floor != u64::MAX,
+        "the channel is retired, so no new key can sign for it"
+    );
     let floor = read_serial(channel, FLOOR_FILE_NAME).max(network_floor);
-    let min_serial = compute_min_serial(unix_ms.unwrap_or_else(get_unix_ms), floor);
+    let unix_ms = unix_ms.unwrap_or_else(get_unix_ms);
+    let min_serial = compute_min_serial(unix_ms, floor);
     let serial = compute_next_serial(channel, min_serial);
-    let sequence = get_unix_ms() / 1000;
+    let sequence = unix_ms / 1000;
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
     let sequences = sequence.saturating_sub(CLOCK_TOLERANCE_SECONDS)..=last_sequence;
@@ -164,19 +172,43 @@ async fn query_time_and_floor(network: Network, channel: ChannelId) -> (Option<u
             .find(|(key, _)| key.kind == RecordKind::Floor);
         Some(floor.map_or(0, |(_, record)| record.version()))
     };
-    let (unix_ms, floor) = tokio::join!(query_network_time(&network, channel), query_floor);
-    (unix_ms.ok().flatten(), floor)
+    let (clock, floor) = tokio::join!(query_network_clock(&network, channel), query_floor);
+    (clock.ok().flatten().map(|clock| clock.now().unix_ms), floor)
+}
+
+/// Continues from one reading of the relays' time.
+struct NetworkClock(Now);
+
+impl Clock for NetworkClock {
+    fn now(&self) -> Now {
+        self.0 + (SystemClock.now().instant - self.0.instant)
+    }
+}
+
+async fn query_network_clock(
+    network: &Network,
+    channel: ChannelId,
+) -> std::io::Result<Option<Arc<dyn Clock>>> {
+    let unix_ms = query_network_time(network, channel).await?;
+    Ok(unix_ms.map(|unix_ms| {
+        Arc::new(NetworkClock(Now {
+            unix_ms,
+            ..SystemClock.now()
+        })) as _
+    }))
 }
 
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
     let network = args.network.discover_network().await?;
-    if args.retire_channel {
-        submit_revocation(&identity, &network, u64::MAX).await?;
+    let floor = match args.retire_channel {
+        true => submit_revocation(&identity, &network, u64::MAX).await?,
+        false => revoke_keys(&identity, &network, args.session_key.as_deref()).await?,
+    };
+    if floor == u64::MAX {
         eprintln!("The channel is retired: none of its video plays or verifies any more");
         return Ok(());
     }
-    let floor = revoke_keys(&identity, &network, args.session_key.as_deref()).await?;
     let key = SessionKey::from_identity(&identity);
     restore_history(&key, &network, &args.state_directory, floor).await;
     Ok(())
@@ -200,12 +232,13 @@ async fn revoke_keys(
         return submit_revocation(identity, network, delegation.serial + 1).await;
     }
     // A slow clock would miss keys, and a fast one would revoke keys that are not yet issued.
-    let unix_ms = query_network_time(network, channel)
+    let clock = query_network_clock(network, channel)
         .await?
         .unwrap_or_else(|| {
             tracing::warn!("too few relays answered to check this machine's clock");
-            get_unix_ms()
+            Arc::new(SystemClock)
         });
+    let unix_ms = clock.now().unix_ms;
     let min_floor = read_serial(channel, FLOOR_FILE_NAME).saturating_add(FLOOR_MARGIN);
     // An offline issuer's clock may be ahead. The status shows afterwards whether the floor was high enough.
     let floor = compute_next_serial(
@@ -214,7 +247,15 @@ async fn revoke_keys(
     );
     record_floor(channel, floor);
     let mut submission = pin!(submit_revocation(identity, network, floor));
-    let mut query = pin!(query_status(ViewerConfig::new(network), channel));
+    let options = DriverOptions {
+        clock,
+        ..DriverOptions::default()
+    };
+    let mut query = pin!(query_status_with_options(
+        ViewerConfig::new(network),
+        channel,
+        options
+    ));
     // A higher floor must not wait for the first submission, or depend on its success.
     let (result, status) = tokio::select! {
         result = &mut submission => (Some(result), query.await),
@@ -223,6 +264,9 @@ async fn revoke_keys(
     let status = status.inspect_err(|error| {
         tracing::warn!("cannot check for keys that are newer than this machine's clock: {error}")
     });
+    if (status.as_ref()).is_ok_and(|status| status.revocation_floor == u64::MAX) {
+        return submit_revocation(identity, network, u64::MAX).await;
+    }
     let Some(floor) = status
         .ok()
         .and_then(|status| find_higher_floor(&status, floor))

@@ -129,3 +129,36 @@ fn a_key_from_a_fast_clock_is_revoked_although_most_bootstrap_relays_are_down() 
     assert_failure(command.output().unwrap(), 1, "revoking it too");
     assert_eq!(leaked.process.wait_for_exit(), Some(1));
 }
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn key_commands_on_a_wrong_clock_use_the_time_of_the_network() {
+    for offset_s in [-86_400, 86_400] {
+        let cluster = Cluster::start(3, 3);
+        let run_skewed = |line: String, offset_s, machine| {
+            let mut command = create_skewed_command(&cluster, &line, offset_s);
+            assert_success(
+                command
+                    .env("XDG_STATE_HOME", cluster.path(machine))
+                    .output()
+                    .unwrap(),
+            )
+        };
+        // The first key raises the serial of the second above the default floor.
+        let delegate = format!("key delegate {IDENTITY} --output leaked.key");
+        run_skewed(delegate.clone(), 3600, "issuer");
+        run_skewed(
+            format!("{delegate} --network network.toml"),
+            offset_s,
+            "issuer",
+        );
+        let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 20);
+        leaked.process.wait_for_events("saved", 1);
+        run_skewed(
+            format!("key revoke {IDENTITY} --network network.toml"),
+            offset_s,
+            "revoker",
+        );
+        assert_eq!(leaked.process.wait_for_exit(), Some(1));
+    }
+}
