@@ -84,6 +84,7 @@ pub struct Submitter {
     candidates: Vec<Candidate>,
     /// Holds the deny list and, for a denial, the members that synchronized relays have named.
     directory: Directory,
+    last_refusal: Option<SubmitRefusal>,
     bootstrap_count: usize,
     /// Bootstrap relays beyond the required ones have had their time to answer.
     is_confirmation_overdue: bool,
@@ -120,6 +121,7 @@ impl Submitter {
             requests,
             required_bootstrap_count: TARGET_BOOTSTRAP_COUNT,
             result: None,
+            last_refusal: None,
             started_at: now.instant,
             next_tick_at: now.instant,
             outbox: Outbox::default(),
@@ -141,13 +143,15 @@ impl Submitter {
         }
     }
 
-    /// Returns why some relay will never store the record.
+    /// Returns why some relay will never store the record, or else why one last refused it.
     pub fn find_refusal(&self) -> Option<SubmitRefusal> {
         let refusals = self
             .candidates
             .iter()
             .filter_map(|candidate| candidate.refusal);
-        refusals.min_by_key(|&refusal| refusal == SubmitRefusal::NotMember)
+        refusals
+            .min_by_key(|&refusal| refusal == SubmitRefusal::NotMember)
+            .or(self.last_refusal)
     }
 
     /// Returns the outcome, once there is one.
@@ -240,6 +244,7 @@ impl Submitter {
                     reason,
                     SubmitRefusal::Invalid | SubmitRefusal::NotAdmitted | SubmitRefusal::NotMember
                 );
+                self.last_refusal = Some(reason);
                 self.candidates[index].refusal = is_permanent.then_some(reason);
                 self.requests.fail_request(now, index, &mut self.outbox);
             }

@@ -29,6 +29,8 @@ pub struct ControlStore {
     database: Option<Database>,
     /// `None` on an injected backend.
     path: Option<PathBuf>,
+    /// The records of a deleted file, until a write succeeds.
+    unwritten_records: Vec<ControlRecord>,
     /// Excludes other relays from the directory, also while `database` is closed.
     _directory_lock: Option<File>,
 }
@@ -77,6 +79,7 @@ impl ControlStore {
         Ok(Self {
             database,
             path: Some(path),
+            unwritten_records: Vec::new(),
             _directory_lock: Some(directory_lock),
         })
     }
@@ -91,6 +94,7 @@ impl ControlStore {
         Ok(Self {
             database: Some(initialize_database(database)?),
             path: None,
+            unwritten_records: Vec::new(),
             _directory_lock: None,
         })
     }
@@ -113,15 +117,27 @@ impl ControlStore {
         }
     }
 
+    /// Returns whether the database is closed or deleted, so that the next write must open it.
+    pub fn needs_reopening(&self) -> bool {
+        self.database.is_none() || self.path.as_ref().is_some_and(|path| !path.exists())
+    }
+
     /// Replaces the records with the same keys as `records`. They are durable on return.
     pub fn write_records(&mut self, records: &[ControlRecord]) -> Result<(), ControlStoreError> {
+        if let (Some(database), Some(path)) = (&self.database, &self.path)
+            && !path.try_exists()?
+        {
+            tracing::warn!("{} was deleted; writing it again", path.display());
+            self.unwritten_records = read_records(database)?;
+            self.database = None;
+        }
         let database = match self.database.take() {
             Some(database) => database,
             None => open_or_replace_file(self.path.as_ref().ok_or(redb::Error::PreviousIo)?)?,
         };
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
-        for record in records {
+        for record in self.unwritten_records.iter().chain(records) {
             let key = record.key();
             table.insert(
                 &[&key.subject.0[..], &[key.kind.to_byte()]].concat()[..],
@@ -130,7 +146,7 @@ impl ControlStore {
         }
         drop(table);
         transaction.commit()?;
-        self.database = Some(database);
+        (self.database, self.unwritten_records) = (Some(database), Vec::new());
         Ok(())
     }
 }
@@ -223,6 +239,22 @@ mod tests {
     use gust_log::fixtures::{create_relay, derive_key};
 
     use super::*;
+
+    #[test]
+    fn write_after_a_deletion_restores_the_file_with_every_record() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let mut store = ControlStore::open(directory.path()).unwrap();
+        for index in 0..2 {
+            std::fs::remove_file(directory.path().join(CONTROL_FILE_NAME)).unwrap();
+            let (_, relay) = create_relay(&derive_key("authority", 0), index, "a", 1);
+            store
+                .write_records(&[ControlRecord::Advertisement(relay)])
+                .unwrap();
+        }
+        drop(store);
+        let store = ControlStore::open(directory.path()).unwrap();
+        assert_eq!(store.load_records().unwrap().len(), 2);
+    }
 
     #[test]
     fn copy_in_memory_has_the_records_of_a_database_that_was_not_closed() {

@@ -14,7 +14,7 @@ pub(super) const BROWSER_CERTIFICATE_WARNING_DAYS: u64 = 7;
 /// A relay that has no neighbour this long after its start is no longer merely starting.
 const START_UP_TIME: Duration = Duration::from_secs(5);
 /// Holds a segment at the highest bitrate.
-const MIN_FREE_BYTES: u64 = 4 * BYTES_PER_MB;
+pub(super) const MIN_FREE_BYTES: u64 = 4 * BYTES_PER_MB;
 /// Admission refuses new viewers from about these loads.
 const FULL_CPU_PERCENT: u64 = 80;
 const FULL_BANDWIDTH_PERCENT: u64 = 90;
@@ -39,6 +39,10 @@ pub(super) enum Problem {
     #[error("writes to the data directory fail or hang, so it saves no new segment or revocation")]
     StorageFailed,
     #[error(
+        "a relay at another address runs with the same key, so peers find only one of them; stop the other"
+    )]
+    DuplicateKey,
+    #[error(
         "still downloading segments that it should hold; erase no other relay's disk until it is done"
     )]
     Rebuilding,
@@ -53,7 +57,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Denied,
         Self::Expired,
         Self::CutOff,
@@ -61,6 +65,7 @@ impl Problem {
         Self::Synchronizing,
         Self::StorageFull,
         Self::StorageFailed,
+        Self::DuplicateKey,
         Self::Rebuilding,
         Self::AtCapacity,
         Self::CertificateExpiring,
@@ -77,6 +82,7 @@ impl Problem {
             Self::Synchronizing => "synchronizing",
             Self::StorageFull => "storage_full",
             Self::StorageFailed => "storage_failed",
+            Self::DuplicateKey => "duplicate_key",
             Self::Rebuilding => "rebuilding",
             Self::AtCapacity => "at_capacity",
             Self::CertificateExpiring => "certificate_expiring",
@@ -108,6 +114,7 @@ pub(super) struct HealthFacts {
     pub is_draining: bool,
     pub is_serving: bool,
     pub has_neighbour: bool,
+    pub has_duplicate_key: bool,
     pub knows_other_relay: bool,
     pub write_error: Option<DiskError>,
     /// Control records cannot be written, or a save hangs.
@@ -138,6 +145,7 @@ impl HealthFacts {
             Problem::StorageFailed => {
                 self.is_store_blocked || self.write_error == Some(DiskError::Io)
             }
+            Problem::DuplicateKey => self.has_duplicate_key,
             Problem::Rebuilding => self.missing_segment_count > 0,
             Problem::AtCapacity => {
                 self.is_at_connection_limit

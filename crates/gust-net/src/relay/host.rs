@@ -2,8 +2,10 @@
 
 use std::borrow::BorrowMut;
 use std::path::Path;
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use gust_log::{ControlRecord, RelayId};
 use gust_store::{ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
@@ -14,6 +16,9 @@ use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 use super::browser_tls::CertificateExpiry;
 use super::limits::Limits;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
+
+/// Period at which an idle control store that is closed or deleted is opened again.
+const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A [`Relay`], or a wrapper that observes or alters one.
 pub trait RelayNode: Node + BorrowMut<Relay> + Send + 'static {}
@@ -118,7 +123,7 @@ impl<N: RelayNode> RelayHost<N> {
 
     pub(super) fn apply_settings(&mut self, now: Now, settings: RelaySettings, limits: Limits) {
         self.status.limits = limits;
-        self.status.write_failure = None;
+        (self.status.write_failure).take_if(|(error, _)| *error == DiskError::Full);
         self.segment_store.set_quota(limits.disk_bytes);
         self.relay_mut().apply_settings(now, settings);
     }
@@ -195,14 +200,22 @@ fn write_control_records<N: RelayNode>(
     batches: &mpsc::Receiver<(u64, Vec<ControlRecord>)>,
     handle: &ServerHandle<RelayHost<N>>,
 ) {
-    for (batch, records) in batches {
+    loop {
+        let (batch, records) = match batches.recv_timeout(STORE_CHECK_INTERVAL) {
+            Ok((batch, records)) => (Some(batch), records),
+            Err(RecvTimeoutError::Timeout) if store.needs_reopening() => (None, Vec::new()),
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
         let result = store.write_records(&records);
         let is_durable = result
             .inspect_err(|error| tracing::error!(%error, "cannot store control records"))
             .is_ok();
         handle.submit_task(move |host, now| {
             host.status.has_control_write_failed = !is_durable;
-            host.relay_mut().handle_persisted(now, batch, is_durable)
+            if let Some(batch) = batch {
+                host.relay_mut().handle_persisted(now, batch, is_durable);
+            }
         });
     }
 }

@@ -24,6 +24,7 @@ use gust_store::{
     ControlStore, ControlStoreError, FileSystem, OsFileSystem, SegmentStoreError, StoreOptions,
 };
 use gust_swarm::Relay;
+use gust_swarm::archive::DiskError;
 use gust_swarm::control::RecordSet;
 use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
@@ -172,6 +173,7 @@ impl<N: RelayNode> RunningRelay<N> {
             seeded_contacts,
             record_observer,
         } = environment;
+        let free_bytes = (store_options.file_system).measure_free_bytes(&config.data_directory);
         let (segments, recovered) =
             host::PendingSegmentStore::open(&config.data_directory, store_options)?;
         let records = RecordSet::from_stored(control_store.load_records()?, &identity.network);
@@ -186,8 +188,11 @@ impl<N: RelayNode> RunningRelay<N> {
         );
         seeds::apply_seeded_contacts(&mut settings.network, &seeded_contacts);
         server_options.limits = limits.to_server_limits();
-        let status = HostStatus::new(now.instant, limits, sockets.browser_expiry);
-        let node = wrap_relay(Relay::new(settings, records, recovered, now));
+        let mut status = HostStatus::new(now.instant, limits, sockets.browser_expiry);
+        let relay = Relay::new(settings, records, recovered, now);
+        status.write_failure = (free_bytes < health::MIN_FREE_BYTES)
+            .then(|| (DiskError::Full, relay.archive_stats().stored_bytes));
+        let node = wrap_relay(relay);
         let create_host = |handle: &_| {
             RelayHost::new(
                 node,

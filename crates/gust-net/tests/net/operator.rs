@@ -3,14 +3,17 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gust_log::fixtures;
 use gust_net::files::{RelayKeyFile, TomlFile};
-use gust_net::relay::{RelayConfig, RunningRelay, Verdict, diagnose_relay, initialize_relay};
+use gust_net::relay::{
+    RelayConfig, RelayEnvironment, RunningRelay, Verdict, diagnose_relay, initialize_relay,
+};
+use gust_store::{FileSystem, OsFileSystem, WritableFile};
 use gust_wire::{Admission, Message, Network, SessionMessage, decode_frame, encode_frame};
 use rustls::crypto::aws_lc_rs::{self, ALL_CIPHER_SUITES};
 use rustls::pki_types::CertificateDer;
@@ -539,4 +542,35 @@ fn package_is_configured_again_after_its_data_directory_was_deleted() {
         assert!(status.unwrap().success() && root.path().join("etc/gust/data").is_dir());
         fs::remove_dir(root.path().join("var/lib/gust")).unwrap();
     }
+}
+
+#[derive(Debug)]
+struct FullFileSystem;
+
+impl FileSystem for FullFileSystem {
+    fn create_file(&self, path: &Path) -> std::io::Result<Box<dyn WritableFile>> {
+        OsFileSystem.create_file(path)
+    }
+
+    fn remove_file(&self, path: &Path) -> std::io::Result<()> {
+        OsFileSystem.remove_file(path)
+    }
+
+    fn sync_path(&self, path: &Path) -> std::io::Result<()> {
+        OsFileSystem.sync_path(path)
+    }
+
+    fn measure_free_bytes(&self, _: &Path) -> u64 {
+        0
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_file_system_is_reported_before_the_first_save() {
+    let installation = Installation::create(0, &[]);
+    let mut environment = RelayEnvironment::open(&installation.config).unwrap();
+    environment.store_options.file_system = Arc::new(FullFileSystem);
+    let relay = RunningRelay::start_with(&installation.config, environment, |relay| relay).unwrap();
+    let stream = TcpStream::connect(relay.addresses().admin_address).unwrap();
+    assert!(request_path(stream, "/readyz").1.contains("storage_full"));
 }

@@ -53,6 +53,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Records a second that all neighbours together may pull beyond their own allowance: about
 /// 8 MB/s, or the whole set of 30,000 channels in 4 s.
 const SHARED_ANSWER_RATE: u64 = 20_000;
+/// Two replacements of a relay's own roster entry within this time show that another process has its key.
+const DUPLICATE_KEY_WINDOW: Duration = Duration::from_secs(10);
 /// Deepest index of a storage order that clients can query. The cost is linear in it.
 const MAX_STORAGE_ORDER_DEPTH: usize = 256;
 
@@ -113,6 +115,8 @@ pub struct ControlPlane {
     is_isolated: bool,
     /// The relay's own entry in the deny list, which the data path checks for every message.
     is_denied: bool,
+    /// The last two times at which the set held an entry for this relay with another address.
+    displaced_at: [Option<Instant>; 2],
     /// Keys that TLS authenticated on accepted connections.
     authenticated_peers: FxHashMap<ConnectionId, RelayId>,
     shared_answer_budget: TokenBucket,
@@ -148,6 +152,7 @@ impl ControlPlane {
             catch_up: Some(CatchUp::new(now.instant, false)),
             postponed: None,
             is_isolated: false,
+            displaced_at: [None; 2],
             authenticated_peers: FxHashMap::default(),
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
             events: VecDeque::new(),
@@ -191,6 +196,11 @@ impl ControlPlane {
     /// Returns this relay's current roster entry.
     pub fn advertisement(&self) -> &Advertisement {
         &self.advertisement
+    }
+
+    /// Returns whether a relay at another address keeps signing roster entries with this relay's key.
+    pub fn has_duplicate_key(&self, now: Instant) -> bool {
+        self.displaced_at[0].is_some_and(|instant| now - instant < DUPLICATE_KEY_WINDOW)
     }
 
     /// Returns the number of responsive overlay links.
@@ -495,6 +505,9 @@ impl ControlPlane {
             if content == *held.content() && fields == held.added_fields() {
                 self.advertisement = held.clone();
                 return;
+            }
+            if content.address != held.address {
+                self.displaced_at = [self.displaced_at[1], Some(now.instant)];
             }
             content.serial = self.advertisement.serial.max(held.serial.saturating_add(1));
             self.advertisement = Signed::sign_with_fields(content, fields.clone(), &self.key);

@@ -152,6 +152,11 @@ impl Relay {
         self.context.control.is_synchronized(now) && !self.context.is_draining
     }
 
+    /// Returns whether a relay at another address runs with this relay's key.
+    pub fn has_duplicate_key(&self, now: Now) -> bool {
+        self.context.control.has_duplicate_key(now.instant)
+    }
+
     /// Returns whether `connection` is a roster relay's, or one of a channel's few publisher links.
     pub fn is_relay_or_publisher(&self, connection: ConnectionId) -> bool {
         let key = self.sessions.get_key(connection);
