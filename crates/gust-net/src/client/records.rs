@@ -171,16 +171,23 @@ impl RecordQuery {
             ) => {
                 let is_complete = records.len() < MAX_RECORDS_PER_MESSAGE;
                 // Valid records in ascending order are finite, so no relay can page for ever.
+                let mut has_valid_record = false;
                 for record in records {
                     let key = record.key();
+                    // Honest relays may know an authority that the client does not.
+                    let is_known = (record.authority())
+                        .is_some_and(|key| self.requests.authorities().contains(&key));
+                    has_valid_record |= is_known;
                     if progress.last_key.replace(key) >= Some(key)
-                        || !self.merge_record(now, record)
+                        || is_known && !self.merge_record(now, record)
                     {
                         return self.requests.fail_request(now, index, &mut self.outbox);
                     }
                 }
                 let request = &self.requests[index];
-                progress.page_delay = now - request.opened_at().unwrap_or(now);
+                if has_valid_record {
+                    progress.page_delay = now - request.opened_at().unwrap_or(now);
+                }
                 if let Some(connection) = request.connection().filter(|_| !is_complete) {
                     let after = progress.last_key;
                     (self.outbox).send_control(connection, ControlMessage::GetMembership { after });

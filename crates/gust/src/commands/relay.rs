@@ -113,7 +113,9 @@ async fn run_relay(config_path: &Path) -> anyhow::Result<()> {
     };
     let mut relay = RunningRelay::start_with(&config, environment, |relay| relay)?;
     let addresses = relay.addresses();
-    writeln!(std::io::stdout(), "{}", serde_json::to_string(addresses)?)?;
+    if let Err(error) = writeln!(std::io::stdout(), "{}", serde_json::to_string(addresses)?) {
+        tracing::warn!("cannot print the relay's addresses: {error}");
+    }
     tracing::info!(
         "relay {} is listening at {}; status at http://{}/",
         addresses.id,

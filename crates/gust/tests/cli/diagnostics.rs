@@ -98,3 +98,18 @@ fn full_standard_output_is_an_error() {
         assert_failure(output.unwrap(), 1, "No space left");
     }
 }
+
+#[test]
+fn a_relay_starts_although_its_standard_output_is_full() {
+    let cluster = Cluster::start(2, 2);
+    cluster.kill_relay(0);
+    let arguments = ["relay", "run", "--config", &cluster.relays[0].config];
+    let mut command = create_command_in(&cluster.path(""), &arguments);
+    command
+        .stdout(File::create("/dev/full").unwrap())
+        .stderr(Stdio::null());
+    let _relay = KillOnDrop(command.spawn().unwrap());
+    wait_until("readiness", TIMEOUT, || {
+        (cluster.request_admin(0, "/readyz")).is_ok_and(|text| text.contains(" 200 "))
+    });
+}

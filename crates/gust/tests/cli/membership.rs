@@ -343,3 +343,137 @@ fn the_only_relay_of_a_network_restarts_while_its_seed_fails() {
         "relay run --config relay/relay.toml",
     )]);
 }
+
+#[test]
+fn a_changed_weight_is_missed_in_a_restored_ledger() {
+    let cluster = Cluster::start(1, 1);
+    let RelayEntry { id, domain, .. } = &cluster.relays[0];
+    for options in [
+        "--output old.toml --ledger backup.ledger",
+        "--output relay-0/certificate.toml --weight-mbit 50",
+    ] {
+        let certify = format!("network certify {id} {AUTHORITY} --domain {domain} {options}");
+        assert_success(run_command(&cluster, &certify));
+    }
+    wait_until("the difference", TIMEOUT, || {
+        let _ = fs::remove_dir_all(cluster.path("new"));
+        let replace = "network init --replace network.toml --ledger backup.ledger --directory new";
+        let output = run_command(&cluster, replace);
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("50 Mbit/s")
+    });
+}
+
+#[test]
+fn key_commands_say_that_a_channel_is_retired() {
+    let cluster = Cluster::start(3, 3);
+    assert_success(cluster.run(&[REVOKE, &["--retire-channel"]].concat()));
+    let output = cluster.run(REVOKE);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        stderr.contains("is retired") && !stderr.contains("stays valid"),
+        "{stderr}"
+    );
+    let delegate = format!("key delegate --identity identity.key {NETWORK} --output new.key");
+    assert_failure(run_command(&cluster, &delegate), 1, "is retired");
+}
+
+#[test]
+fn a_relay_reports_a_second_process_with_its_key() {
+    let cluster = Cluster::start(3, 3);
+    let port = reserve_port();
+    let options = format!(
+        "--listen {} --admin-listen 127.0.0.1:0 --network {}",
+        port.local_addr().unwrap(),
+        cluster.path("network.toml").display()
+    );
+    assert_success(run_command(
+        &cluster,
+        &format!("relay init --config moved/relay.toml {options}"),
+    ));
+    for name in ["relay.key", "certificate.toml"] {
+        fs::copy(
+            cluster.path("relay-0").join(name),
+            cluster.path("moved").join(name),
+        )
+        .unwrap();
+    }
+    let is_reported = || {
+        cluster
+            .request_admin(0, "/readyz")
+            .unwrap()
+            .contains("duplicate_key")
+    };
+    assert!(!is_reported());
+    let moved = spawn_line(
+        &cluster.path("."),
+        "moved",
+        "relay run --config moved/relay.toml",
+    );
+    wait_until("the problem", TIMEOUT, is_reported);
+    drop(moved);
+    wait_until("the end of the problem", TIMEOUT, || !is_reported());
+}
+
+#[test]
+fn one_relay_of_a_larger_cluster_is_refused_at_once() {
+    let directory = tempfile::TempDir::new().unwrap();
+    fs::create_dir(directory.path().join("relay-1")).unwrap();
+    let mut cluster = spawn_line(
+        directory.path(),
+        "cluster",
+        "cluster up --relays 1 --domains 1 --directory .",
+    );
+    assert_eq!(cluster.wait_for_exit(), Some(1));
+    assert!(cluster.read_stderr().contains("--relays 2"));
+}
+
+#[test]
+fn relays_that_cannot_open_their_control_store_say_so_until_they_can() {
+    let mut cluster = Cluster::start(2, 2);
+    let paths = [0, 1].map(|index| cluster.relays[index].data_directory.join("control.redb"));
+    for (index, path) in paths.iter().enumerate() {
+        cluster.kill_relay(index);
+        fs::remove_file(path).unwrap();
+        fs::create_dir(path).unwrap();
+        cluster.restart_relay(index);
+    }
+    assert_failure(cluster.run(REVOKE), 1, "could not write the record");
+    fs::remove_dir(&paths[0]).unwrap();
+    wait_until("a healthy store", TIMEOUT, || {
+        !cluster
+            .request_admin(0, "/readyz")
+            .unwrap()
+            .contains("storage_failed")
+    });
+    // No record arrives after this deletion.
+    fs::remove_file(&paths[0]).unwrap();
+    wait_until("a new file", TIMEOUT, || paths[0].exists());
+}
+
+#[test]
+fn a_membership_query_skips_the_records_of_an_added_authority() {
+    let mut cluster = Cluster::start(3, 3);
+    assert_success(run_command(&cluster, "network init --directory added"));
+    let [old, added] = ["network.toml", "added/network.toml"]
+        .map(|name| Network::read_file(&cluster.path(name)).unwrap());
+    let extended = Network {
+        authorities: [old.authorities[0], added.authorities[0]].into(),
+        ..old.clone()
+    };
+    extended
+        .write_file(&cluster.path("relay-network.toml"))
+        .unwrap();
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    (0..3).for_each(|index| cluster.restart_relay(index));
+    let grant = format!(
+        "network grant {} --authority added/authority.key --network relay-network.toml",
+        cluster.channel
+    );
+    assert_success(run_command(&cluster, &grant));
+    let replace = "network init --replace network.toml --directory new --unlisted keep";
+    assert_success(run_command(&cluster, replace));
+    assert_eq!(
+        count_entries(&cluster, "--authority new/authority.key"),
+        [3, 0, 0]
+    );
+}

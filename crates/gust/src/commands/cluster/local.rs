@@ -61,6 +61,11 @@ impl LocalCluster {
     ) -> anyhow::Result<Self> {
         let directory = std::path::absolute(directory)?;
         let directory_lock = lock_directory(&directory)?;
+        ensure!(
+            relay_count > 1 || !directory.join("relay-1").exists(),
+            "the cluster in {} has several relays, and one alone may lack their revocations; pass --relays 2 or more, or another --directory",
+            directory.display()
+        );
         raise_connection_limit();
         remove_stale_file(&directory.join("cluster.json"))?;
         let authority = load_authority(&directory)?;

@@ -110,9 +110,10 @@ fn find_missing_action(
             Some((
                 Action::Certify(relay.certificate.content().clone()),
                 format!(
-                    "the certificate of {} in domain {:?}",
+                    "the certificate of {} in domain {:?} for {} Mbit/s",
                     relay.id(),
-                    relay.domain()
+                    relay.domain(),
+                    relay.certificate.weight_mbit
                 ),
             ))
         }
@@ -133,13 +134,13 @@ fn find_missing_action(
     }
 }
 
-/// Returns whether the ledger lacks the relay, or has it only in an earlier domain.
+/// Returns whether the ledger lacks the relay, or has it only with an earlier domain or weight.
 fn is_certificate_missing(certificate: &Signed<RelayCertificate>, ledger: &Ledger) -> bool {
     let subject = Subject::Relay(certificate.relay);
     let Some(listed) = ledger.certificates().get(&certificate.relay) else {
         return !ledger.contains(subject);
     };
-    listed.domain != certificate.domain
+    (&listed.domain, listed.weight_mbit) != (&certificate.domain, certificate.weight_mbit)
         && match certificate.serial() {
             Some(serial) => serial > ledger.get_serial(subject),
             None => certificate.expires_at_seconds > listed.expires_at_seconds,
