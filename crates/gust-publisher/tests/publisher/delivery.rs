@@ -181,6 +181,33 @@ fn five_withholding_homes_are_bypassed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_five_homes_that_announce_and_withhold_are_not_bypassed() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..5, Behaviour::AnnounceOnly);
+    encoder.stream_for(60);
+    assert!(measure_stream(&mut encoder, 10).0 < 5000, "known issue");
+}
+
+#[test]
+fn the_push_stays_on_the_honest_home_while_four_alternate_between_overload_and_withholding() {
+    let mut encoder = start_on_narrow_uplink();
+    for _ in 0..3 {
+        for behaviour in [
+            Behaviour::Overloaded,
+            Behaviour::Withhold,
+            Behaviour::Silent,
+            Behaviour::Collude,
+        ] {
+            encoder.network.set_behaviour(0..4, behaviour);
+            let (latency_ms, _) = measure_stream(&mut encoder, 6);
+            assert!(latency_ms < 2000, "{behaviour:?}: {latency_ms} ms");
+        }
+    }
+    assert_eq!(encoder.list_push_homes().last(), Some(&4));
+}
+
+#[test]
 fn a_standing_probe_exposes_five_colluding_homes_within_6_s() {
     let mut encoder = start_on_narrow_uplink();
     encoder.stream_for(23);

@@ -21,6 +21,8 @@ pub enum Behaviour {
     Withhold,
     /// Forwards parts only to other colluders.
     Collude,
+    /// Like `Collude`, but announces each header to the swarm.
+    AnnounceOnly,
     /// Is on the deny list, and acts as a member.
     Denied,
     /// Names only other such relays.
@@ -237,7 +239,10 @@ impl TestNetwork {
                 let honest = self.relays.iter().filter(|relay| {
                     matches!(
                         relay.behaviour,
-                        Behaviour::Honest | Behaviour::DelaySlightly | Behaviour::Overloaded
+                        Behaviour::Honest
+                            | Behaviour::DelaySlightly
+                            | Behaviour::Overloaded
+                            | Behaviour::AnnounceOnly
                     )
                 });
                 let head = honest
@@ -379,8 +384,8 @@ impl TestNetwork {
             _ => self.relays[index].delay,
         };
         for other in (0..self.relays.len()).filter(|&other| other != index) {
-            let is_excluded =
-                behaviour == Behaviour::Collude && self.relays[other].behaviour != behaviour;
+            let is_excluded = matches!(behaviour, Behaviour::Collude | Behaviour::AnnounceOnly)
+                && self.relays[other].behaviour != behaviour;
             if !is_excluded
                 && self.relays[other]
                     .publisher
