@@ -376,3 +376,30 @@ fn shards_alone_outlast_two_lost_disks_every_30_seconds() {
     }
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
+
+#[test]
+fn holders_of_duplicate_shards_take_lost_ones() {
+    let mut network = VirtualNetwork::start(30);
+    spread_stream(&mut network);
+    let holders = network.get_order().split_off(HOME_COUNT);
+    holders[..6]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    network.run_for_seconds(300);
+    holders[..6]
+        .iter()
+        .for_each(|&index| network.start_relay(index));
+    assert_eq!(count_shards(&network), 30);
+    holders[6..12]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    network.run_for_seconds(300);
+    let running = network.hosts.iter().filter(|host| host.relay.is_some());
+    let indices: std::collections::BTreeSet<_> = running
+        .filter_map(|host| Some(host.disk.recover_index().shards.pop()?.0.index))
+        .collect();
+    assert!(
+        indices.len() >= SHARD_COUNT - gust_wire::MAX_MISSING_SHARD_COUNT,
+        "{indices:?}"
+    );
+}

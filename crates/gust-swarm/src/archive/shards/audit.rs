@@ -78,6 +78,8 @@ struct Repair {
     recipients: Vec<Advertisement>,
     /// The relays that hold one.
     holders: Vec<Advertisement>,
+    /// A relay with a lower ID holds the same shard as this one, which can therefore take a lost one.
+    is_duplicate: bool,
 }
 
 impl Auditor {
@@ -92,6 +94,7 @@ impl Auditor {
         environment: &mut Environment,
         links: &mut Links,
         restorer: &mut Restorer,
+        has_capacity: bool,
     ) {
         let (now, now_seconds) = (environment.now.instant, environment.now.unix_ms / 1000);
         let previous_seconds = std::mem::replace(&mut self.ticked_at_seconds, now_seconds);
@@ -140,6 +143,7 @@ impl Auditor {
                         environment,
                         channel,
                         SHARD_CANDIDATE_COUNT + audit.extra_rank_count,
+                        has_capacity,
                     );
                     if !repairs.is_empty() && !std::mem::replace(&mut audit.is_exhaustive, true) {
                         audit.blocks = list_blocks(environment, channel);
@@ -200,18 +204,17 @@ impl Auditor {
     }
 
     /// Sends the lost shards of block `hash`, if it was restored. Each goes to its own holder if that
-    /// can take it, and otherwise to the failure domain that holds the fewest.
+    /// can take it, and otherwise to the failure domain that holds the fewest. Returns one that replaces
+    /// this relay's duplicate.
     pub fn finish_repair(
         &mut self,
         environment: &mut Environment,
         links: &mut Links,
         hash: Hash,
         block: Option<Block>,
-    ) {
+    ) -> Option<Shard> {
         let index = self.repairs.iter().position(|repair| repair.block == hash);
-        let Some(mut repair) = index.and_then(|index| self.repairs.remove(index)) else {
-            return;
-        };
+        let mut repair = self.repairs.remove(index?)?;
         let mut shards = block
             .and_then(|block| block.to_shards())
             .unwrap_or_default();
@@ -241,13 +244,14 @@ impl Auditor {
             let Some(index) = find_holder(&repair.recipients, &shard)
                 .or_else(|| (0..repair.recipients.len()).min_by_key(count_in_domain))
             else {
-                break;
+                return repair.is_duplicate.then_some(shard);
             };
             let relay = repair.recipients.remove(index);
             repair.holders.push(relay.clone());
             environment.stats.repaired_shard_count += 1;
             links.send_message(environment, &relay, ShardMessage::Put(Box::new(shard)));
         }
+        None
     }
 }
 
@@ -292,6 +296,7 @@ impl Query {
         environment: &Environment,
         channel: ChannelId,
         rank_count: usize,
+        has_capacity: bool,
     ) -> Vec<Repair> {
         let answers = self
             .relays
@@ -313,10 +318,16 @@ impl Query {
                 .clone()
                 .filter(|(_, answer)| answer.has_capacity && answer.indices[position].is_none());
             let recipients: Vec<_> = lacking.map(|(relay, _)| relay.clone()).collect();
+            let is_duplicate = is_candidate
+                && has_capacity
+                && answers.clone().any(|(relay, answer)| {
+                    answer.indices[position] == Some(own_index)
+                        && relay.id() < environment.placement.own_id()
+                });
             // A holder that has lost its rank knows that further shards may lie beyond the candidates.
             let is_due = lost_indices.len() > MAX_MISSING_SHARD_COUNT
                 && (held.len() >= DATA_SHARD_COUNT || !is_candidate)
-                && !recipients.is_empty();
+                && (!recipients.is_empty() || is_duplicate);
             let holders = answers
                 .clone()
                 .filter(|(_, answer)| answer.indices[position].is_some());
@@ -326,6 +337,7 @@ impl Query {
                 block,
                 lost_indices,
                 recipients,
+                is_duplicate,
             })
         };
         self.blocks

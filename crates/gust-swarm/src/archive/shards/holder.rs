@@ -93,7 +93,7 @@ impl Holder {
             .get_entries(channel, first_sequence)
             .iter();
         let rivals = later.take_while(|entry| entry.first_sequence() == first_sequence);
-        if !is_assigned && (held.is_some() || is_pending)
+        if !is_assigned && sender.is_some() && (held.is_some() || is_pending)
             || rivals
                 .filter(|entry| entry.summary.serial == summary.serial)
                 .count()

@@ -232,8 +232,13 @@ impl Shards {
     pub fn handle_tick(&mut self, environment: &mut Environment) {
         self.has_changed = true;
         self.holder.scrub_shards(environment);
-        self.auditor
-            .handle_tick(environment, &mut self.links, &mut self.restorer);
+        let has_capacity = self.holder.has_capacity(environment);
+        self.auditor.handle_tick(
+            environment,
+            &mut self.links,
+            &mut self.restorer,
+            has_capacity,
+        );
         self.links.close_idle(environment, |connection| {
             self.spreader.is_awaiting(connection)
                 || self.rebuilder.is_awaiting(connection)
@@ -293,8 +298,13 @@ impl Shards {
                 Progress::Done(block) => Some(block),
                 Progress::Failed => None,
             };
-            self.auditor
-                .finish_repair(environment, &mut self.links, hash, block);
+            if let Some(shard) =
+                self.auditor
+                    .finish_repair(environment, &mut self.links, hash, block)
+            {
+                self.store_shard(environment, shard, None, true)
+                    .expect("the shard was encoded for a verified manifest");
+            }
             self.has_changed = true;
         }
         self.restorer
