@@ -96,7 +96,12 @@ impl Search {
     }
 
     pub fn answers(&self) -> Answers<'_> {
-        Answers::new(&self.holders, &self.order, self.config.is_single_disk())
+        Answers::new(
+            &self.holders,
+            &self.order,
+            self.config.is_single_disk(),
+            *self.sequences.start(),
+        )
     }
 
     pub fn control(&self) -> &ChannelControl {

@@ -558,3 +558,24 @@ fn explicit_range_names_a_short_tail_that_a_crash_left_unsaved() {
         assert_output(&relays, create_bounds(0, 22), None);
     }
 }
+
+#[test]
+fn silent_relays_hide_nothing_after_the_end_of_their_leases() {
+    let parts = sign_broadcast(&[], 1, 0, 3, true);
+    for (lease_end, start_sequence, has_left) in [
+        (FIRST - 1, 0, true),
+        (FIRST + 10, 0, false),
+        (FIRST - 1, FIRST + 3000, false),
+    ] {
+        let mut relays = store_on_homes(&parts, 0);
+        silence_relays(&mut relays[1..6]);
+        relays[1..4]
+            .iter_mut()
+            .for_each(|relay| relay.set_lease(lease_end));
+        for relay in &mut relays {
+            relay.started_at_sequence = start_sequence;
+        }
+        assert_output(&relays, LAST_SHOW, has_left.then_some(&parts));
+        assert_output(&relays, create_bounds(0, 2), has_left.then_some(&parts));
+    }
+}

@@ -372,7 +372,8 @@ impl ScriptedRelays for ModelNetwork {
             state.watch = Some((last_sequence, relay.segments.keys().copied().collect()));
         }
         let arrival_ms = self.time_ms.max(state.established_at_ms) + relay.round_trip_ms;
-        for (delay_ms, message) in relay.answer_message(message, &ROSTER) {
+        let order = Vec::from_iter(self.relays.iter().map(|relay| relay.advertisement.clone()));
+        for (delay_ms, message) in relay.answer_message(message, &order) {
             state
                 .inputs
                 .push_event(arrival_ms + delay_ms, create_input(connection, message));

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{Advertisement, ControlRecord, Hash, Part, Payload, Statement};
+use gust_log::fixtures::derive_key;
+use gust_log::{
+    AddedFields, Advertisement, ControlRecord, Hash, Lease, Part, Payload, Signed, Statement,
+};
 use gust_wire::{ArchiveMessage, ControlMessage, Listing, Message, SegmentId, SessionMessage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +75,14 @@ impl ModelRelay {
         for parts in parts.chunk_by(|_, next| next.header.position.part > 0) {
             self.segments.insert(get_segment_id(parts), parts.to_vec());
         }
+    }
+
+    pub fn set_lease(&mut self, last_sequence: u64) {
+        let mut keys = (0..).map(|index| derive_key("relay", index));
+        let key = keys.find(|key| self.advertisement.id() == key.public_key().into());
+        let fields = AddedFields::default().with_field(&Lease { last_sequence });
+        self.advertisement =
+            Signed::sign_with_fields(self.advertisement.content().clone(), fields, &key.unwrap());
     }
 
     /// Lists a segment that does not exist, and sends `parts` for it.

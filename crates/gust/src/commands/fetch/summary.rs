@@ -208,7 +208,7 @@ impl Summary {
     pub fn check_reachable(&self, fetch: &Fetch) -> anyhow::Result<()> {
         let mut causes = Vec::from_iter(self.unavailable.iter().map(ToString::to_string));
         causes.extend(self.unconfirmed_sequence.map(|sequence| {
-            format!("relays that may hold another branch of sequence {sequence} are unreachable, and the identity key has not vouched for this one")
+            format!("relays that may hold another branch of sequence {sequence} are unreachable, still catching up or past their certificates' expiry, and the identity key has not vouched for this one")
         }));
         if causes.is_empty() {
             return Ok(());
