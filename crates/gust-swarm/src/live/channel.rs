@@ -152,6 +152,16 @@ impl Channel {
         }
         scope.subscribers.insert(now, connection, subscriber);
         self.send_acceptance(scope, connection, subscriber);
+        match (self.feed(), subscription.start) {
+            (Some(feed), Start::Position(position) | Start::KeyframeFrom(position)) => {
+                feed.repeat_raid(scope, connection, Some(position))
+            }
+            // A viewer that joins after a raid stays, but a relay may have viewers that return.
+            (Some(feed), Start::Keyframe) if role != Role::Viewer => {
+                feed.repeat_raid(scope, connection, None)
+            }
+            _ => {}
+        }
         if mode == SubscriptionMode::Control || role == Role::Passive && self.feed.is_none() {
             return;
         }

@@ -17,8 +17,10 @@ use super::records::compute_records_timeout;
 use super::timeline::Timeline;
 use crate::{Playback, ViewerEvent};
 
-/// A raid notice further than this many sequences from the publisher's clock is a replay.
+/// A raid notice may be this many sequences ahead of the publisher's clock.
 const MAX_RAID_DISTANCE: u64 = 10;
+/// A new notice names a live head, which is at most this many sequences old.
+const MAX_NOTICE_AGE: u64 = 5;
 /// From the notice to [`ViewerEvent::Raid`]. A relay needs about six round trips to fetch the
 /// target, and the spread keeps its viewers from requesting their backlogs at once.
 const PREPARATION_MS: Range<u64> = 1000..2000;
@@ -40,6 +42,8 @@ struct Raid {
     notice: Delegated<RaidNotice>,
     control: ChannelControl,
     received_at: Instant,
+    /// The notice waited out a pause or an outage of the viewer.
+    is_delayed: bool,
     /// When the application is told, until it has been.
     report_at: Option<Instant>,
     reported_at: Option<Instant>,
@@ -48,7 +52,12 @@ struct Raid {
 }
 
 impl Raid {
-    fn start(now: Instant, notice: Delegated<RaidNotice>, pool: &mut Pool) -> Self {
+    fn start(
+        now: Instant,
+        notice: Delegated<RaidNotice>,
+        is_delayed: bool,
+        pool: &mut Pool,
+    ) -> Self {
         let subscription = Subscription {
             channel: notice.target,
             mode: SubscriptionMode::Control,
@@ -71,6 +80,7 @@ impl Raid {
             control: ChannelControl::new(notice.target),
             notice,
             received_at: now,
+            is_delayed,
             report_at: Some(now + Duration::from_millis(pool.rng.u64(PREPARATION_MS))),
             reported_at: None,
             subscriptions,
@@ -151,8 +161,8 @@ impl Raids {
     pub fn find_late_sequence(&self, now: Instant, target: ChannelId) -> Option<u64> {
         let raid = self.current.as_ref()?;
         let reported_at = raid.reported_at.filter(|_| raid.target() == target)?;
-        (reported_at - raid.received_at >= MAX_RAID_DELAY && now - reported_at < MAX_RAID_DELAY)
-            .then_some(raid.notice.sequence)
+        let is_late = raid.is_delayed || reported_at - raid.received_at >= MAX_RAID_DELAY;
+        (is_late && now - reported_at < MAX_RAID_DELAY).then_some(raid.notice.sequence)
     }
 
     /// Takes what `message` says about the target.
@@ -180,7 +190,9 @@ impl Raids {
         pool: &mut Pool,
     ) -> Result<(), Rejection> {
         let is_superseded = self.current.as_ref().is_some_and(|raid| {
-            raid.target() == notice.target || raid.notice.sequence >= notice.sequence
+            !control.is_revoked(raid.notice.serial())
+                && (raid.target() == notice.target && raid.report_at.is_some()
+                    || raid.notice.sequence >= notice.sequence)
         });
         if is_superseded || notice.target == control.channel() {
             return Ok(());
@@ -194,10 +206,14 @@ impl Raids {
         let time_ms = (timeline.window.head()).map_or(now.unix_ms, |head| {
             timeline.estimate_time_ms(now, &head.header)
         });
-        if (time_ms / 1000).abs_diff(notice.sequence) > MAX_RAID_DISTANCE {
+        let (start, sequence) = (timeline.get_session_start(now, time_ms), time_ms / 1000);
+        let sequences =
+            start.sequence.saturating_sub(MAX_NOTICE_AGE)..=sequence + MAX_RAID_DISTANCE;
+        if !sequences.contains(&notice.sequence) {
             return Err(Rejection::Replayed);
         }
-        let raid = Box::new(Raid::start(now.instant, notice, pool));
+        let is_delayed = notice.sequence + MAX_NOTICE_AGE < sequence;
+        let raid = Box::new(Raid::start(now.instant, notice, is_delayed, pool));
         let records = self.current.replace(raid).map(|raid| raid.finish(pool));
         self.superseded
             .extend(records.filter(|records| !records.to_records().is_empty()));

@@ -20,7 +20,11 @@ fn start_with_target() -> (Harness, ChannelId) {
 }
 
 pub fn create_notice(sequence: u64, target: ChannelId) -> LiveMessage {
-    let signer = create_key(1);
+    sign_notice(1, sequence, target)
+}
+
+fn sign_notice(serial: u64, sequence: u64, target: ChannelId) -> LiveMessage {
+    let signer = create_key(serial);
     LiveMessage::Raid(signer.sign_record(RaidNotice {
         channel: get_channel(),
         delegation_hash: signer.delegation.hash(),
@@ -163,4 +167,42 @@ fn late_raid_starts_the_target_at_the_notice_unless_it_was_ignored() {
             (target, BASE + if is_followed { 23 } else { 29 })
         );
     }
+}
+
+#[test]
+fn raid_to_the_same_target_is_reported_again_after_it_was_cancelled_or_ignored() {
+    for floor in [1, 2] {
+        let (mut harness, target) = start_with_target();
+        harness.send_from(0, create_notice(BASE + 23, target));
+        harness.run_for(300);
+        harness.publish_record(4, create_revocation(floor));
+        harness.run_for(3000);
+        harness.events.clear();
+        harness.send_from(4, sign_notice(2, BASE + 26, target));
+        harness.run_for(2100);
+        assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+    }
+}
+
+#[test]
+fn notice_that_waited_out_a_long_pause_is_followed_from_its_sequence() {
+    let (mut harness, target) = start_with_target();
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.elapsed_ms += 13_000;
+    for relay in &mut harness.relays {
+        let parts = relay
+            .parts
+            .iter()
+            .filter(|part| part.header.channel == target);
+        (relay.archive, relay.memory_ms) = (Some(parts.cloned().collect()), 30_000);
+    }
+    harness.run_for(2100);
+    assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+    harness.events.clear();
+    harness.viewer.watch(harness.now(), target, StartAt::Live);
+    harness.run_for(3000);
+    assert_eq!(
+        harness.list_plays()[0].1.part.header.position.sequence,
+        BASE + 23
+    );
 }

@@ -552,6 +552,21 @@ impl Feed {
             .forward_notice(scope, notice, self.window.head().map(|head| head.position))
     }
 
+    /// Sends the newest raid notice again to a subscriber that continues at `position`, or else at the head,
+    /// if it may have missed it.
+    pub fn repeat_raid(
+        &self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        position: Option<Position>,
+    ) {
+        if let Some(position) = position.or(self.latest().map(|latest| latest.position))
+            && let Some(notice) = self.raids.find_missed_notice(position)
+        {
+            scope.send_control(connection, LiveMessage::Raid(notice.clone()));
+        }
+    }
+
     /// Starts fetching the channel for `viewer_count` viewers that are on their way.
     pub fn expect_viewers(&mut self, scope: &mut Scope, viewer_count: usize) {
         self.raids.expect_viewers(scope.now, viewer_count);

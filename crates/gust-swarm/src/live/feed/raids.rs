@@ -14,8 +14,8 @@ const WARM_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Default)]
 pub(super) struct Raids {
-    /// Sequence of the newest forwarded notice.
-    sequence: Option<u64>,
+    /// The newest forwarded notice.
+    notice: Option<Delegated<RaidNotice>>,
     /// The announced viewers, and when they should have arrived.
     expected_viewers: Option<(usize, Instant)>,
 }
@@ -36,7 +36,13 @@ impl Raids {
 
     /// Forgets the newest notice, whose key has been revoked.
     pub fn forget_notice(&mut self) {
-        self.sequence = None;
+        self.notice = None;
+    }
+
+    /// Returns the newest notice if a subscriber that continues at `position` may have missed it.
+    pub fn find_missed_notice(&self, position: Position) -> Option<&Delegated<RaidNotice>> {
+        (self.notice.as_ref())
+            .filter(|notice| position.sequence <= notice.sequence + MAX_NOTICE_DISTANCE)
     }
 
     /// Forwards `notice` to every subscriber, and returns whether it was new.
@@ -46,7 +52,7 @@ impl Raids {
         notice: Delegated<RaidNotice>,
         head: Option<Position>,
     ) -> Result<bool, Rejection> {
-        if Some(notice.sequence) <= self.sequence {
+        if Some(notice.sequence) <= self.notice.as_ref().map(|known| known.sequence) {
             return Ok(false);
         }
         let control = &scope.context.control;
@@ -58,7 +64,7 @@ impl Raids {
         if head.is_none_or(|head| head.sequence.abs_diff(notice.sequence) > MAX_NOTICE_DISTANCE) {
             return Err(Rejection::Replayed);
         }
-        self.sequence = Some(notice.sequence);
+        self.notice = Some(notice.clone());
         let connections = scope
             .subscribers
             .iter()

@@ -348,3 +348,26 @@ fn homes_that_cannot_feed_every_other_home_form_a_chain() {
         }
     }
 }
+
+#[test]
+fn raid_notice_reaches_a_viewer_that_returns_through_a_new_relay_but_no_new_viewer() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 5);
+    let notice = LiveMessage::Raid(encoder.key.sign_record(RaidNotice {
+        channel: network.channel,
+        delegation_hash: encoder.key.delegation.hash(),
+        sequence: FIRST_SEQUENCE + 4,
+        target: derive_key("identity", 1).public_key().into(),
+    }));
+    network.send_message(encoder.links[0], notice);
+    network.stream_for(&mut encoder, 2);
+    let position = gust_log::Position::new(FIRST_SEQUENCE + 4, 0);
+    for start in [Start::Position(position), Start::Keyframe] {
+        let viewer = network.subscribe_client(11, SubscriptionMode::Push, start, true);
+        network.stream_for(&mut encoder, 2);
+        let has_notice = (network.get_live_messages(viewer))
+            .any(|message| matches!(message, LiveMessage::Raid(_)));
+        assert_eq!(has_notice, start != Start::Keyframe);
+    }
+}
