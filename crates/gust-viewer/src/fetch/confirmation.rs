@@ -41,7 +41,7 @@ impl ReleaseHistory {
 
 impl FetchedSegment {
     /// Returns whether only the holder of the identity key can have produced the segment as it is.
-    pub(super) fn is_from_identity(&self) -> bool {
+    pub(crate) fn is_from_identity(&self) -> bool {
         self.voucher_serial == Some(IDENTITY_SERIAL) && self.is_sealed
             || self.has_automatic_key()
                 && self.id.is_complete

@@ -106,7 +106,12 @@ impl RangeFetcher {
 
     /// Returns whether a released segment may be revoked, because no synchronized relay has sent the records.
     pub fn lacks_records(&self) -> bool {
-        self.history.has_revocable_segment() && !self.search.answers().has_records()
+        self.history.has_revocable_segment() && !self.has_records()
+    }
+
+    /// Returns whether a synchronized relay has answered the latest request for the channel's records.
+    pub(crate) fn has_records(&self) -> bool {
+        self.search.answers().has_records()
     }
 
     /// Returns whether a revocation or proof has arrived after a segment that it may concern. A new fetch

@@ -47,6 +47,10 @@ pub(super) struct Backfill {
     /// Until then, a revoked segment is not skipped.
     vouch_deadline: Instant,
     revoked_range: RevokedRange,
+    /// The fetch was stopped only to start again.
+    is_restarting: bool,
+    /// A relay that has caught up with the network has sent the channel's records.
+    has_records: bool,
 }
 
 #[derive(Debug)]
@@ -63,6 +67,8 @@ struct Fetch {
     needs_retry: bool,
     /// Too few relays answered the last search to tell whether the next segment is saved.
     is_inconclusive: bool,
+    /// The key of the next segment may be revoked, since no relay that answers has caught up.
+    is_unconfirmed: bool,
     /// The search that found only the start of the last segment. It decides whether the rest is lost.
     fragment_search: Option<SearchState>,
 }
@@ -86,11 +92,24 @@ impl Backfill {
             timer: HoleTimer::default(),
             vouch_deadline: Instant::default(),
             revoked_range: RevokedRange::default(),
+            is_restarting: false,
+            has_records: false,
         }
     }
 
     pub fn is_running(&self) -> bool {
         self.fetch.is_some()
+    }
+
+    /// Returns whether the archive may yet supply parts.
+    pub fn may_supply_parts(&self) -> bool {
+        self.is_running() || self.is_restarting
+    }
+
+    /// Discards what the fetch has read ahead. The next maintenance starts a new one.
+    pub fn restart_fetch(&mut self, pool: &mut Pool) {
+        self.is_restarting |= self.is_running();
+        self.stop_fetch(pool);
     }
 
     /// Returns when the fetch next needs [`Self::maintain_fetch`].
@@ -107,7 +126,7 @@ impl Backfill {
 
     /// Drops the verdicts that a revocation has outdated. A vouch may have come with it, or may follow.
     pub fn handle_revocation(&mut self, now: Instant, timeline: &Timeline, pool: &mut Pool) {
-        self.stop_fetch(pool);
+        self.restart_fetch(pool);
         self.next_search_at = now;
         if timeline.has_released() {
             self.vouch_deadline = now + VOUCH_TIMEOUT;
@@ -122,6 +141,8 @@ impl Backfill {
             (fetch.fetcher.received_at()).is_some_and(|time| now - time < REPLY_TIMEOUT);
         if is_receiving && !fetch.needs_retry {
             Some(StallReason::SlowConnection)
+        } else if fetch.is_unconfirmed {
+            Some(StallReason::Unconfirmed)
         } else if fetch.fetcher.is_busy(now) {
             Some(StallReason::RelaysBusy)
         } else {
@@ -161,12 +182,14 @@ impl Backfill {
         control: &ChannelControl,
         pool: &mut Pool,
     ) {
+        self.has_records |= (pool.links.iter()).any(|link| link.subscription.has_answered());
         let has_resumed =
             (self.timer).detect_outage(now.instant, timeline, pool.is_isolated(now.instant));
         let Some(missing) = timeline
             .get_first_missing()
             .filter(|_| timeline.is_lossless())
         else {
+            self.is_restarting = false;
             return self.stop_fetch(pool);
         };
         let is_tail_unknown = is_tail_unknown(now, timeline);
@@ -176,12 +199,9 @@ impl Backfill {
         } else {
             needs_archive(now, timeline)
         };
-        if !self.is_running()
-            && is_needed
-            && missing.sequence <= last_sequence
-            && !timeline.is_paused(now.instant)
-            && !pool.is_isolated(now.instant)
-        {
+        let can_start = !timeline.is_paused(now.instant) && !pool.is_isolated(now.instant);
+        self.is_restarting &= !can_start;
+        if !self.is_running() && is_needed && missing.sequence <= last_sequence && can_start {
             let mut config = FetchConfig::new(
                 &pool.build_current_config(),
                 control.channel(),
@@ -205,6 +225,7 @@ impl Backfill {
                 parts: VecDeque::new(),
                 needs_retry: false,
                 is_inconclusive: false,
+                is_unconfirmed: false,
                 fragment_search: None,
             }));
         }
@@ -227,6 +248,8 @@ impl Backfill {
         let is_idle = !timeline.has_backlog(now) && now.instant >= fetch.idle_deadline;
         if fetch.parts.is_empty()
             && (fetch.needs_retry || fetch.fetcher.is_finished())
+            && !fetch.is_inconclusive
+            && !fetch.is_unconfirmed
             && timeline.has_reached_end()
         {
             timeline.finish_rewind();
@@ -320,7 +343,10 @@ impl Backfill {
                     is_overdue: is_overdue && is_played,
                 });
             }
-            if is_revoked(&item) && now.instant < self.vouch_deadline {
+            self.has_records |= fetch.fetcher.has_records();
+            fetch.is_unconfirmed = !self.has_records
+                && matches!(&item, FetchItem::Segment(segment) if !segment.is_from_identity());
+            if fetch.is_unconfirmed || is_revoked(&item) && now.instant < self.vouch_deadline {
                 fetch.needs_retry = true;
                 break;
             }
@@ -338,13 +364,22 @@ impl Backfill {
                 || matches!(&item, FetchItem::Segment(segment) if Some(segment.id.sequence) > missing_sequence);
             if let Some(hole) = find_hole(&item, timeline) {
                 let is_tail = !has_successor && timeline.find_awaited(now).is_none();
-                let is_final = if is_rest_absent
+                // A publisher's link or end marker says nothing of a broadcast that it did not see.
+                let may_hide_broadcast =
+                    !is_conclusive && timeline.is_rewinding() && timeline.has_released();
+                let is_final = if may_hide_broadcast && is_tail && timeline.has_reached_end() {
+                    fetch.is_inconclusive =
+                        !(self.timer).record_inconclusive_search(now.instant, timeline, true);
+                    false
+                } else if is_rest_absent
+                    && !(may_hide_broadcast && hole.reason == MissingReason::NeverPublished)
                     && is_explained(
                         now.instant,
                         &hole,
                         is_successor_start == Some(true),
                         timeline,
-                    ) {
+                    )
+                {
                     true
                 } else if is_conclusive && is_rest_absent && !is_tail {
                     is_overdue && fragment_search.is_none_or(|search| search.is_overdue)
@@ -381,7 +416,7 @@ impl Backfill {
             && timeline.renditions.has_init(&saved.part)
             && !saved.part.renditions().is_superset(renditions)
         {
-            self.stop_fetch(pool);
+            self.restart_fetch(pool);
             return None;
         }
         fetch.fetcher.set_renditions(renditions);

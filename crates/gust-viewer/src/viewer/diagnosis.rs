@@ -337,10 +337,15 @@ impl Diagnosis {
 
 /// Returns the seconds by which the nearest relay clock is ahead, if every one is out of tolerance.
 fn find_clock_offset(now: Now, pool: &Pool) -> Option<i64> {
+    let offset_seconds = find_nearest_offset_ms(now, pool)? / 1000;
+    (offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS).then_some(offset_seconds)
+}
+
+/// Returns by how much the relay clock that is nearest to the wall clock is ahead of it.
+pub(super) fn find_nearest_offset_ms(now: Now, pool: &Pool) -> Option<i64> {
     let offsets = pool
         .links
         .iter()
         .filter_map(|link| link.get_clock_offset_ms(now));
-    let offset_seconds = offsets.min_by_key(|offset| offset.unsigned_abs())? / 1000;
-    (offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS).then_some(offset_seconds)
+    offsets.min_by_key(|offset| offset.unsigned_abs())
 }

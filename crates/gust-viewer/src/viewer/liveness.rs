@@ -6,7 +6,7 @@ use gust_wire::{Instant, Now};
 
 use super::events::EventQueue;
 use super::handover::Handover;
-use super::timeline::{MAX_LIVE_LAG_MS, RESUME_LIVE_LAG_MS, Timeline};
+use super::timeline::{HOLE_TIMEOUT, MAX_LIVE_LAG_MS, RESUME_LIVE_LAG_MS, Timeline};
 use super::timer_lag::TimerLag;
 use crate::{Play, Playback, ViewerEvent, ViewerState};
 
@@ -37,6 +37,9 @@ impl Liveness {
     /// Records that the viewer ran at `now`, with its timer set to `due_at`.
     pub fn record_wakeup(&mut self, now: Instant, due_at: Instant, timeline: &mut Timeline) {
         self.timer_lag.record_wakeup(now, due_at);
+        if now - due_at >= HOLE_TIMEOUT {
+            timeline.record_backlog();
+        }
         timeline.set_live_margin(self.timer_lag.get_margin(now));
     }
 

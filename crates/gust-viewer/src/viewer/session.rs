@@ -16,7 +16,7 @@ use super::challenge::recheck_clock;
 use super::clock::Proof;
 use super::context::Context;
 use super::delivery::Delivery;
-use super::diagnosis::{Diagnosis, Evidence};
+use super::diagnosis::{Diagnosis, Evidence, find_nearest_offset_ms};
 use super::health::{Health, get_silence_deadline, judge_health};
 use super::liveness::Liveness;
 use super::pool::Pool;
@@ -197,10 +197,16 @@ impl Session {
                 .maintain_links(now, self.control().is_compromised(), is_starved);
             self.update_state(context);
         }
+        if !self.timeline.has_released()
+            && let Some(offset_ms) = find_nearest_offset_ms(now, context.pool)
+        {
+            self.timeline.correct_start_time(now, offset_ms);
+        }
         let may_play =
             self.authenticator
                 .check_play_allowed(now.instant, context.pool, &self.timeline);
         if !self.is_query && self.diagnosis.reason() == Some(StallReason::Unreachable) {
+            self.timeline.record_backlog();
             self.timeline.enter_unannounced_broadcast(now);
         }
         let has_exported_key = (self.timeline.window.head())
@@ -283,8 +289,10 @@ impl Session {
                 context.events,
             );
         }
-        let (is_compromised, is_fetching) =
-            (self.control().is_compromised(), self.backfill.is_running());
+        let (is_compromised, is_fetching) = (
+            self.control().is_compromised(),
+            self.backfill.may_supply_parts(),
+        );
         (self.liveness).update_state(
             context.now,
             &mut self.timeline,
@@ -346,6 +354,7 @@ impl Session {
             show_broken_link(&header, context.pool, timeline);
             timeline.skip_to(header.next_position(), GapReason::BrokenLink);
         } else if Some(header.position) >= timeline.next_position() {
+            timeline.record_backlog();
             timeline.release_part(context.now, part, relay, voucher_serial, context.events);
         }
     }
@@ -661,7 +670,7 @@ impl Session {
             None => return,
             Some(TrustChange::Conflict { compromises }) => {
                 self.liveness.cancel_handover();
-                self.backfill.stop_fetch(pool);
+                self.backfill.restart_fetch(pool);
                 if compromises {
                     self.timeline.remove_compromised(events);
                 }

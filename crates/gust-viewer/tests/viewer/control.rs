@@ -196,6 +196,9 @@ fn fork_between_source_and_standby_is_proven_and_cleared_by_a_new_key() {
     );
     assert_eq!(count_proofs_sent(&harness), 5);
     harness.set_parts(&create_parts(2, 26..=40, 0));
+    for relay in &mut harness.relays {
+        relay.archive = Some(relay.parts[..5].to_vec());
+    }
     harness.publish_record(3, create_revocation(2));
     harness.run_for(2000);
     assert_eq!(harness.viewer.state(), ViewerState::Live);

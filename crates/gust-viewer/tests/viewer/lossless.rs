@@ -8,7 +8,7 @@ use gust_log::{
     Position, SessionKey, Statement,
 };
 use gust_viewer::{GapReason, Playback, StallReason, StartAt, ViewerEvent, ViewerState};
-use gust_wire::{ArchiveMessage, Message};
+use gust_wire::{ArchiveMessage, ControlMessage, LiveMessage, Message, ReferralReason};
 
 use crate::harness::{BASE, Harness, create_key, create_revocation, get_channel, get_identity};
 use crate::raid::create_notice;
@@ -719,4 +719,105 @@ fn late_listing_of_a_later_range_denies_nothing() {
         }));
     }
     show.assert_complete(40_000);
+}
+
+#[test]
+fn vouched_video_is_played_although_the_next_run_does_not_link_to_it() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=39, false);
+    parts.extend(create_broadcast(&create_key(2), 42..=60));
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    show.run_until(25_000);
+    show.harness.elapsed_ms = 44_000;
+    show.revoke_keys(2);
+    show.assert_complete(65_000);
+}
+
+#[test]
+fn rewind_waits_for_silent_relays_that_may_hold_a_further_show() {
+    for has_third_show in [false, true] {
+        let mut visible = create_broadcast(&create_key(1), 0..=2);
+        let mut parts = visible.clone();
+        append_broadcast(&mut parts, &create_key(1), 4..=6, true);
+        if has_third_show {
+            append_broadcast(&mut visible, &create_key(1), 8..=10, true);
+            parts.extend_from_slice(&visible[15..]);
+        }
+        let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+        for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+            relay.parts = visible.clone();
+            relay.archive = (index < 2).then(|| visible.clone());
+        }
+        show.harness.run_for(30_000);
+        let reason = show.harness.viewer.stall_reason();
+        assert_eq!(reason, Some(StallReason::HoldersUnreachable));
+        show.assert_complete(70_000);
+    }
+}
+
+#[test]
+fn waiting_recording_with_a_fast_clock_gets_the_start_of_a_show_after_an_outage() {
+    let mut show = start_recording(40..=70);
+    show.harness.clock_error_ms = 40_000;
+    show.harness.watch_for(0);
+    show.run_until(24_000);
+    show.restart_relays(0..5, 34_000);
+    show.assert_complete(80_000);
+}
+
+#[test]
+fn recording_with_a_slow_clock_ignores_a_show_that_ended_before_its_start() {
+    let mut parts = create_broadcast(&create_key(1), 0..=11);
+    append_broadcast(&mut parts, &create_key(1), 40..=45, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    show.harness.clock_error_ms = -10_000;
+    show.harness.watch_for(0);
+    show.run_until(50_000);
+    let first = show.harness.list_plays()[0].1.part.header.position;
+    assert_eq!(first, Position::new(BASE + 40, 0));
+}
+
+#[test]
+fn rewind_plays_no_exported_key_from_relays_that_have_not_caught_up() {
+    let parts = create_broadcast(&create_key(1), 0..=9);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    for relay in &mut show.harness.relays {
+        relay.statements.clear();
+        relay.filter = Some(Box::new(|mut message| {
+            match &mut message {
+                Message::Live(LiveMessage::Subscribed { .. }) => {
+                    message = Message::Live(LiveMessage::Referral {
+                        channel: get_channel(),
+                        reason: ReferralReason::Unsynchronized,
+                        relays: Vec::new(),
+                        retry_after_ms: 1000,
+                    })
+                }
+                Message::Live(_) => return Vec::new(),
+                Message::Control(ControlMessage::Channel {
+                    is_synchronized, ..
+                }) => *is_synchronized = false,
+                _ => {}
+            }
+            vec![(0, message)]
+        }));
+    }
+    show.run_until(40_000);
+    assert_eq!(show.harness.list_plays().len(), 0);
+    assert_eq!(
+        show.harness.viewer.stall_reason(),
+        Some(StallReason::Unconfirmed)
+    );
+    for relay in &mut show.harness.relays {
+        relay.filter = None;
+    }
+    show.assert_complete(60_000);
+}
+
+#[test]
+fn unlinked_broadcast_in_the_next_second_is_no_broken_link() {
+    let parts = [(1, 0..=4), (2, 5..=9)]
+        .map(|(serial, seconds)| create_broadcast(&create_key(serial), seconds));
+    let mut show = Show::start(parts.concat(), Playback::Lossless, StartAt::Sequence(BASE));
+    show.assert_complete(25_000);
 }

@@ -164,11 +164,16 @@ impl Relay {
                             .iter()
                             .any(|part| part.header.position.sequence == sequence)
                 };
+                let mut sequences = archive.iter().map(|part| part.header.position.sequence);
+                let end_sequence = sequences.find(|&sequence| sequence > last_sequence);
                 let listing = Listing {
                     channel,
                     segments: segments
                         .map(|parts| SegmentId::from_last_header(&parts[parts.len() - 1].header))
-                        .filter(|id| (first_sequence..=last_sequence).contains(&id.sequence))
+                        .filter(|id| {
+                            (first_sequence..=end_sequence.unwrap_or(last_sequence))
+                                .contains(&id.sequence)
+                        })
                         .collect(),
                     statements: self.statements.iter().filter(is_listed).cloned().collect(),
                     previous_sequence: None,

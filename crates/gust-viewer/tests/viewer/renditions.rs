@@ -1,11 +1,11 @@
 //! Streams with several renditions. Slow links are simulated in `gust-lab`.
 
 use gust_log::{Manifest, PartDraft, PartFlags, Payload, Rendition, RenditionChunk, RenditionSet};
-use gust_viewer::{Playback, RenditionChoice, ViewerEvent, ViewerWarning};
+use gust_viewer::{Playback, RenditionChoice, StartAt, ViewerEvent, ViewerState, ViewerWarning};
 use gust_wire::{LiveMessage, Message, SubscriptionMode};
 
 use crate::delivery::assert_uninterrupted;
-use crate::harness::{BASE, Harness, get_channel};
+use crate::harness::{BASE, Harness, create_key, get_channel};
 
 /// A rendition of this height has no bytes from 25 s on.
 const STOPPED_HEIGHT: u16 = 90;
@@ -313,4 +313,67 @@ fn stream_that_awaits_its_encoder_causes_no_warning_about_the_choice() {
         harness.find_event(&ViewerEvent::Warning(ViewerWarning::UnknownRendition)),
         None
     );
+}
+
+#[test]
+fn rewind_continues_into_a_show_with_other_renditions() {
+    let mut parts: Vec<gust_log::Part> = Vec::new();
+    for (second, heights) in [(0, &[720, 180][..]), (5, &[720, 360, 180])] {
+        let broadcast = gust_log::BroadcastId {
+            first_sequence: BASE + second,
+            nonce: 0,
+        };
+        let renditions = heights.iter().map(|&height| Rendition {
+            name: format!("{height}p"),
+            width: height,
+            height,
+            init: vec![height as u8].into(),
+        });
+        let manifest = Manifest {
+            renditions: renditions.collect(),
+        };
+        let chunks = heights.iter().map(|_| RenditionChunk {
+            data: vec![0].into(),
+            is_keyframe: true,
+        });
+        let draft = PartDraft {
+            payload: Payload::take_renditions(&mut chunks.collect::<Vec<_>>()),
+            init: Some(Payload::new(manifest.to_init())),
+            flags: PartFlags {
+                is_keyframe: true,
+                is_last: true,
+                is_end: true,
+                ..Default::default()
+            },
+            capture_time_ms: (BASE + second) * 1000,
+        };
+        let previous = parts.last().map(|part| part.header.link());
+        let mut writer = gust_log::LogWriter::new(broadcast, previous);
+        parts.push(writer.append_part(&create_key(1), draft).unwrap());
+    }
+    for delay_ms in (1500..1600).step_by(10) {
+        let mut harness = Harness::new(5, |config| config.rendition = "180p".into());
+        for relay in &mut harness.relays {
+            (relay.parts, relay.archive) = (Vec::new(), Some(parts.clone()));
+            // The second show is requested only after the first has played.
+            relay.filter = Some(Box::new(move |message| {
+                let Message::Archive(gust_wire::ArchiveMessage::Listing(listing)) = &message else {
+                    return vec![(0, message)];
+                };
+                vec![(
+                    if listing.segments.len() > 1 {
+                        delay_ms
+                    } else {
+                        0
+                    },
+                    message,
+                )]
+            }));
+        }
+        harness.relays[0].archive = Some(parts[..1].to_vec());
+        (harness.viewer).watch(harness.now(), get_channel(), StartAt::Sequence(BASE));
+        harness.run_for(10_000);
+        let end_ms = harness.find_event(&ViewerEvent::State(ViewerState::Ended));
+        assert!(end_ms >= Some(harness.list_plays()[1].0));
+    }
 }

@@ -19,6 +19,8 @@ const PROMPT_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WAIT_SEQUENCES: u64 = 5;
 /// Relays hold the parts from the newest keyframe on for this long.
 const MAX_KEYFRAME_SEQUENCES: u64 = 30;
+/// A smaller difference between the relays' clocks and the wall clock may be the delay of their `Welcome`.
+const MIN_CLOCK_OFFSET_MS: u64 = 2000;
 
 impl Timeline {
     /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
@@ -92,8 +94,23 @@ impl Timeline {
 
     /// Returns the segment in which the session started, by a clock that now reads `time_ms`.
     pub fn get_session_start(&self, now: Now, time_ms: u64) -> Position {
+        Position::new(self.get_start_ms(now, time_ms) / 1000, 0)
+    }
+
+    fn get_start_ms(&self, now: Now, time_ms: u64) -> u64 {
         let session_ms = (now.instant - self.started_at).as_millis() as u64;
-        Position::new(time_ms.saturating_sub(session_ms) / 1000, 0)
+        (self.corrected_start_ms).unwrap_or(time_ms.saturating_sub(session_ms))
+    }
+
+    /// Dates the session's start by relays whose clocks are `offset_ms` ahead of the wall clock. An
+    /// offline channel has no freshness proof that could.
+    pub fn correct_start_time(&mut self, now: Now, offset_ms: i64) {
+        let offsets_ms = MIN_CLOCK_OFFSET_MS..=gust_log::CLOCK_TOLERANCE_SECONDS * 1000;
+        self.corrected_start_ms = None;
+        if offsets_ms.contains(&offset_ms.unsigned_abs()) {
+            let time_ms = now.unix_ms.saturating_add_signed(offset_ms);
+            self.corrected_start_ms = Some(self.get_start_ms(now, time_ms));
+        }
     }
 
     /// Returns whether a thief has led the session to `position`, far ahead of the streamer's broadcast.
@@ -201,13 +218,14 @@ impl Timeline {
 
     /// Returns the position after the newest broadcast that had ended before the session began.
     fn get_first_eligible(&self, now: Now) -> Position {
-        let session_ms = (now.instant - self.started_at).as_millis() as i64;
         let mut headers = self
             .window
             .iter_from(Position::default())
             .map(|slot| &slot.header);
         let end = headers.rfind(|header| {
-            header.flags.is_end && self.clock.estimate_age_ms(now, header) > session_ms
+            header.flags.is_end
+                && header.capture_time_ms
+                    < self.get_start_ms(now, self.estimate_time_ms(now, header))
         });
         end.map(|end| end.next_position()).unwrap_or_default()
     }

@@ -63,6 +63,8 @@ pub(super) struct Timeline {
     is_live: bool,
     playback: Playback,
     started_at: Instant,
+    /// The same in Unix milliseconds by the relays' clocks, if they all differ from the wall clock.
+    corrected_start_ms: Option<u64>,
     /// When a part was last released, or late ones were skipped.
     advanced_at: Instant,
     /// When a part, and one with media, was last released, and when the release was last paused.
@@ -71,6 +73,8 @@ pub(super) struct Timeline {
     paused_at: Option<Instant>,
     /// The reader has been too slow for the download, and has not caught up since.
     is_reader_behind: bool,
+    /// Since it was last live, the viewer has been stopped or cut off, or has had a backlog.
+    may_be_behind: bool,
     /// A revoked key was playing or offered, and no other key has been live since.
     has_revoked_key: bool,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
@@ -103,11 +107,13 @@ impl Timeline {
             display: Box::new(Display::new(playback)),
             playback,
             started_at: now.instant,
+            corrected_start_ms: None,
             advanced_at: now.instant,
             released_at: now.instant,
             media_released_at: now.instant,
             paused_at: None,
             is_reader_behind: false,
+            may_be_behind: false,
             has_revoked_key: false,
             next: first,
             uncovered: first,
@@ -205,10 +211,16 @@ impl Timeline {
     pub fn set_live(&mut self, is_live: bool, is_fetching: bool) {
         self.is_live = is_live;
         if is_live {
+            self.may_be_behind &= is_fetching || self.last.is_none();
             self.is_rewinding &= is_fetching;
             self.is_reader_behind &= is_fetching || self.window.has_parts();
             self.has_revoked_key &= self.last.is_none();
         }
+    }
+
+    /// Records that the viewer may have missed parts that no relay announces any more.
+    pub fn record_backlog(&mut self) {
+        self.may_be_behind = true;
     }
 
     pub fn record_revoked_key(&mut self) {
@@ -239,9 +251,7 @@ impl Timeline {
         if !self.renditions.is_playable(&part) {
             return;
         }
-        let is_first_since = |first| {
-            header.is_broadcast_start() && header.previous.is_none_or(|link| link.position < first)
-        };
+        let is_first_since = |first| starts_without_link(&header, first);
         let was_waiting = !self.is_rewinding && !self.has_released();
         let skipped_from = (self.uncovered)
             .filter(|&first| first < header.position && !(was_waiting && is_first_since(first)));
@@ -440,10 +450,12 @@ impl Timeline {
         let first = self
             .uncovered
             .filter(|_| self.gap_reason == GapReason::Revoked && self.is_lossless());
-        let has_parts_left = following
-            .header
-            .previous
-            .is_some_and(|link| link.position >= first.unwrap_or(next));
+        // A new run of the publisher does not link to a revoked key's video.
+        let may_have_missed =
+            self.is_lossless() && (first.is_some() || self.has_released()) && self.may_be_behind;
+        let has_parts_left = following.header.previous.map_or(may_have_missed, |link| {
+            link.position >= first.unwrap_or(next)
+        });
         (!has_parts_left && !self.is_rewinding && self.find_running_head(now).is_none())
             .then_some(start)
     }
@@ -606,7 +618,15 @@ impl Timeline {
     /// Returns whether `header` follows the last released part but belongs to another chain.
     pub fn is_link_broken(&self, header: &PartHeader) -> bool {
         let last = self.last.as_ref();
-        last.is_some_and(|last| last.check_continuity(header) == Continuity::Broken)
+        last.is_some_and(|last| {
+            last.check_continuity(header) == Continuity::Broken && !self.is_unlinked_show(header)
+        })
+    }
+
+    /// Returns whether `header` starts a broadcast after the released end marker, and claims no rival of it.
+    fn is_unlinked_show(&self, header: &PartHeader) -> bool {
+        (self.last.as_ref())
+            .is_some_and(|last| last.flags.is_end && starts_without_link(header, last.position))
     }
 
     /// Returns whether `header` would follow a part of another chain with no gap between them.
@@ -614,7 +634,7 @@ impl Timeline {
         self.uncovered == Some(header.position)
             && self
                 .last_link
-                .is_some_and(|link| header.previous != Some(link))
+                .is_some_and(|link| header.previous != Some(link) && !self.is_unlinked_show(header))
     }
 
     /// Returns whether the player has room for `header`. Only a paced rewind ever waits.
@@ -731,4 +751,10 @@ fn get_broadcast_start(header: &PartHeader) -> Position {
 fn get_keyframe(header: &PartHeader) -> Position {
     let segment_start = Position::new(header.position.sequence, 0);
     header.keyframe.unwrap_or(segment_start)
+}
+
+/// Returns whether `header` starts a broadcast without a link to any part at `position`, as a new run of
+/// the publisher does after a revocation.
+fn starts_without_link(header: &PartHeader, position: Position) -> bool {
+    header.is_broadcast_start() && header.previous.is_none_or(|link| link.position < position)
 }

@@ -27,6 +27,8 @@ impl Timeline {
         let was_playing = self.last_serial.is_some_and(|serial| serial < floor)
             && !self.is_stopped_by_revocation();
         let keeps_position = self.withdraw_unread(floor, GapReason::Revoked, events);
+        self.may_be_behind |= (self.next.zip(self.window.head()))
+            .is_some_and(|(next, head)| next.sequence + 1 < head.position.sequence);
         self.window
             .retain_slots(|slot| slot.header.serial() >= floor);
         self.clock.remove_revoked(floor);

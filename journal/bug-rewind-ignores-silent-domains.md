@@ -1,0 +1,9 @@
+# A rewind omitted a show whose holders were silent
+
+- **Found by:** two model testers (clients, record), on real processes.
+- **Symptom:** exit 0 at the earlier show's end marker, or a `restart` gap over the saved show.
+- **Cause:** a rewind trusted an end marker and a backlink without the quorum that a fetch needs.
+- **Fix:** once it has played something, it needs a conclusive search for both, and says `holders_unreachable`
+  meanwhile.
+- **Cost:** with three silent domains a rewind waits up to 5 minutes at the end of each show.
+- **Test:** `rewind_waits_for_silent_relays_that_may_hold_a_further_show`.
