@@ -3,6 +3,9 @@
 //! Colluders name only each other, so a relay from a sample is only a substitute. A bootstrap relay
 //! or an earlier source may be the only honest one that the viewer knows, and is always redialled.
 
+mod reserve;
+
+use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection};
@@ -11,6 +14,7 @@ use gust_wire::{
     SessionMessage, Transport,
 };
 
+use self::reserve::Reserve;
 use super::introduction::Introduction;
 use super::link::{AddressKey, Link, REPLY_TIMEOUT};
 use super::pool::{DIAL_BURST, Pool, REDIAL_DELAY, REJECTION_BACKOFF};
@@ -30,8 +34,14 @@ const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
 const URGENT_RECONNECT_INTERVAL: Duration = Duration::from_millis(1600);
 /// Links to earlier sources beyond the target. Further ones take the slots of lost bootstrap relays.
 const EXTRA_SOURCE_LINK_COUNT: usize = 2;
+/// Mean interval between the first dials of each known relay in a partition.
+const PROBE_INTERVAL: Duration = Duration::from_millis(125);
+/// Those dials may exceed the retry budget, and again only this long after the partition.
+const PROBE_RESET_DELAY: Duration = Duration::from_secs(30);
+/// Addresses that are drawn from the seeds for them, beyond the introducers.
+const EXTRA_SEEDED_COUNT: usize = 20;
 /// Relays whose turn to be redialled is remembered.
-const MAX_REDIALLED_COUNT: usize = 64;
+const MAX_REDIALLED_COUNT: usize = 128;
 /// Shortest interval between requests for more relays.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Each sample that names no new relay doubles that interval, up to this many times.
@@ -47,6 +57,11 @@ pub(super) struct ControlLinks {
     source_check: Option<Box<SourceCheck>>,
     /// The replaced bootstrap relays. They are dialled again only in a partition or an outage.
     introducers: Vec<Contact>,
+    /// The seeds' addresses, until the first partition adds some to `introducers`.
+    seeded: Vec<Arc<[Contact]>>,
+    reserve: Reserve,
+    /// Links to bootstrap relays that have timed out since most of them last answered.
+    timeout_count: usize,
     /// Since when the viewer has been starved or has awaited a record.
     urgent_since: Option<Instant>,
     /// The search should start again, since it has followed a false sample.
@@ -67,8 +82,10 @@ pub(super) struct ControlLinks {
     next_reconnect_at: Instant,
     /// The relays that those dials went to, the least recently first.
     redialled: Vec<AddressKey>,
-    /// Those dials since the viewer became starved.
-    urgent_count: usize,
+    /// Those dials since the viewer was cut off.
+    probe_count: usize,
+    /// When the viewer was last cut off.
+    cut_off_at: Option<Instant>,
     /// When the idle links were last shown a header.
     shown_at: Instant,
 }
@@ -84,6 +101,7 @@ impl ControlLinks {
         Self {
             introduction: Introduction::begin(config, rng),
             source_check: SourceCheck::begin(&sources, config, &mut rng.clone()),
+            seeded,
             ..Self::default()
         }
     }
@@ -160,6 +178,25 @@ impl ControlLinks {
         self.redialled.push(address);
     }
 
+    fn reset_probes(&mut self, now: Instant) {
+        self.probe_count = 0;
+        if (self
+            .cut_off_at
+            .take_if(|time| now - *time >= PROBE_RESET_DELAY))
+        .is_some()
+        {
+            self.redialled = Vec::new();
+        }
+    }
+
+    /// Records that `link` is closed for its silence.
+    pub fn record_timeout(&mut self, link: &Link) {
+        self.timeout_count += usize::from(link.is_bootstrap);
+        if link.is_known() {
+            self.record_redial(link.address);
+        }
+    }
+
     fn is_past_source(&self, link: &Link) -> bool {
         self.past_sources
             .iter()
@@ -168,6 +205,7 @@ impl ControlLinks {
 
     pub fn restart(&mut self) {
         self.discovery = None;
+        self.timeout_count = 0;
         self.bootstrap_dial_count = 0;
         self.next_reconnect_at = Instant::default();
     }
@@ -191,6 +229,7 @@ impl Pool {
                 .bootstrap
                 .append(&mut self.control_links.introducers);
             self.config.bootstrap.truncate(MAX_REDIALLED_COUNT);
+            self.control_links.seeded = peers.seeded.clone();
             self.config.known_peers = peers;
             self.control_links.introduction = Introduction::begin(&mut self.config, &mut self.rng);
         }
@@ -261,9 +300,59 @@ impl Pool {
             && self.has_spare_dial(now.instant)
             && self.add_control_link(now)
         {}
-        self.control_links.urgent_count *= usize::from(is_starved);
-        if now.instant >= self.control_links.next_reconnect_at {
-            self.reconnect_known_relay(now, is_urgent);
+        let bootstrap_count =
+            self.count_links(|link| link.is_bootstrap && link.is_responsive(now.instant));
+        if bootstrap_count * 2 > target.min(self.config.bootstrap.len()) {
+            self.control_links.timeout_count = 0;
+        }
+        let is_cut_off = self.is_cut_off(now.instant);
+        if is_cut_off {
+            self.control_links.cut_off_at = Some(now.instant);
+            self.add_seeded_introducers();
+        } else {
+            self.control_links.reset_probes(now.instant);
+        }
+        if !is_urgent
+            && bootstrap_count * 2 > target
+            && !self.is_joining(now.instant)
+            && self.count_busy_relays() == 0
+        {
+            self.request_reserve(now.instant);
+        }
+        if now.instant >= self.control_links.next_reconnect_at
+            || is_cut_off && self.control_links.probe_count == 0
+        {
+            self.reconnect_known_relay(now, is_urgent, is_cut_off);
+        }
+    }
+
+    /// Asks the next bootstrap relay for its share of the reserve, if the viewer came through introducers.
+    fn request_reserve(&mut self, now: Instant) {
+        let state = &self.control_links;
+        let asked = (self.links.iter())
+            .filter(|link| link.is_bootstrap && link.is_responsive(now))
+            .take(self.control_link_target())
+            .nth(state.reserve.request_count());
+        if let Some(link) =
+            asked.filter(|_| !state.introducers.is_empty() && state.discovery.is_none())
+        {
+            let connection = link.connection;
+            self.send_sample_request(connection, MAX_DISCOVERED_COUNT);
+            self.control_links.reserve.record_request(connection);
+        }
+    }
+
+    /// Draws more of the seeds' addresses, since any one may be the only honest relay within reach.
+    fn add_seeded_introducers(&mut self) {
+        let seeded = std::mem::take(&mut self.control_links.seeded);
+        for list in seeded.iter().filter(|_| !self.config.is_pinned) {
+            let introducers = &mut self.control_links.introducers;
+            let unknown = list.iter().filter(|contact| {
+                contact.transport() == self.config.transport && !introducers.contains(contact)
+            });
+            let count = EXTRA_SEEDED_COUNT.div_ceil(seeded.len());
+            let drawn = self.rng.choose_multiple(unknown.cloned(), count);
+            introducers.extend(drawn);
         }
     }
 
@@ -293,30 +382,69 @@ impl Pool {
 
     /// Dials the known relay without a responsive link that was redialled least recently. Among those
     /// that never were, one with a silent link comes last.
-    fn reconnect_known_relay(&mut self, now: Now, is_urgent: bool) {
-        let contacts = self.list_lost_relays(now.instant, is_urgent);
+    fn reconnect_known_relay(&mut self, now: Now, is_urgent: bool, is_cut_off: bool) {
+        let mut contacts = self.list_lost_relays(now.instant, is_urgent, is_cut_off);
+        let is_partial = is_cut_off && !self.is_isolated(now.instant);
+        // In an outage of every relay, the reserve would only add handshakes to the recovery.
+        let probe_limit = match is_cut_off
+            && (1..=self.control_link_target() / 2)
+                .contains(&self.count_independent_links(now.instant))
+        {
+            true => usize::MAX,
+            false => contacts.len().max(DIAL_BURST as usize),
+        };
+        let verified_count = contacts.len();
+        if is_cut_off {
+            let reserve = self
+                .control_links
+                .reserve
+                .iter_contacts(self.config.transport);
+            // One dial each, so that the relays that have worked keep their turns.
+            let redialled = &self.control_links.redialled;
+            let reserve =
+                reserve.filter(|contact| !redialled.contains(&AddressKey::new(&contact.address)));
+            self.append_unlinked(now.instant, reserve, &mut contacts);
+        }
+        // A partition may have left only relays that have no link, so each gets an early first dial.
+        let is_probe =
+            is_cut_off && self.control_links.probe_count < contacts.len().min(probe_limit);
+        self.control_links.probe_count += usize::from(is_cut_off);
+        // The introducers then get one turn in three, in addition to those of the viewer's own relays.
+        if is_partial && !is_probe && !self.control_links.probe_count.is_multiple_of(3) {
+            contacts = self.list_lost_relays(now.instant, is_urgent, false);
+        }
         let redialled = &self.control_links.redialled;
         let chosen = (contacts.iter())
-            .filter(|contact| self.is_available(now.instant, contact))
+            .filter(|contact| {
+                match is_probe && !redialled.contains(&AddressKey::new(&contact.address)) {
+                    true => self.is_dialable(now.instant, contact),
+                    false => self.is_available(now.instant, contact),
+                }
+            })
             .min_by_key(|contact| {
                 let address = AddressKey::new(&contact.address);
                 let turn = redialled.iter().position(|&other| other == address);
                 (turn, self.count_links(|link| link.address == address))
             });
         let mut interval = REDIAL_DELAY;
-        if let Some(contact) = chosen.cloned() {
+        if let Some(contact) = chosen.filter(|contact| {
+            contacts
+                .iter()
+                .skip(verified_count)
+                .any(|other| other == *contact)
+        }) && !(self.control_links.reserve).verify_contact(now, contact, &self.config)
+        {
+            interval = Duration::ZERO;
+        } else if let Some(contact) = chosen.cloned() {
             self.control_links
                 .record_redial(AddressKey::new(&contact.address));
             let is_bootstrap = self.config.bootstrap.contains(&contact);
             let link = self.open_link(now.instant, contact, None);
             (link.is_bootstrap, link.has_served) = (is_bootstrap, !is_bootstrap);
-            self.control_links.urgent_count += 1;
-            // A partition may have left only relays that have no link, so each gets an early first dial.
-            interval = if is_urgent
-                && self.is_cut_off(now.instant)
-                && self.control_links.urgent_count < DIAL_BURST as usize
-            {
-                REDIAL_DELAY / 2
+            interval = if is_probe {
+                PROBE_INTERVAL
+            } else if is_partial {
+                URGENT_RECONNECT_INTERVAL * 2 / 3
             } else if is_urgent {
                 URGENT_RECONNECT_INTERVAL
             } else {
@@ -327,14 +455,31 @@ impl Pool {
             now.instant + interval.mul_f64(0.6 + 0.8 * self.rng.f64());
     }
 
-    /// Returns whether most relays have fallen silent, as in a partition. Busy or restarted ones answer.
-    fn is_cut_off(&self, now: Instant) -> bool {
-        self.count_links(|link| link.is_unresponsive(now)) * 2 > self.control_link_target()
+    /// Returns whether most relays have fallen silent, as in a partition, and too few independently
+    /// chosen ones have replaced them. Busy or restarted relays answer.
+    pub fn is_cut_off(&self, now: Instant) -> bool {
+        let (state, target) = (&self.control_links, self.control_link_target());
+        // Media may delay the replies to a viewer that is not starved.
+        let late_count =
+            self.count_links(|link| state.urgent_since.is_some() && link.is_unresponsive(now));
+        (state.timeout_count + late_count) * 2 > target
+            && self.count_independent_links(now) < target
+    }
+
+    /// Counts the responsive links that no single relay has chosen.
+    fn count_independent_links(&self, now: Instant) -> usize {
+        let state = &self.control_links;
+        let introducers: Vec<_> = (state.introducers.iter().cloned())
+            .chain(state.reserve.iter_contacts(self.config.transport))
+            .map(|contact| AddressKey::new(&contact.address))
+            .collect();
+        let is_independent = |link: &Link| link.is_bootstrap || introducers.contains(&link.address);
+        self.count_links(|link| is_independent(link) && link.is_responsive(now))
     }
 
     /// Returns the bootstrap relays and earlier sources to reconnect to. If `is_urgent`, they include
     /// every relay that is known to have worked.
-    fn list_lost_relays(&self, now: Instant, is_urgent: bool) -> Vec<Contact> {
+    fn list_lost_relays(&self, now: Instant, is_urgent: bool, is_cut_off: bool) -> Vec<Contact> {
         let target = self.control_link_target();
         let bootstrap_count = self.count_links(|link| link.is_bootstrap && link.is_responsive(now));
         let bootstrap = (self.config.bootstrap.iter())
@@ -356,10 +501,22 @@ impl Pool {
         let is_lasting =
             (self.control_links.urgent_since).is_some_and(|since| now - since >= RECONNECT_PERIOD);
         // A crowd that is only starved must not return to the few relays that introduced it.
-        let is_cut_off = is_urgent && self.is_cut_off(now) || is_lasting && self.is_isolated(now);
+        let is_cut_off = is_cut_off || is_lasting && self.is_isolated(now);
         let introducers = self.control_links.introducers.iter().filter(|_| is_cut_off);
-        let mut contacts: Vec<Contact> = Vec::new();
-        for contact in bootstrap.cloned().chain(relays).chain(introducers.cloned()) {
+        let candidates = bootstrap.cloned().chain(relays).chain(introducers.cloned());
+        let mut contacts = Vec::new();
+        self.append_unlinked(now, candidates, &mut contacts);
+        contacts
+    }
+
+    /// Appends to `contacts` the new `candidates` that have no responsive link.
+    fn append_unlinked(
+        &self,
+        now: Instant,
+        candidates: impl Iterator<Item = Contact>,
+        contacts: &mut Vec<Contact>,
+    ) {
+        for contact in candidates {
             let address = AddressKey::new(&contact.address);
             if self.count_links(|link| link.address == address && link.is_responsive(now)) == 0
                 && contacts
@@ -369,7 +526,6 @@ impl Pool {
                 contacts.push(contact);
             }
         }
-        contacts
     }
 
     /// Dials an independently chosen relay, and returns whether one was available.
@@ -429,21 +585,27 @@ impl Pool {
         } else {
             MAX_DISCOVERED_COUNT
         };
+        let connection = link.connection;
+        self.send_sample_request(connection, count);
+        self.control_links.discovery = Some((connection, count));
+        // Answers take the same CPU time as handshakes, and name relays that are probably busy too.
+        self.control_links.next_discovery_at = now
+            + REPLY_TIMEOUT / 2 * self.count_busy_relays().min(MAX_DISCOVERED_COUNT) as u32
+            + DISCOVERY_INTERVAL
+                * (askable_count as u32).max(1 << self.control_links.discovery_doublings)
+            + REPLY_TIMEOUT / 2 * u32::from(is_repeat);
+    }
+
+    fn send_sample_request(&mut self, connection: ConnectionId, count: usize) {
         let query = match self.config.transport {
             Transport::Tls => RelayQuery::Random,
             Transport::WebSocket => RelayQuery::RandomBrowser,
         };
-        let connection = link.connection;
         let request = SessionMessage::GetRelays {
             query,
             count: count as u16,
         };
         self.outbox.send_control(connection, request);
-        self.control_links.discovery = Some((connection, count));
-        self.control_links.next_discovery_at = now
-            + DISCOVERY_INTERVAL
-                * (askable_count as u32).max(1 << self.control_links.discovery_doublings)
-            + REPLY_TIMEOUT / 2 * u32::from(is_repeat);
     }
 
     /// Sends the lookup to the link at `index`, if it is an introducer.
@@ -478,6 +640,7 @@ impl Pool {
         if let Some(change) = introduction.poll_move(now, &mut self.config, &mut self.rng) {
             self.control_links.introducers.extend(change.last_resorts);
             self.control_links.unsaved_sample = Some(introduction.to_sample());
+            self.control_links.timeout_count *= usize::from(has_moved);
             if change.is_rejoin {
                 self.rejoin(now, has_moved, &introduction);
             }
@@ -577,7 +740,12 @@ impl Pool {
 
     /// Stores a requested sample. Entries are verified only when they are dialled.
     fn store_substitutes(&mut self, connection: ConnectionId, relays: Vec<Advertisement>) {
-        if let Some((_, count)) = self
+        if self.control_links.reserve.take_request(connection) {
+            let relays = relays.into_iter().take(MAX_DISCOVERED_COUNT);
+            self.control_links
+                .reserve
+                .insert_relays(relays, &mut self.rng);
+        } else if let Some((_, count)) = self
             .control_links
             .discovery
             .take_if(|(asked, _)| *asked == connection)
@@ -586,6 +754,7 @@ impl Pool {
                 self.links
                     .iter()
                     .any(|link| link.relay() == Some(relay.id()))
+                    || self.is_bootstrap(relay)
             };
             self.control_links.discovery_doublings = if relays.iter().all(is_linked) {
                 (self.control_links.discovery_doublings + 1).min(MAX_DISCOVERY_DOUBLINGS)

@@ -308,8 +308,12 @@ impl Introduction {
     ) -> Option<(usize, Contact)> {
         let is_cut_off =
             self.introducers.count_answers() == 0 && !self.introducers.has_busy_relay();
+        // The only seeds that answer may be colluders.
+        let have_seeds_failed = (self.introducers.iter())
+            .all(|entry| entry.has_answered() || entry.dial_count() > 1 || self.is_fallback(entry))
+            && !self.has_enough_answers();
         let is_eligible = |entry: &QueuedContact| {
-            (is_cut_off || !self.is_fallback(entry))
+            (is_cut_off || have_seeds_failed || !self.is_fallback(entry))
                 && (self.has_moved || entry.dial_count() == 0 || now >= self.next_dial_at)
                 && is_available(entry.contact())
         };
@@ -375,7 +379,9 @@ impl Introduction {
     }
 
     fn schedule_dial(&mut self, now: Instant, rng: &mut fastrand::Rng) {
-        let factor = match self.introducers.has_busy_relay() {
+        let factor = match self.introducers.has_busy_relay()
+            && self.urgent_dial_count < MAX_URGENT_DIAL_COUNT
+        {
             true => (BUSY_DELAY_FACTOR * self.lookup.count_confirmations() as u32).max(1),
             false => 1,
         };

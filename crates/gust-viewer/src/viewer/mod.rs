@@ -305,9 +305,7 @@ fn handle_link_input(
             ..
         } => {
             session.handle_busy_relay(now);
-            let backoff = pool.draw_retry_delay(retry_after);
-            pool.handle_busy_introducer(now, index);
-            pool.close_link(now, index, backoff);
+            pool.close_refused_link(now, index, retry_after);
         }
         Input::Closed { .. } => pool.close_link(now, index, REDIAL_DELAY),
         Input::Accepted { .. } | Input::Overflowed { .. } => {}

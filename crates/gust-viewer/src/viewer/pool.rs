@@ -24,6 +24,10 @@ const RETRY_RESERVE: u64 = 4;
 pub(super) const REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// How long a referred relay is not dialled after it declined or performed badly.
 pub(super) const REJECTION_BACKOFF: Duration = Duration::from_secs(3);
+/// Most times by which the backoff of a busy relay grows because others are busy too.
+const MAX_BUSY_BACKOFF_FACTOR: usize = 6;
+/// How long after a refusal a relay's silence is taken for its overload.
+const BUSY_DURATION: Duration = Duration::from_secs(30);
 /// How long a relay is avoided after it sent an invalid message.
 const BAN_DURATION: Duration = Duration::from_secs(600);
 /// How long a second address of a connected relay is not dialled.
@@ -31,6 +35,11 @@ const DUPLICATE_BACKOFF: Duration = Duration::from_secs(20);
 /// Limits on remembered relays. The oldest entry makes room.
 const MAX_FORMER_SOURCE_COUNT: usize = 6;
 const MAX_BACKOFF_COUNT: usize = 64;
+
+/// Returns whether `relay` is a current member of the network, and so may be dialled.
+pub(super) fn is_certified(now: Now, relay: &Advertisement, config: &ViewerConfig) -> bool {
+    !relay.certificate.is_expired(now.unix_ms) && relay.verify(&config.authorities).is_ok()
+}
 
 /// The open links, and the relays that can replace them.
 #[derive(Debug)]
@@ -55,6 +64,8 @@ pub(super) struct Pool {
     handshake_duration: Duration,
     /// Relays that are not dialled before the given instant.
     backoffs: Vec<(AddressKey, Instant)>,
+    /// The relays whose latest answer to a dial was a recent refusal, and its time.
+    busy_relays: Vec<(AddressKey, Instant)>,
 }
 
 impl Pool {
@@ -75,6 +86,7 @@ impl Pool {
             resumed_at: Instant::default(),
             handshake_duration: Duration::ZERO,
             backoffs: Vec::new(),
+            busy_relays: Vec::new(),
         }
     }
 
@@ -189,6 +201,8 @@ impl Pool {
     /// Closes the links that are silent while others reply. During an outage of every relay, or of the
     /// viewer itself, only dials time out: the connections may all resume.
     pub fn close_overdue_links(&mut self, now: Instant) {
+        self.busy_relays
+            .retain(|&(_, refused_at)| now - refused_at < BUSY_DURATION);
         let is_isolated = self.is_isolated(now);
         if !is_isolated {
             self.isolated_since = None;
@@ -216,15 +230,24 @@ impl Pool {
         };
         let overdue: Vec<_> = self
             .filter_links(|link| is_overdue(link) || is_redundant(link))
-            .map(|(index, _)| index)
+            .map(|(index, link)| (index, is_overdue(link)))
             .collect();
-        for index in overdue.into_iter().rev() {
-            self.close_link(now, index, Duration::ZERO);
+        for (index, is_timeout) in overdue.into_iter().rev() {
+            let link = &self.links[index];
+            let mut backoff = Duration::ZERO;
+            if is_timeout && self.is_busy(link.address) {
+                backoff = self.draw_busy_backoff(now, REPLY_TIMEOUT / 2);
+            } else if is_timeout {
+                self.control_links.record_timeout(link);
+            }
+            self.close_link(now, index, backoff);
         }
     }
 
     pub fn handle_connected(&mut self, now: Instant, index: usize, peer: Option<RelayId>) {
         self.handshake_duration = (now - self.links[index].dialled_at()).min(REPLY_TIMEOUT);
+        self.busy_relays
+            .retain(|busy| busy.0 != self.links[index].address);
         self.links[index].handle_connected(now, peer);
         self.request_introduction(index);
     }
@@ -250,8 +273,7 @@ impl Pool {
                 .iter()
                 .all(|link| link.relay() != Some(relay.id()) || link.is_replaceable(now.instant))
             && self.is_available(now.instant, &contact)
-            && !relay.certificate.is_expired(now.unix_ms)
-            && relay.verify(&self.config.authorities).is_ok();
+            && is_certified(now, relay, &self.config);
         if is_usable {
             self.open_link(now.instant, contact, origin).has_served =
                 self.former_sources.contains(relay);
@@ -269,8 +291,12 @@ impl Pool {
         self.has_dials(now, RETRY_RESERVE)
     }
 
+    pub fn is_joining(&self, now: Instant) -> bool {
+        now < self.joined_at
+    }
+
     fn has_dials(&self, now: Instant, count: u64) -> bool {
-        now < self.joined_at || self.dial_budget.has_capacity(now, count)
+        self.is_joining(now) || self.dial_budget.has_capacity(now, count)
     }
 
     /// Returns whether `contact` has neither a working link nor a backoff.
@@ -278,7 +304,8 @@ impl Pool {
         let address = AddressKey::new(&contact.address);
         let is_blocking = |link: &Link| {
             link.address == address
-                && !(link.is_replaceable(now) && (link.is_connected() || self.is_resuming(now)))
+                && !(link.is_replaceable(now)
+                    && (link.is_connected() || self.is_resuming(now) && !self.is_busy(address)))
         };
         !self.links.iter().any(is_blocking)
             && self
@@ -294,8 +321,11 @@ impl Pool {
         origin: Option<ConnectionId>,
     ) -> &mut Link {
         let address = AddressKey::new(&contact.address);
-        self.try_retry(now);
-        if now >= self.joined_at {
+        // Redials of dead relays must not take the reserve, with which the viewer insists on a live one.
+        if self.is_joining(now) || self.has_spare_retry(now) {
+            self.try_retry(now);
+        }
+        if !self.is_joining(now) {
             self.dial_budget.try_acquire(now);
         }
         let connection = self.outbox.connect(contact);
@@ -338,6 +368,34 @@ impl Pool {
         self.links[index].has_served = false;
         self.control_links.handle_banned(&self.links[index]);
         self.close_link(now, index, duration);
+    }
+
+    /// Closes the dial at `index`, which its relay refused as busy.
+    pub fn close_refused_link(&mut self, now: Instant, index: usize, retry_after: Duration) {
+        let address = self.links[index].address;
+        self.busy_relays.retain(|&(other, _)| other != address);
+        self.busy_relays.push((address, now));
+        self.handle_busy_introducer(now, index);
+        let backoff = self.draw_busy_backoff(now, retry_after);
+        self.close_link(now, index, backoff);
+    }
+
+    pub fn count_busy_relays(&self) -> usize {
+        self.busy_relays.len()
+    }
+
+    fn is_busy(&self, address: AddressKey) -> bool {
+        self.busy_relays.iter().any(|busy| busy.0 == address)
+    }
+
+    /// The backoff grows with the number of busy relays, since refusals would otherwise take the CPU
+    /// time that their handshakes need. A viewer without any connection goes first.
+    fn draw_busy_backoff(&mut self, now: Instant, retry_after: Duration) -> Duration {
+        let factor = match self.is_isolated(now) {
+            true => 1,
+            false => self.busy_relays.len().min(MAX_BUSY_BACKOFF_FACTOR),
+        };
+        self.draw_retry_delay(retry_after) * factor as u32
     }
 
     /// Closes the link at `index`, and does not dial its relay for `backoff`.

@@ -113,6 +113,7 @@ impl Harness {
                 sample: roster.iter().rev().cloned().collect(),
                 is_frozen: false,
                 is_paused: false,
+                is_busy: false,
                 ignores_thinning: false,
                 selection: Default::default(),
                 filter: None,
@@ -359,6 +360,13 @@ impl Harness {
             _ if relay.is_frozen => {}
             Packet::Handshake(_) | Packet::ToRelay(..) if relay.is_paused => {
                 self.send_packet(index, 0, packet)
+            }
+            Packet::Handshake(_) if relay.is_busy => {
+                let reason = CloseReason::Busy {
+                    retry_after: std::time::Duration::from_secs(2),
+                };
+                self.viewer
+                    .handle_input(now, Input::Closed { connection, reason });
             }
             Packet::Handshake(_) => {
                 let peer = Some(relay.advertisement.id());

@@ -15,6 +15,7 @@ mod join;
 mod long_parts;
 mod lossless;
 mod outage;
+mod partition;
 mod raid;
 mod record_quorum;
 mod recovery;

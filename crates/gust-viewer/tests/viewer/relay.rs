@@ -43,6 +43,8 @@ pub struct Relay {
     pub is_frozen: bool,
     /// Sends nothing, and keeps its input until it resumes.
     pub is_paused: bool,
+    /// Refuses each dial for lack of CPU time.
+    pub is_busy: bool,
     /// Sends every header regardless of `ThinHeaders`.
     pub ignores_thinning: bool,
     /// The renditions that the viewer has selected.

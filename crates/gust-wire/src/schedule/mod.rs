@@ -32,6 +32,8 @@ const SLACK: Duration = Duration::from_millis(100);
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 6;
 /// Retries that requests leave for finding a source, which matters more than a skipped part.
 const REQUEST_RESERVE: u64 = 2;
+/// Retries that hedges at overdue peers leave for a search, which peers that withhold would otherwise stop.
+const REPEAT_RESERVE: u64 = 6;
 /// A peer that is expected this much earlier overtakes a push that has yet to deliver.
 const MIN_GAIN: Duration = Duration::from_millis(170);
 /// A source with this many more misses than a standby is replaced although it delivers.
@@ -401,7 +403,9 @@ impl Scheduler {
             .iter()
             .find(|want| demand.is_beyond_frontier(want));
         let length = want.map_or(MAX_PART_LENGTH as u32, |want| want.length);
+        let may_repeat = self.source().is_none() || budget.has_capacity(now, REPEAT_RESERVE + 1);
         let mut candidates: Vec<_> = (self.peers.iter())
+            .filter(|peer| may_repeat || !peer.is_overdue())
             .filter(|peer| is_idle(peer.connection()) && !self.is_pushing(peer.connection()))
             .filter(|peer| want.is_none_or(|want| peer.has_announced(*want.positions.start())))
             .collect();

@@ -164,3 +164,17 @@ fn requested_duplicates_that_fill_the_link_cause_no_hedge() {
         assert_eq!(receiver.scheduler.is_assigned(STANDBY), is_hedged);
     }
 }
+
+#[test]
+fn peers_that_withhold_leave_retries_for_a_search() {
+    let mut receiver = Receiver::new(3);
+    for connection in [4, 6, 8].map(ConnectionId) {
+        let (now, estimate) = (receiver.now, PeerEstimate::new(Duration::from_millis(20)));
+        receiver.scheduler.add_peer(now, connection, estimate);
+        let peer = receiver.scheduler.find_peer_mut(connection).unwrap();
+        peer.record_header(now, get_position(3), now);
+    }
+    receiver.run_for(20_000);
+    assert!(!receiver.run_for(3000).is_empty());
+    assert!(receiver.budget.has_capacity(receiver.now, 5));
+}

@@ -67,10 +67,12 @@ impl<'a> Links<'a> {
         let is_replying = |link: &Link| {
             link.is_idle() && (link.is_media() || now - link.active_at() < REPLY_TIMEOUT / 2)
         };
-        !self.pool.is_full()
-            && self.pool.has_spare_retry(now)
-            && self.pool.has_spare_dial(now)
-            && self.count_links(is_replying) > 0
+        self.has_dial_capacity() && self.count_links(is_replying) > 0
+    }
+
+    pub(super) fn has_dial_capacity(&self) -> bool {
+        let now = self.now.instant;
+        !self.pool.is_full() && self.pool.has_spare_retry(now) && self.pool.has_spare_dial(now)
     }
 
     /// Returns whether a bootstrap relay or a former source has just given its first answer.

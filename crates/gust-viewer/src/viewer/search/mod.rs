@@ -199,7 +199,7 @@ impl Search {
         }
         let elapsed = now - period.start;
         if elapsed >= URGENT_DURATION {
-            if self.begin_slow_step(links) && !self.cover_origin(links) {
+            if self.begin_slow_step(links) && !self.cover_origin(links, true) {
                 if links.count_links(Link::is_media) >= STARVED_LINK_COUNT.end {
                     links.evict_link((elapsed / 2).min(MAX_IDLE_DURATION));
                 }
@@ -213,7 +213,10 @@ impl Search {
         // A supplier may be within its time, and a join begins with a handshake and a referral.
         let is_expected = links.has_supplier() || links.timeline.last_header().is_none();
         let overdue = elapsed.saturating_sub(SILENCE_TIMEOUT * 2 * u32::from(is_expected));
-        while (is_cut_off || overdue >= SILENCE_TIMEOUT) && self.cover_origin(links) {}
+        let may_skip_dial = links.pool.is_cut_off(now);
+        while (is_cut_off || overdue >= SILENCE_TIMEOUT) && self.cover_origin(links, may_skip_dial)
+        {
+        }
         let step_count = overdue.div_duration_f32(SILENCE_TIMEOUT) as usize;
         let target = (STARVED_LINK_COUNT.start + step_count).min(STARVED_LINK_COUNT.end);
         for _ in links.count_links(|link| links.is_viable(link))..target {
@@ -254,8 +257,10 @@ impl Search {
     }
 
     /// Takes the next step for one control link that has led to no viable link: asks it, dials a
-    /// relay that it named, or insists. Any one honest control link therefore suffices.
-    fn cover_origin(&mut self, links: &mut Links) -> bool {
+    /// relay that it named, or insists. Any one honest control link therefore suffices. If it
+    /// `may_skip_dial`, the search does not wait for the budget or the room for that dial.
+    fn cover_origin(&mut self, links: &mut Links, may_skip_dial: bool) -> bool {
+        let skips_dial = may_skip_dial && !links.has_dial_capacity();
         let mut origins: Vec<_> = (links.pool.links.iter())
             .filter(|link| link.is_control() && link.is_idle() && !link.is_media())
             .filter(|link| {
@@ -278,7 +283,9 @@ impl Search {
                 return links.ask_control_link(is_origin);
             }
             let has_failed = |referrals: &Referrals, links: &Links| {
-                referrals.has_failed(origin, links) || referrals.has_unreachable(origin, links)
+                skips_dial
+                    || referrals.has_failed(origin, links)
+                    || referrals.has_unreachable(origin, links)
             };
             !has_failed(&self.referrals, links)
                 && self.referrals.dial_relay(links, |group| group == origin)

@@ -1,0 +1,21 @@
+# A partition kept viewers from honest relays for most of a minute
+
+- **Found by:** A model, in simulations of a one-way partition of a large network.
+- **Symptom:** Viewers with an honest seed on their side stalled until the partition healed, and learnt a revocation
+  after up to 25 s. Others were left with only colluders.
+- **Causes:**
+  1. Redials of dead relays took every retry. A viewer that was connected to an honest relay could neither dial its
+     referral nor insist.
+  2. "Cut off" meant three silent links. They close after 4 s if one colluder answers, and the seeds were then not dialled.
+  3. A viewer knew 16 of the seeds' addresses at most, and no relay beyond its sample.
+- **Fix:** Dials leave the reserve of retries, and a search without budget for a dial insists. Timeouts count until most
+  of the sample answers again. Each known relay gets one quick dial, with 20 more from the seeds and a reserve of 40.
+- **Result:** Simulated, 142 relays with 22 cut off and 30 colluding, seeds 11 to 14, which were not used to choose it.
+  The longest outage fell from 4, 38, 9 and 40 s to 4, 4, 4 and 5 s, and the slowest revocation from 24 to 3 s.
+- **Cost:** Five requests for each viewer. When all relays are starved of CPU, the worst viewer dials 1.25 times its
+  bound (before: 1.08).
+- **Attempts:** Separate budgets for dials, probes and messages gained the same, at up to 1.6 times the bound.
+- **Remains:** A viewer that no relay answers dials its reserve slowly, since all viewers would dial 40 relays in an
+  outage of the whole network. Without an honest seed on its side, up to 5.5% of a channel's viewers (before: 8.6%) still have no honest
+  relay for 10 s. Joins take up to 9 s, and the live share stays at 97 to 99.9%.
+- **Tests:** `partition::*` of the viewer.
