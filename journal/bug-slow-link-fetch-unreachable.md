@@ -9,3 +9,6 @@
   dropped them as stale after 3 s. A queue that holds saved data is no longer stale.
 - **Cost:** if every holder withholds, the fetch fails a few seconds later.
 - **Test:** `holders_that_share_a_slow_link_are_not_unreachable` and `saved_data_is_not_dropped_as_stale`.
+- **Still open:** on real links, 600 kB arrived at 100, 150, 200 and 400 kbit/s, with queues of 0.2 and 2 s, but cost 2.5 to 6 times
+  their size, since every holder is asked for the first segments. At 50 kbit/s the fetch exits 1:
+  `known_issue_fetch_fails_on_a_link_of_50_kbit`.

@@ -178,6 +178,7 @@ impl<'a> Answers<'a> {
     }
 
     /// Returns whether the order is too small to have saved anything, and omits enough silent contacts.
+    /// During a change of authority it also omits the relays that have yet to restart.
     fn may_conceal_members(self) -> bool {
         let is_omitted = |holder: &&Holder| {
             holder.listing.is_none()
@@ -188,6 +189,13 @@ impl<'a> Answers<'a> {
         };
         self.count_known_domains() < SAVED_DOMAIN_COUNT
             && self.holders.iter().filter(is_omitted).count() >= SAVED_DOMAIN_COUNT
+            || (self
+                .holders
+                .iter()
+                .filter(|holder| holder.has_other_authority))
+            .filter(is_omitted)
+            .count()
+                >= SAVED_DOMAIN_COUNT
     }
 
     /// Returns whether the first ranks that are silent, busy or rebuilding span too few domains to have

@@ -50,6 +50,8 @@ pub struct Holder {
     pub(super) listing: Option<Listing>,
     /// It was synchronized when it answered the latest request for the channel's records.
     pub(super) has_records: bool,
+    /// An unknown authority has certified it.
+    pub(super) has_other_authority: bool,
     /// When its `Welcome` arrived, and its wall clock in Unix milliseconds.
     pub(super) clock: Option<(Instant, u64)>,
     /// How long it has kept the search waiting after enough others had answered.
@@ -163,6 +165,7 @@ impl Holder {
             busy: None,
             listing: None,
             has_records: false,
+            has_other_authority: false,
             clock: None,
             total_delay: Duration::ZERO,
             final_listing: None,

@@ -317,6 +317,7 @@ impl Search {
     pub fn ban_holder(&mut self, outbox: &mut Outbox, index: usize, rejection: Rejection) {
         self.rejections
             .push_back((self.holders[index].contact.id, rejection));
+        self.holders[index].has_other_authority = rejection == Rejection::UnknownAuthority;
         self.holders[index].disconnect(outbox, HolderState::Banned);
         self.has_changed = true;
     }
@@ -465,6 +466,14 @@ impl Search {
             }
             Message::Archive(ArchiveMessage::Busy) => {
                 holder.busy = Some((now, Duration::ZERO));
+                // The holders behind a proxy answer through its queue.
+                if holder.proxy.is_none() {
+                    let proxied = self
+                        .holders
+                        .iter_mut()
+                        .filter(|other| other.proxy.is_some());
+                    proxied.for_each(|other| other.busy = Some((now, Duration::ZERO)));
+                }
                 return Ok(None);
             }
             Message::Archive(message) => return Ok(Some(message)),

@@ -14,8 +14,8 @@ use gust_wire::SegmentId;
 
 use super::model::check_seeds;
 use super::network::{
-    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, expect_segment,
-    sign_revocation, sign_seal,
+    FIRST, ModelNetwork, RELAY_COUNT, collect_parts, configure_fetch, create_relays,
+    expect_segment, sign_revocation, sign_seal,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
@@ -577,5 +577,17 @@ fn silent_relays_hide_nothing_after_the_end_of_their_leases() {
         }
         assert_output(&relays, LAST_SHOW, has_left.then_some(&parts));
         assert_output(&relays, create_bounds(0, 2), has_left.then_some(&parts));
+    }
+}
+
+#[test]
+fn bootstrap_relays_that_still_have_the_old_authority_may_hold_a_show() {
+    let parts = sign_broadcast(&[], 1, 10, 3, true);
+    for (old_count, expected) in [(2, Some(&parts[..])), (3, None)] {
+        let mut relays = store_on_homes(&parts, 0);
+        relays[RELAY_COUNT - old_count..]
+            .iter_mut()
+            .for_each(ModelRelay::replace_authority);
+        assert_output(&relays, create_bounds(0, 12), expected);
     }
 }

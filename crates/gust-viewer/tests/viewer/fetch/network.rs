@@ -373,7 +373,17 @@ impl ScriptedRelays for ModelNetwork {
         }
         let arrival_ms = self.time_ms.max(state.established_at_ms) + relay.round_trip_ms;
         let order = Vec::from_iter(self.relays.iter().map(|relay| relay.advertisement.clone()));
-        for (delay_ms, message) in relay.answer_message(message, &order) {
+        let answers = match message {
+            Message::Archive(ArchiveMessage::Proxied { relay, message }) => {
+                let index = order
+                    .iter()
+                    .position(|holder| holder.id() == relay)
+                    .unwrap();
+                self.relays[index].answer_proxied(*message)
+            }
+            message => relay.answer_message(message, &order),
+        };
+        for (delay_ms, message) in answers {
             state
                 .inputs
                 .push_event(arrival_ms + delay_ms, create_input(connection, message));

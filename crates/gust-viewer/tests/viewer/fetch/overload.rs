@@ -130,3 +130,42 @@ fn time_spent_on_busy_holders_does_not_count_against_the_retry_duration() {
         parts
     );
 }
+
+#[test]
+fn holders_behind_a_busy_proxy_are_busy_and_not_silent() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
+    for relay in &mut relays[..5] {
+        relay.store_parts(&parts);
+        relay.behaviour = Behaviour::Drip { interval_ms: 5000 };
+    }
+    relays[0].behaviour = Behaviour::Busy { delay_ms: 200_000 };
+    let config = FetchConfig {
+        retry_duration: Duration::from_secs(15),
+        is_pinned: true,
+        bootstrap: vec![gust_wire::Contact::from_relay(&relays[0].advertisement)],
+        ..configure_fetch(FIRST..=FIRST)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    assert!(collect_parts(&network.finish_fetch()) == parts);
+    assert!(network.time_ms < 27_000, "the download was restarted");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_fetch_fails_on_a_link_of_50_kbit() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, &[0; 60_000]));
+    relays[..5]
+        .iter_mut()
+        .for_each(|relay| relay.store_parts(&parts));
+    let config = FetchConfig {
+        retry_duration: Duration::from_secs(15),
+        ..configure_fetch(FIRST..=FIRST)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    network.downlink_bytes_per_ms = 6;
+    let item = network.fetch_next().unwrap();
+    assert!(
+        matches!(item, gust_viewer::fetch::FetchItem::Segment(_)),
+        "known issue"
+    );
+}

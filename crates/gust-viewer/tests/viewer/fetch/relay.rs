@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 
 use gust_log::fixtures::derive_key;
 use gust_log::{
-    AddedFields, Advertisement, ControlRecord, Hash, Lease, Part, Payload, Signed, Statement,
+    AddedFields, Advertisement, ControlRecord, Hash, Lease, Part, Payload, RelayAdvertisement,
+    Signed, Statement,
 };
-use gust_wire::{ArchiveMessage, ControlMessage, Listing, Message, SegmentId, SessionMessage};
+use gust_wire::{
+    ArchiveMessage, ControlMessage, FetchMessage, Listing, Message, SegmentId, SessionMessage,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behaviour {
@@ -78,11 +81,25 @@ impl ModelRelay {
     }
 
     pub fn set_lease(&mut self, last_sequence: u64) {
-        let mut keys = (0..).map(|index| derive_key("relay", index));
-        let key = keys.find(|key| self.advertisement.id() == key.public_key().into());
         let fields = AddedFields::default().with_field(&Lease { last_sequence });
-        self.advertisement =
-            Signed::sign_with_fields(self.advertisement.content().clone(), fields, &key.unwrap());
+        self.sign_advertisement(self.advertisement.content().clone(), fields);
+    }
+
+    pub fn replace_authority(&mut self) {
+        let (mut content, authority) = (
+            self.advertisement.content().clone(),
+            derive_key("authority", 1),
+        );
+        let mut certificate = content.certificate.content().clone();
+        certificate.authority = authority.public_key();
+        content.certificate = Signed::sign(certificate, &authority);
+        self.sign_advertisement(content, AddedFields::default());
+    }
+
+    fn sign_advertisement(&mut self, content: RelayAdvertisement, fields: AddedFields) {
+        let mut keys = (0..).map(|index| derive_key("relay", index));
+        let key = keys.find(|key| content.id() == key.public_key().into());
+        self.advertisement = Signed::sign_with_fields(content, fields, &key.unwrap());
     }
 
     /// Lists a segment that does not exist, and sends `parts` for it.
@@ -116,6 +133,19 @@ impl ModelRelay {
             .map(compute_delay)
             .zip(self.build_answers(message, order));
         notices.chain(answers).collect()
+    }
+
+    /// The same for a request that a proxy forwards.
+    pub fn answer_proxied(&self, message: FetchMessage) -> Vec<(u64, Message)> {
+        let relay = self.advertisement.id();
+        let mut answers = self.answer_message(Message::Archive(message.into()), &[]);
+        for (_, answer) in &mut answers {
+            if let Message::Archive(inner) = answer {
+                let message = Box::new(inner.clone().try_into().unwrap());
+                *inner = ArchiveMessage::Proxied { relay, message };
+            }
+        }
+        answers
     }
 
     fn build_answers(&self, message: Message, order: &[Advertisement]) -> Vec<Message> {
