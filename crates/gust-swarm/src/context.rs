@@ -1,6 +1,8 @@
 //! The state that every part of a relay shares.
 
-use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader};
+use gust_log::{
+    Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader, Statement,
+};
 use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox};
 
 use crate::Budgets;
@@ -138,18 +140,21 @@ impl Context {
             .cloned()
     }
 
-    /// Returns the same for a viewer, or else the newest stored header if an unrevoked key vouches for it.
+    /// Returns the same for a viewer, or else the newest stored header if an unrevoked key vouches for any
+    /// video up to it.
     pub fn get_playable_head(&self, channel: ChannelId) -> Option<SignedHeader> {
         self.get_stored_head(channel).or_else(|| {
             let (head, floor) = (
                 self.archive.head(channel, 0)?,
                 self.control.records().floor(channel),
             );
-            let vouch = self
-                .archive
-                .statements(channel)?
-                .find_vouch(head.link(), floor);
-            vouch.map(|_| head.clone())
+            // The last fragment of a killed publisher has no vouch, but the video before it does.
+            (self.archive.statements(channel)?)
+                .iter_range(0..=head.position.sequence)
+                .any(|statement| {
+                    matches!(statement, Statement::Vouch(_)) && !statement.is_void(floor)
+                })
+                .then(|| head.clone())
         })
     }
 

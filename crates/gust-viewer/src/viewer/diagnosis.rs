@@ -98,6 +98,13 @@ impl Diagnosis {
         }
     }
 
+    /// Records that the viewer ran at `now`, with its timer set to `due_at`. Headers that wait out its own
+    /// pause are not the streamer's silence.
+    pub fn record_wakeup(&mut self, now: Instant, due_at: Instant) {
+        self.carried_since
+            .take_if(|_| now - due_at >= OFFLINE_TIMEOUT / 2);
+    }
+
     pub fn record_part(&mut self, now: Instant, sequence: u64) {
         self.last_part = Some((now, sequence));
     }

@@ -188,6 +188,7 @@ impl Session {
         self.liveness
             .record_wakeup(now.instant, self.timer_due_at, &mut self.timeline);
         context.pool.record_wakeup(now.instant, self.timer_due_at);
+        self.diagnosis.record_wakeup(now.instant, self.timer_due_at);
         context.events.now = now.instant;
         if is_maintenance_due {
             let is_starved = self.judge_health(now) == Health::Starved

@@ -2,7 +2,7 @@
 
 use gust_log::{PartDraft, PartFlags, Payload};
 use gust_viewer::{AvailableRange, Playback, StallReason, ViewerEvent, ViewerState};
-use gust_wire::{LiveMessage, Message, ReferralReason};
+use gust_wire::{LiveMessage, Message, Node, ReferralReason};
 
 use crate::delivery::{append_end, delay_parts};
 use crate::harness::{BASE, Harness, create_parts, create_revocation, get_channel};
@@ -223,4 +223,14 @@ fn range_of_a_revoked_broadcast_is_available_and_outlasts_a_seek() {
             }));
         }
     }
+}
+
+#[test]
+fn pause_of_the_viewer_is_not_the_silence_of_the_streamer() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.elapsed_ms += 6000;
+    harness.viewer.handle_timeout(harness.now());
+    harness.run_for(3000);
+    let offline = ViewerEvent::Stall(StallReason::StreamerOffline);
+    assert_eq!(harness.find_event(&offline), None);
 }

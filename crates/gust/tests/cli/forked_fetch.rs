@@ -307,3 +307,31 @@ fn recording_starts_after_an_expired_range_inside_a_broadcast() {
         &format!("sequences {}", sequence + 2),
     );
 }
+
+#[test]
+fn status_has_the_first_sequence_although_the_last_revoked_segment_has_no_vouch() {
+    let cluster = Cluster::start(3, 3);
+    let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 10;
+    let parts = create_stream(&create_key(1, sequence), sequence..=sequence + 1, 0);
+    store_parts(&cluster, 3, &parts);
+    let identity = derive_key("channel", 0);
+    let vouches = Statement::sign_vouches(
+        &SessionKey::from_identity(&identity),
+        &[parts[4].header.link()],
+    );
+    send_messages(
+        &cluster,
+        3,
+        vouches.into_iter().map(ArchiveMessage::Statement),
+        1,
+    );
+    let channel = parts[0].header.channel;
+    let revocation = Signed::sign(Revocation { channel, floor: 2 }, &identity);
+    submit_revocation(&cluster, ControlRecord::Revocation(revocation));
+    let channel = channel.to_string();
+    let status = assert_success(cluster.run(&["status", &channel, "--network", "network.toml"]));
+    assert!(
+        status.contains(&format!("first sequence: {sequence}")),
+        "{status}"
+    );
+}
