@@ -169,7 +169,7 @@ impl Backfill {
             let sequence = (timeline.get_session_start(now, time_ms).sequence)
                 .min(newest.map_or(u64::MAX, |head| head.position.sequence));
             let start = Position::new(sequence.saturating_sub(offset.as_secs()), 0);
-            timeline.skip_to(start, GapReason::Unavailable);
+            timeline.enter_by_offset(start);
             self.offset = None;
         }
     }
@@ -489,7 +489,7 @@ fn review_revoked(
         FetchItem::Segment(segment) => {
             !timeline.is_rewinding() || fetch.fetcher.control().is_revoked(segment.id.serial)
         }
-        FetchItem::Missing(_) => false,
+        FetchItem::Missing(_) => has_successor && !timeline.is_rewinding(),
     };
     let position = revoked_range.poll_return(now, sequence, has_successor, needs_recheck);
     if matches!(item, FetchItem::Segment(_)) {

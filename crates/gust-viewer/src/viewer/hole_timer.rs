@@ -85,7 +85,12 @@ impl HoleTimer {
             return (Instant::default(), Some(progress_at + timeout));
         }
         if let Some(replaced_at) = timeline.find_replacement_time(now.instant) {
-            let deadline = progress_at.max(replaced_at) + TAIL_TIMEOUT;
+            // A backlog shares the uplink with the new broadcast, so one segment can take seconds.
+            let timeout = match timeline.has_linked_backlog(now.instant) {
+                true => UPLOAD_TIMEOUT * 2,
+                false => TAIL_TIMEOUT,
+            };
+            let deadline = progress_at.max(replaced_at) + timeout;
             return (deadline, Some(deadline));
         }
         // A broadcast that continues has completed each earlier segment.

@@ -16,15 +16,22 @@ pub(super) struct RevokedRange {
     pass: Option<(Position, Instant)>,
     /// The start of the range and when it was first skipped.
     origin: Option<(Position, Instant)>,
-    /// The item that caused the current pass. It does not cause another.
-    trigger_sequence: Option<u64>,
+    /// Whether the item that caused the current pass had a successor, and its sequence. Only a later item
+    /// causes another pass.
+    trigger: Option<(bool, u64)>,
 }
 
 impl RevokedRange {
     pub fn record_skip(&mut self, now: Instant, position: Position) {
         let first = self.pass.map_or(position, |(first, _)| first);
         self.pass = Some((first, now));
-        self.origin.take_if(|(origin, _)| *origin != first);
+        if self
+            .origin
+            .take_if(|(origin, _)| *origin != first)
+            .is_some()
+        {
+            self.trigger = None;
+        }
         self.origin.get_or_insert((first, now));
     }
 
@@ -40,16 +47,40 @@ impl RevokedRange {
     ) -> Option<Position> {
         let (_, started_at) = self.origin?;
         let delay = MAX_VERDICT_AGE.max((now - started_at) / 4 * u32::from(!has_successor));
-        let is_new = self.trigger_sequence != Some(sequence);
+        let is_new = self.trigger < Some((has_successor, sequence));
         let (first, _) = self
             .pass
             .take_if(|(_, skipped_at)| is_new && (needs_recheck || now - *skipped_at >= delay))?;
-        self.trigger_sequence = Some(sequence);
+        self.trigger = Some((has_successor, sequence));
         Some(first)
     }
 
     /// Records that a part after the range is played, which makes its gap final.
     pub fn record_play(&mut self) {
         self.pass = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn range_is_searched_once_more_when_later_video_appears() {
+        let (mut range, first) = (RevokedRange::default(), Position::new(10, 0));
+        let mut now = Instant::default();
+        for (sequence, has_successor, expected) in [
+            (20, false, Some(first)),
+            (20, true, Some(first)),
+            (21, true, Some(first)),
+            (20, true, None),
+        ] {
+            range.record_skip(now, first);
+            now += MAX_VERDICT_AGE;
+            assert_eq!(
+                range.poll_return(now, sequence, has_successor, has_successor),
+                expected
+            );
+        }
     }
 }

@@ -821,3 +821,37 @@ fn unlinked_broadcast_in_the_next_second_is_no_broken_link() {
     let mut show = Show::start(parts.concat(), Playback::Lossless, StartAt::Sequence(BASE));
     show.assert_complete(25_000);
 }
+
+#[test]
+fn recording_that_starts_in_an_outage_of_the_publisher_gets_the_video_since() {
+    let mut show = start_recording(0..=60);
+    show.outage_ms = 14_000..45_000;
+    show.run_until(65_000);
+    let plays = show.harness.list_plays();
+    assert_eq!(plays[0].1.part.header.position, Position::new(BASE + 20, 0));
+    assert_eq!(plays.len(), 41 * 5);
+}
+
+#[test]
+fn slow_upload_of_a_long_backlog_is_awaited_although_a_new_broadcast_runs() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=39, false);
+    append_broadcast(&mut parts, &create_key(1), 41..=60, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    show.outage_ms = 25_000..41_000;
+    show.run_until(42_500);
+    // Nothing more is stored meanwhile.
+    show.harness.run_for(6000);
+    show.assert_complete(65_000);
+}
+
+#[test]
+fn rewind_by_a_duration_declares_lost_first_segments_but_not_the_time_before_the_show() {
+    for lost_count in [0, 2] {
+        let parts = create_broadcast(&create_key(1), 5..=9).split_off(5 * lost_count);
+        let start = StartAt::Behind(std::time::Duration::from_secs(8));
+        let mut show = Show::start(parts, Playback::Lossless, start);
+        show.assert_complete(40_000);
+        assert_eq!(show.harness.list_gaps().len(), lost_count.min(1));
+    }
+}

@@ -44,11 +44,16 @@ impl Timeline {
             self.enter_linked_broadcast(now, &slot.header.clone());
         }
         let start = self.get_session_start(now, self.estimate_time_ms(now, newest));
-        if self.next.is_none()
-            && self.clock.estimate_age_ms(now, newest) > *FRESH_AGE_MS.end()
-            && (broadcast_start >= start
-                || newest.flags.is_end && newest.position.sequence > start.sequence + 1)
-        {
+        let has_missed = if self.clock.estimate_age_ms(now, newest) > *FRESH_AGE_MS.end() {
+            broadcast_start >= start
+                || newest.flags.is_end && newest.position.sequence > start.sequence + 1
+        } else {
+            self.may_be_behind
+                && broadcast_start < start
+                && start < get_keyframe(newest)
+                && (now.instant - self.started_at).as_secs() > MEMORY_SEQUENCES
+        };
+        if self.next.is_none() && has_missed {
             (self.next, self.uncovered) = (Some(start), Some(start));
         }
     }
@@ -78,6 +83,7 @@ impl Timeline {
     /// The same once the channel has seemed offline for longer than the clock can be wrong, since no relay
     /// announces a broadcast that reached only the archive. Nothing up to `newest` was missed.
     pub fn enter_offline_channel(&mut self, now: Now, newest: Option<&SignedHeader>) {
+        self.may_be_behind |= self.is_waiting_recording();
         if self.is_waiting_recording()
             && self.next.is_none()
             && (now.instant - self.started_at).as_secs() > gust_log::CLOCK_TOLERANCE_SECONDS
@@ -86,6 +92,11 @@ impl Timeline {
             self.next = Some(start).max(newest.map(|header| header.next_position()));
             self.uncovered = self.next;
         }
+    }
+
+    /// Sets the `start` of a rewind by a duration. It may precede the show, which is no gap.
+    pub fn enter_by_offset(&mut self, start: Position) {
+        (self.next, self.uncovered) = (Some(start), Some(start));
     }
 
     fn is_waiting_recording(&self) -> bool {

@@ -92,6 +92,8 @@ pub(super) struct Timeline {
     /// The earlier ones of parts that may not be displayed yet, each with the capture time at which it changed.
     key_changes: Vec<(u64, i64)>,
     is_rewinding: bool,
+    /// The application named the first sequence.
+    has_explicit_start: bool,
 }
 
 impl Timeline {
@@ -123,6 +125,7 @@ impl Timeline {
             last_serial: None,
             key_changes: Vec::new(),
             is_rewinding: start != StartAt::Live,
+            has_explicit_start: first.is_some(),
             pace: Pace::default(),
             renditions: Box::new(Renditions::new(
                 config.resolve_rendition(),
@@ -252,7 +255,7 @@ impl Timeline {
             return;
         }
         let is_first_since = |first| starts_without_link(&header, first);
-        let was_waiting = !self.is_rewinding && !self.has_released();
+        let was_waiting = !self.has_explicit_start && !self.has_released();
         let skipped_from = (self.uncovered)
             .filter(|&first| first < header.position && !(was_waiting && is_first_since(first)));
         let queueing_ms = self.display.get_queueing_ms(now.instant, &header);
@@ -516,6 +519,14 @@ impl Timeline {
         let slots = self.window.iter_from(position);
         let later = slots.filter(|slot| is_replaced && slot.header.broadcast == edge.broadcast);
         later.map(|slot| slot.seen_at).min()
+    }
+
+    /// Returns whether the broadcast at the live edge links to a part far beyond the next position.
+    pub fn has_linked_backlog(&self, now: Instant) -> bool {
+        (self.find_edge(now))
+            .and_then(|edge| self.window.get_slot(get_broadcast_start(&edge.header)))
+            .and_then(|start| start.header.previous)
+            .is_some_and(|link| !self.is_near(link.position))
     }
 
     /// Returns whether live play continues only at a keyframe of a new rendition.
