@@ -6,6 +6,6 @@
 - **Fix:** The behaviours `hide_segments` and `ignore_control`. The lab fetches as the command does, and that excuse is deleted.
 - **Result:** With both behaviours added to every attack of seeds 0 to 899 (`--bootstrap link`), no fetch was wrong or failed.
   Four seeds had isolated viewers, three a rewind that started after 10 s, and one a save after 10.3 s. Seed 519 reported a
-  revoked key's play; by reading, the publisher emitted no event for the vouch of a recovered segment.
+  revoked key's play, because the publisher [did not report a vouch](bug-unreported-vouches.md).
 - **Test:** `simulator::random_fault_scenarios_have_no_violation_if_liars_deny_what_they_hold`, and
   `storage::undisputed_rival_is_a_violation_whichever_keys_are_revoked`.

@@ -47,7 +47,7 @@ pub enum TransmuxWarning {
     )]
     VideoProfile(u8),
     #[error(
-        "the video uses intra refresh instead of keyframes, so some browsers show no picture to a viewer who joins late; turn off intra refresh in the encoder"
+        "the video uses intra refresh instead of keyframes, so some browsers show no picture to a viewer who joins late, and a change of quality freezes the picture; turn off intra refresh in the encoder"
     )]
     IntraRefresh,
     #[error(

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gust_publisher::*;
+use gust_wire::{ArchiveMessage, Message};
 
 use crate::encoder::Encoder;
 use crate::relay::Behaviour;
@@ -60,4 +61,31 @@ fn a_backlog_is_vouched_for_again_after_the_relays_dropped_its_vouches() {
     encoder.restart_publisher();
     assert_eq!(encoder.finish_stream(), Some(Ok(())));
     assert!(assert_acknowledgers_hold_vouches(&encoder) >= 20);
+}
+
+#[test]
+fn every_statement_that_a_restart_sends_is_reported() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(4);
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.restart_publisher();
+    encoder.events.clear();
+    encoder.network.sent_messages.clear();
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    let expected =
+        Vec::from_iter(
+            encoder
+                .network
+                .sent_messages
+                .iter()
+                .filter_map(|message| match message {
+                    Message::Archive(ArchiveMessage::Statement(statement)) => {
+                        Some(PublisherEvent::Stated(statement.clone()))
+                    }
+                    _ => None,
+                }),
+        );
+    assert!(expected.len() > 4 && expected.iter().all(|event| encoder.events.contains(event)));
 }

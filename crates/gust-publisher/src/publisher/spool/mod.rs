@@ -179,9 +179,7 @@ impl Spool {
         {
             segment.due_at = Some(now + RECEIPT_TIMEOUT);
             self.statements.add_segment(&segment.content, output);
-            if let Some(vouch) = segment.sign_vouch(&self.statements) {
-                output.emit_event(PublisherEvent::Stated(vouch));
-            }
+            segment.sign_vouch(&self.statements, output);
         }
     }
 
@@ -224,7 +222,7 @@ impl Spool {
             return Some(record);
         };
         segment.receipt_times.entry(record.relay).or_insert(now);
-        let vouch = segment.sign_vouch(&self.statements);
+        let vouch = segment.sign_vouch(&self.statements, output);
         let Some(vouch) = vouch.filter(|_| !segment.vouch_holders.contains(&record.relay)) else {
             return Some(record);
         };
@@ -370,11 +368,14 @@ impl Spool {
             return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
         }
         // Its acknowledgement then precedes the receipt.
-        segment.sign_vouch(&self.statements);
+        segment.sign_vouch(&self.statements, output);
+        let statements =
+            (self.statements).sign_preamble(&segment.content, segment.is_torn, self.floor);
+        // No other statement names a torn segment, which is uploaded only once.
+        if segment.is_torn {
+            (output.events).extend(statements.iter().cloned().map(PublisherEvent::Stated));
+        }
         for connection in self.offers.take_recipients(sequence) {
-            let statements =
-                self.statements
-                    .sign_preamble(&segment.content, segment.is_torn, self.floor);
             // A relay whose receipt waits lacks only the vouch.
             let needs_parts = !segment.unvouched_receipts.contains_key(&connection);
             let stores = parts
@@ -385,7 +386,8 @@ impl Spool {
                     is_final: part.header.position == last.position,
                 });
             for message in statements
-                .into_iter()
+                .iter()
+                .cloned()
                 .map(ArchiveMessage::Statement)
                 .chain(stores)
             {

@@ -10,7 +10,8 @@ use gust_wire::{ConnectionId, Instant};
 
 use super::statements::StatementQueue;
 use crate::publisher::homes::Home;
-use crate::{Receipt, SpooledSegment};
+use crate::publisher::output::Output;
+use crate::{PublisherEvent, Receipt, SpooledSegment};
 
 /// A relay keeps a segment for two hours and this long after its receipt. An older receipt cannot
 /// make a segment saved.
@@ -73,10 +74,17 @@ impl Segment {
         }
     }
 
-    /// Returns the required vouch, which is signed on first use.
-    pub fn sign_vouch(&mut self, statements: &StatementQueue) -> Option<Statement> {
+    /// Returns the required vouch, which is signed and reported on first use.
+    pub fn sign_vouch(
+        &mut self,
+        statements: &StatementQueue,
+        output: &mut Output,
+    ) -> Option<Statement> {
         if self.vouch.is_none() && !self.is_torn {
             self.vouch = statements.sign_required_vouch(self.content.last);
+            output
+                .events
+                .extend(self.vouch.clone().map(PublisherEvent::Stated));
         }
         self.vouch.clone()
     }
