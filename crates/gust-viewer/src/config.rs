@@ -72,6 +72,9 @@ pub enum RenditionChoice {
     Name(String),
     /// Like `Highest`, but each part carries every rendition.
     All,
+    /// Like `Auto`, but play starts at the highest and keeps video, and each part also carries every lower
+    /// rendition. [`Playback::Lossless`] gets `All` instead.
+    AutoWithLower,
 }
 
 impl RenditionChoice {
@@ -79,7 +82,7 @@ impl RenditionChoice {
     pub fn find_index(&self, manifest: &Manifest) -> Option<usize> {
         let lowest_video = manifest.find_lowest_video();
         match self {
-            Self::Auto | Self::Highest | Self::All => Some(0),
+            Self::Auto | Self::Highest | Self::All | Self::AutoWithLower => Some(0),
             Self::AutoBelow(name) => Some((manifest.find_index(name)? + 1).min(lowest_video)),
             Self::Lowest => Some(lowest_video),
             Self::Name(name) => manifest.find_index(name),
@@ -123,6 +126,7 @@ impl ViewerConfig {
     pub(crate) fn resolve_rendition(&self) -> RenditionChoice {
         match (&self.rendition, self.playback) {
             (RenditionChoice::Auto, Playback::Lossless) => RenditionChoice::Highest,
+            (RenditionChoice::AutoWithLower, Playback::Lossless) => RenditionChoice::All,
             (choice, _) => choice.clone(),
         }
     }

@@ -1,6 +1,7 @@
 //! Serves verified parts as an HLS stream, for players that cannot verify.
 
 mod playlist;
+mod split;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
 use playlist::{ChannelKey, Playlist};
+use split::split_fragment;
 
 /// The URL path of the playlist, which is a master playlist if the stream has renditions.
 pub const PLAYLIST_PATH: &str = "/stream.m3u8";
@@ -31,6 +33,8 @@ const FIRST_SEGMENT_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct HlsGateway {
     /// The first keyframe decides them, since players read a master playlist only once.
     variants: watch::Sender<Vec<Variant>>,
+    /// The name of the rendition that the viewer last played.
+    played_name: Option<String>,
     is_rewind: bool,
     is_ended: bool,
 }
@@ -39,6 +43,8 @@ pub struct HlsGateway {
 struct Variant {
     /// `None` for the only variant of a gateway.
     rendition: Option<Rendition>,
+    /// The codec init of the last part that had one.
+    init: Option<bytes::Bytes>,
     assembler: FragmentAssembler,
     adapter: PlayerAdapter,
     playlist: Playlist,
@@ -106,20 +112,36 @@ impl HlsGateway {
             .with_state(self.variants.subscribe())
     }
 
-    /// Adds a played part. If the viewer receives every rendition, each becomes a variant.
+    /// Adds a played part. If the viewer receives every rendition, each becomes a variant. While it
+    /// plays a lower one, the variants above carry that.
     pub fn push_play(&mut self, play: &Play) -> Result<(), Mp4Error> {
-        let is_complete = play.part.renditions() == RenditionSet::ALL;
+        let played_index = play.rendition.as_ref().map_or(0, |played| played.index);
+        let served_set = RenditionSet::EMPTY.fill_beyond(played_index);
+        let description = play
+            .rendition
+            .as_ref()
+            .map(|played| played.get_description());
+        let has_switched = description.is_some_and(|Rendition { name, .. }| {
+            (self.played_name.replace(name.clone())).is_some_and(|previous| previous != *name)
+        });
+        if has_switched && !self.is_replaying() {
+            // Every variant has the same discontinuities (RFC 8216 section 6.2.4).
+            self.update_variants(|variant| variant.playlist.is_discontinuity_pending = true);
+        }
         let manifest = play
             .rendition
             .as_ref()
-            .filter(|_| is_complete)
+            .filter(|_| play.part.renditions().is_superset(served_set))
             .map(|played| &played.manifest);
         let renditions = manifest.map_or(&[][..], |manifest| &manifest.renditions);
         let key = (play.part.header.channel, play.get_trusted_serial());
         let source = Some((key, play.part.header.link()));
-        self.push_variants(renditions, source, |variant_index, variant| {
+        let offered = if played_index == 0 { renditions } else { &[] };
+        self.push_variants(offered, source, |variant_index, variant| {
             let (Some(manifest), Some(rendition)) = (manifest, &variant.rendition) else {
-                return PlayedPart::from(play);
+                let mut part = PlayedPart::from(play);
+                part.init = description.map(|played| played.init.clone()).or(part.init);
+                return part;
             };
             // A rendition that has left the stream is replaced by the nearest with video.
             let video_count = renditions
@@ -128,10 +150,14 @@ impl HlsGateway {
                 .count();
             let index = manifest
                 .find_index(&rendition.name)
-                .unwrap_or(variant_index.min(video_count.saturating_sub(1)));
+                .unwrap_or(variant_index.min(video_count.saturating_sub(1)))
+                .max(played_index);
             // Segments end at the keyframes that all variants share.
+            let is_keyframe = play.part.header.is_keyframe_of(served_set)
+                || has_switched && play.part.header.is_rendition_keyframe(index);
             PlayedPart {
-                is_keyframe: play.part.header.flags.is_keyframe,
+                is_keyframe,
+                init: renditions.get(index).map(|served| served.init.clone()),
                 ..PlayedPart::from_rendition(&play.part, index)
             }
         })
@@ -228,9 +254,18 @@ impl HlsGateway {
                 if self.is_ended {
                     continue;
                 }
-                match variant.assembler.push_part(select_part(index, variant)) {
+                let part = select_part(index, variant);
+                // A replay can end between keyframes, in another rendition.
+                if let Some(init) = &part.init
+                    && variant.init.replace(init.clone()) != part.init
+                    && !part.is_keyframe
+                {
+                    variant.assembler.restart_at_keyframe();
+                }
+                match variant.assembler.push_part(part) {
                     Ok(fragments) => (fragments.into_iter())
                         .filter_map(|fragment| variant.adapter.adapt_fragment(fragment))
+                        .flat_map(split_fragment)
                         .for_each(|fragment| variant.playlist.push_fragment(&fragment, source)),
                     Err(error) => result = Err(error),
                 }

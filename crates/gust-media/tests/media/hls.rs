@@ -1,9 +1,11 @@
 use std::net::SocketAddr;
 
 use gust_log::fixtures::{create_session_key, derive_key};
-use gust_log::{BroadcastId, ChannelVerifier, LogWriter, PartDraft, PartFlags, Payload};
+use gust_log::{
+    BroadcastId, ChannelVerifier, LogWriter, Manifest, PartDraft, PartFlags, Payload, RenditionSet,
+};
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
-use gust_viewer::Play;
+use gust_viewer::{Play, PlayedRendition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -56,6 +58,74 @@ async fn ffmpeg_decodes_identical_frames_within_the_target_duration() {
                 "{playlist}"
             );
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn still_pictures_without_audio_keep_their_times_within_the_target_duration() {
+    for options in [
+        "-t 16 -vf select='not(between(t,5,13))' -g 999",
+        "-t 21 -vf select='not(mod(n,150))' -bf 0",
+        "-t 50 -vf select='not(between(t,3,48))' -bf 0",
+    ] {
+        let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+        let clip = encode_clip(&format!("{options} -an -vsync vfr"));
+        push_clip(&mut gateway, &clip);
+        gateway.end_stream();
+        let playlist = fetch_response(address, PLAYLIST_PATH).await;
+        for duration in playlist
+            .lines()
+            .filter_map(|line| line.strip_prefix("#EXTINF:"))
+        {
+            let seconds: f64 = duration.trim_end_matches(',').parse().unwrap();
+            assert!(seconds < 2.5, "{playlist}");
+        }
+        let (file, _) = write_file(&split_into_parts(&transmux_tags(read_tags(&clip))));
+        assert_eq!(
+            decode_timed_frames(&format!("-i http://{address}{PLAYLIST_PATH}"), &[]),
+            decode_timed_frames("-i -", &file)
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn higher_variants_carry_the_played_rendition_after_a_step_down() {
+    let (mut gateway, address) = start_gateway().await;
+    let low_options = "-s 80x44 -g 15";
+    let chunks = transmux_tags(crate::renditions::create_multitrack(&[low_options]));
+    let mut keyframe_count = 0;
+    let drafts = chunks.iter().map(|chunk| PartDraft {
+        payload: Payload::take_renditions(&mut chunk.renditions.clone()),
+        init: Some(Payload::new(chunk.init.clone())),
+        flags: PartFlags {
+            is_keyframe: chunk.is_keyframe,
+            ..Default::default()
+        },
+        ..Default::default()
+    });
+    for (mut play, chunk) in sign_drafts(1, drafts).into_iter().zip(&chunks) {
+        // The fourth keyframe of the lower rendition, at frame 45, is not one of the higher.
+        keyframe_count += usize::from(chunk.renditions[1].is_keyframe);
+        let index = usize::from((4..7).contains(&keyframe_count));
+        let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap().into();
+        play.part = play
+            .part
+            .select_renditions(RenditionSet::EMPTY.fill_beyond(index))
+            .unwrap();
+        play.rendition = Some(PlayedRendition { manifest, index });
+        gateway.push_play(&play).unwrap();
+    }
+    gateway.end_stream();
+    let [high, low] = ["", low_options].map(|options| decode_frames(&encode_clip(options)));
+    // That keyframe is in the chunk that starts with frame 48 of the higher rendition.
+    let mixed = [&high.video[..48], &low.video[45..90], &high.video[90..]].concat();
+    for (index, expected) in [mixed, low.video, Vec::new()].into_iter().enumerate() {
+        let frames = decode_input(&format!("-i http://{address}/{index}{PLAYLIST_PATH}"), &[]);
+        assert_eq!(
+            (frames.video, &frames.audio),
+            (expected, &high.audio),
+            "variant {index}"
+        );
     }
 }
 
@@ -122,9 +192,22 @@ async fn discarded_segments_are_no_longer_served() {
 
 /// Signs each part of a clip as one segment, with the key `serial`.
 fn create_plays(serial: u64) -> Vec<Play> {
+    let parts = split_into_parts(&transmux_tags(read_tags(&encode_clip(""))));
+    let drafts = parts.iter().map(|part| PartDraft {
+        payload: Payload::new(part.payload.clone()),
+        init: parts[0].init.clone().map(Payload::new),
+        flags: PartFlags {
+            is_keyframe: part.is_keyframe,
+            ..Default::default()
+        },
+        ..Default::default()
+    });
+    sign_drafts(serial, drafts)
+}
+
+fn sign_drafts(serial: u64, drafts: impl Iterator<Item = PartDraft>) -> Vec<Play> {
     let identity = derive_key("identity", 0);
     let channel = identity.public_key().into();
-    let parts = split_into_parts(&transmux_tags(read_tags(&encode_clip(""))));
     let key = create_session_key(&identity, serial, 1000..=1600);
     let mut writer = LogWriter::new(
         BroadcastId {
@@ -133,20 +216,10 @@ fn create_plays(serial: u64) -> Vec<Play> {
         },
         None,
     );
-    parts
-        .iter()
+    drafts
         .zip(1000..)
-        .map(|(part, sequence)| {
-            let draft = PartDraft {
-                payload: Payload::new(part.payload.clone()),
-                init: parts[0].init.clone().map(Payload::new),
-                flags: PartFlags {
-                    is_keyframe: part.is_keyframe,
-                    is_last: true,
-                    ..Default::default()
-                },
-                capture_time_ms: sequence * 1000,
-            };
+        .map(|(mut draft, sequence)| {
+            (draft.flags.is_last, draft.capture_time_ms) = (true, sequence * 1000);
             let part = writer.append_part(&key, draft).unwrap();
             Play {
                 part: ChannelVerifier::new(channel).verify_part(part).unwrap(),

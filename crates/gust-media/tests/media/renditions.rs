@@ -10,7 +10,7 @@ use crate::rtmp::{STREAM_KEY, Server};
 use crate::support::*;
 
 /// Returns the tags of the default clip, with the video of each of `options` as a further track.
-fn create_multitrack(options: &[&str]) -> Vec<Tag> {
+pub fn create_multitrack(options: &[&str]) -> Vec<Tag> {
     let mut tags = read_tags(&encode_clip(""));
     for (track_id, options) in (1..).zip(options) {
         tags.extend(

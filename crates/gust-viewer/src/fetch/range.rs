@@ -281,6 +281,11 @@ impl RangeFetcher {
         self.received_at
     }
 
+    /// Returns the needed bytes a second of all downloads together, once for each measurement.
+    pub(crate) fn take_download_rate(&mut self) -> Option<u64> {
+        self.downloads.throughput.take_rate()
+    }
+
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.next_tick_at

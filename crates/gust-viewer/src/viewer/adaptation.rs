@@ -3,11 +3,11 @@
 //! It steps down when two relays together deliver too slowly, or when parts keep arriving late and with
 //! no headroom. It steps up by downloading a higher rendition beside the playing one, and gives that up
 //! at the first sign of a queue. A source may be what limits the quality, so other relays are tried.
-//! See `journal/rendition-switching.md`.
+//! A rewind follows the rate of its downloads. See `journal/rendition-switching.md`.
 
 use std::time::Duration;
 
-use gust_log::{MAX_PART_LENGTH, MAX_RENDITION_COUNT, Part, RenditionSet};
+use gust_log::{MAX_PART_LENGTH, MAX_RENDITION_COUNT, Part};
 use gust_wire::Instant;
 use gust_wire::schedule::Peer;
 
@@ -31,6 +31,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(32);
 /// A step is tried this often against the advice of the delivery rate. On a full link it freezes the picture.
 const BLIND_PROBE_INTERVAL: Duration = Duration::from_secs(240);
+/// A rendition of over this many times the delivery rate fills socket buffers with seconds of data
+/// before the step up fails.
+const MAX_OVERLOAD_FACTOR: u64 = 3;
 /// Other sources that are tried promptly when the quality is limited. Later ones are two
 /// `MAX_PROBE_INTERVAL`s apart.
 const PROMPT_TRIAL_COUNT: usize = 3;
@@ -65,6 +68,8 @@ pub(super) struct Adaptation {
     /// When there last was a queue or a step down, or a step up began.
     disturbed_at: Instant,
     probed_at: Instant,
+    /// The parts since `probed_at`.
+    overlap: Option<RateSample>,
     /// The source's delivery rate at `probed_at`, or the link's at a later step down.
     probed_rate: Option<u64>,
     /// The source's last two delivery rates, and when the later was noted.
@@ -84,6 +89,8 @@ pub(super) struct Adaptation {
     /// A step up has just failed.
     has_step_failed: bool,
     needs_reconnect: bool,
+    /// The latest rate of a rewind's downloads.
+    download_rate: Option<u64>,
 }
 
 /// The payload bytes that have arrived since some time.
@@ -135,7 +142,12 @@ impl Adaptation {
         renditions: &mut Renditions,
     ) {
         let rendition_rate = self.get_rate(renditions.index());
-        for sample in self.queue.iter_mut().chain(&mut self.race) {
+        for sample in self
+            .queue
+            .iter_mut()
+            .chain(&mut self.race)
+            .chain(&mut self.overlap)
+        {
             sample.record_part(now, part.payload.len() as u64, rendition_rate);
         }
         if !renditions.is_playable(part) {
@@ -149,7 +161,7 @@ impl Adaptation {
             return;
         }
         let capture_ms = part.header.capture_time_ms as i64;
-        self.record_lengths(part, capture_ms);
+        self.record_lengths(part, renditions);
         if (renditions.get_selection()).is_some_and(|set| !part.renditions().is_superset(set))
             && now - self.probed_at >= PROBE_INTERVAL
         {
@@ -182,9 +194,28 @@ impl Adaptation {
         } else if elapsed >= PROBE_INTERVAL {
             self.queue = Some(RateSample::new(now));
             if queued_ms >= AUDIO_DELAY_MS && rate < self.get_rate(index) {
-                self.step_down(now, part.header.rendition_count() - 1, rate, renditions);
+                self.step_down(now, renditions.get_lowest_index(), rate, renditions);
             }
         }
+    }
+
+    /// Moves a rewind to the highest video rendition that its downloads sustain, without a gap.
+    pub fn record_saved_part(
+        &mut self,
+        part: &Part,
+        download_rate: Option<u64>,
+        renditions: &mut Renditions,
+    ) {
+        self.record_lengths(part, renditions);
+        self.download_rate = download_rate.or(self.download_rate);
+        let rate = self.download_rate.unwrap_or(u64::MAX);
+        let lowest_video = renditions.find_lowest_video().unwrap_or(0);
+        // Only a change needs headroom, so that the rendition does not alternate.
+        let fitting = (0..lowest_video).find(|&index| {
+            self.fits_link(index, rate)
+                || index == renditions.index() && self.get_rate(index) <= rate
+        });
+        renditions.switch_at_keyframe(fitting.unwrap_or(lowest_video));
     }
 
     /// Records that the relay at `address` has sent a part.
@@ -271,7 +302,7 @@ impl Adaptation {
         }
         let rate = self.get_rate(renditions.index());
         if link_rate < rate {
-            self.needs_reconnect = rate * QUEUE_DELAY_MS as u64 * 2 / 1000 > MAX_PART_LENGTH as u64;
+            self.needs_reconnect = self.fills_socket_buffers(renditions.index());
             renditions.switch_now(index);
         } else if renditions.next_index() == Some(index) {
             return;
@@ -288,10 +319,17 @@ impl Adaptation {
 
     fn abort_step_up(&mut self, now: Instant, renditions: &mut Renditions) {
         self.disturbed_at = now;
-        if renditions
-            .next_index()
-            .is_some_and(|index| index < renditions.index())
+        if let Some(higher) = renditions.next_index()
+            && higher < renditions.index()
         {
+            let overlap = self.overlap.take().filter(|_| renditions.is_overlapping());
+            // A silent relay does not show that the link is too slow for the playing rendition.
+            let known_rate = self.get_rate(renditions.index()) * HEADROOM_PERCENT / 100;
+            self.needs_reconnect |= self.fills_socket_buffers(higher)
+                && self.overloads_link(
+                    higher,
+                    overlap.map(|sample| sample.get_rate(now).max(known_rate)),
+                );
             renditions.cancel_switch();
             self.has_step_failed = true;
             self.explained_at = Some(now);
@@ -308,10 +346,7 @@ impl Adaptation {
         is_stalled: bool,
         renditions: &mut Renditions,
     ) -> bool {
-        let count = renditions
-            .manifest()
-            .map_or(0, |manifest| manifest.renditions.len());
-        if !renditions.is_auto() || first_index >= count {
+        if !renditions.is_auto() || first_index > renditions.get_lowest_index() {
             return false;
         }
         let is_refusal = renditions
@@ -370,7 +405,9 @@ impl Adaptation {
             return false;
         }
         // A sender paces a low rendition, so a rate well above it is only a lower bound.
-        let is_blind = rate.is_none_or(|rate| rate > self.get_rate(index) * 5 / 2)
+        let is_lower_bound = rate.is_none_or(|rate| rate > self.get_rate(index) * 5 / 2);
+        let is_refuted = self.failure_count > 0 && self.overloads_link(index - 1, rate);
+        let is_blind = is_lower_bound && !is_refuted
             || now - self.disturbed_at >= MAX_PROBE_INTERVAL
                 && now - self.probed_at >= BLIND_PROBE_INTERVAL;
         let fits = |&higher: &usize| {
@@ -388,6 +425,7 @@ impl Adaptation {
             return self.is_trial_due(now);
         };
         renditions.start_overlap(higher, now + PROBE_INTERVAL);
+        self.overlap = Some(RateSample::new(now));
         (self.probed_at, self.disturbed_at, self.probed_rate) = (now, now, rate);
         false
     }
@@ -448,14 +486,18 @@ impl Adaptation {
         queued_ms
     }
 
-    fn record_lengths(&mut self, part: &Part, capture_ms: i64) {
+    fn record_lengths(&mut self, part: &Part, renditions: &Renditions) {
+        let capture_ms = part.header.capture_time_ms as i64;
         let (first_ms, last_ms) = self.captured_ms.get_or_insert((capture_ms, capture_ms));
         *last_ms = capture_ms.max(*last_ms);
         let divisor = 1 + u64::from(*last_ms - *first_ms >= RATE_SPAN_MS);
         *first_ms = *last_ms - (*last_ms - *first_ms).min(RATE_SPAN_MS) / divisor as i64;
         for (index, length) in self.lengths.iter_mut().enumerate() {
             *length = *length / divisor
-                + u64::from(part.header.measure_payload(RenditionSet::from_index(index)));
+                + u64::from(
+                    part.header
+                        .measure_payload(renditions.get_required_set(index)),
+                );
         }
     }
 
@@ -466,6 +508,15 @@ impl Adaptation {
             .map_or(0, |(first_ms, last_ms)| last_ms - first_ms);
         // The last part lasts about as long as a queue must.
         self.lengths[index] * 1000 / (span_ms + QUEUE_DELAY_MS) as u64
+    }
+
+    /// Returns whether relays send over a full part of rendition `index` before a queue is detected.
+    fn fills_socket_buffers(&self, index: usize) -> bool {
+        self.get_rate(index) * QUEUE_DELAY_MS as u64 * 2 / 1000 > MAX_PART_LENGTH as u64
+    }
+
+    fn overloads_link(&self, index: usize, link_rate: Option<u64>) -> bool {
+        link_rate.is_some_and(|rate| self.get_rate(index) / MAX_OVERLOAD_FACTOR > rate)
     }
 
     fn fits_link(&self, index: usize, link_rate: u64) -> bool {

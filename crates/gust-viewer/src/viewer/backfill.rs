@@ -112,6 +112,11 @@ impl Backfill {
         self.stop_fetch(pool);
     }
 
+    /// Returns the bytes a second that the fetch downloads, once for each measurement.
+    pub fn take_download_rate(&mut self) -> Option<u64> {
+        self.fetch.as_mut()?.fetcher.take_download_rate()
+    }
+
     /// Returns when the fetch next needs [`Self::maintain_fetch`].
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
         let due_at = self.fetch.as_ref()?.fetcher.poll_timeout()?;
@@ -410,12 +415,13 @@ impl Backfill {
             .pop_front_if(|saved| timeline.is_due(now.instant, &saved.part.header))?;
         let is_next = Some(saved.part.header.position) >= timeline.next_position();
         timeline.renditions.observe_part(&saved.part, is_next);
+        let is_current = is_next && timeline.renditions.has_init(&saved.part);
+        if is_current {
+            timeline.renditions.apply_switch(now.instant, &saved.part);
+        }
         let renditions = timeline.renditions.get_saved_selection();
-        // The choice or the manifest has changed, so the segments that were read ahead are of no use.
-        if is_next
-            && timeline.renditions.has_init(&saved.part)
-            && !saved.part.renditions().is_superset(renditions)
-        {
+        // The rendition or the manifest has changed, so the segments that were read ahead are of no use.
+        if is_current && !saved.part.renditions().is_superset(renditions) {
             self.restart_fetch(pool);
             return None;
         }

@@ -47,7 +47,9 @@ impl Renditions {
     pub fn new(choice: RenditionChoice, is_rewind: bool) -> Self {
         Self {
             index: match choice {
-                RenditionChoice::Highest | RenditionChoice::All => 0,
+                RenditionChoice::Highest
+                | RenditionChoice::All
+                | RenditionChoice::AutoWithLower => 0,
                 RenditionChoice::Auto | RenditionChoice::AutoBelow(_) if is_rewind => 0,
                 _ => JOIN_INDEX,
             },
@@ -77,7 +79,7 @@ impl Renditions {
     pub fn is_auto(&self) -> bool {
         matches!(
             self.choice,
-            RenditionChoice::Auto | RenditionChoice::AutoBelow(_)
+            RenditionChoice::Auto | RenditionChoice::AutoBelow(_) | RenditionChoice::AutoWithLower
         ) && self.manifest().is_some()
     }
 
@@ -89,6 +91,27 @@ impl Renditions {
         .unwrap_or(0)
     }
 
+    /// Returns the lowest rendition that the adaptation may choose.
+    pub fn get_lowest_index(&self) -> usize {
+        self.manifest().map_or(0, |manifest| match self.choice {
+            RenditionChoice::AutoWithLower => manifest.find_lowest_video(),
+            _ => manifest.renditions.len().saturating_sub(1),
+        })
+    }
+
+    /// Returns the renditions that a part must carry while rendition `index` plays.
+    pub fn get_required_set(&self, index: usize) -> RenditionSet {
+        match self.choice {
+            RenditionChoice::All => RenditionSet::ALL,
+            RenditionChoice::AutoWithLower => RenditionSet::EMPTY.fill_beyond(index),
+            _ => RenditionSet::from_index(index),
+        }
+    }
+
+    fn requires_all(&self) -> bool {
+        self.get_required_set(self.index) == RenditionSet::ALL
+    }
+
     /// Returns whether the stream is known to lack the rendition that was chosen by name.
     pub fn lacks_choice(&self) -> bool {
         matches!(&self.choice, RenditionChoice::Name(name)
@@ -97,29 +120,25 @@ impl Renditions {
 
     /// Returns what relays should send, or `None` if the stream has one rendition.
     pub fn get_selection(&self) -> Option<RenditionSet> {
-        let overlap = self.switch.filter(|switch| switch.overlaps_until.is_some());
-        let selection = RenditionSet::from_index(self.index).union(RenditionSet::from_index(
-            overlap.map_or(self.index, |switch| switch.index),
-        ));
+        let overlap = self.switch.filter(|_| self.is_overlapping());
+        let selection = self
+            .get_required_set(self.index)
+            .union(self.get_required_set(overlap.map_or(self.index, |switch| switch.index)));
         match &self.init {
             Some((_, None)) => None,
-            _ if self.choice == RenditionChoice::All => Some(RenditionSet::ALL),
             _ => Some(selection),
         }
     }
 
     /// Returns what the archive should send.
     pub fn get_saved_selection(&self) -> RenditionSet {
-        let next = RenditionSet::from_index(self.next_index().unwrap_or(self.index));
-        (self.get_selection()).map_or(RenditionSet::ALL, |selection| selection.union(next))
+        self.get_selection().unwrap_or(RenditionSet::ALL)
     }
 
     /// Returns whether `part` has the rendition that plays.
     pub fn is_playable(&self, part: &Part) -> bool {
-        match self.choice {
-            RenditionChoice::All => part.renditions() == RenditionSet::ALL,
-            _ => part.renditions().contains(self.index),
-        }
+        part.renditions()
+            .is_superset(self.get_required_set(self.index))
     }
 
     pub fn set_choice(&mut self, choice: RenditionChoice) {
@@ -164,7 +183,7 @@ impl Renditions {
     /// Returns whether the manifest of `header` is known, and the playing rendition can start there.
     pub fn is_keyframe(&self, header: &SignedHeader) -> bool {
         matches!(&self.init, Some((hash, Some(_))) if *hash == header.init_hash)
-            && self.choice != RenditionChoice::All
+            && !self.requires_all()
             && header.is_rendition_keyframe(self.index)
     }
 
@@ -176,6 +195,7 @@ impl Renditions {
     fn adopt_init(&mut self, (init_hash, manifest): Init) {
         let name = self
             .manifest()
+            .filter(|_| !self.requires_all())
             .map(|previous| &previous.renditions[self.index].name);
         // Audio alone is a last resort, which only the adaptation chooses.
         let index = manifest.as_ref().map_or(self.index, |manifest| {
@@ -218,6 +238,12 @@ impl Renditions {
         });
     }
 
+    /// Returns whether a higher rendition is being downloaded beside the playing one.
+    pub fn is_overlapping(&self) -> bool {
+        self.switch
+            .is_some_and(|switch| switch.overlaps_until.is_some())
+    }
+
     /// Returns whether play has changed rendition, and has yet to reach a keyframe of the new one.
     pub fn needs_keyframe(&self) -> bool {
         self.needs_keyframe
@@ -252,8 +278,16 @@ impl Renditions {
             self.needs_keyframe = true;
             return false;
         }
-        self.needs_keyframe |= previous_hash.is_some_and(|hash| hash != init_hash)
-            && self.choice != RenditionChoice::All;
+        self.needs_keyframe |=
+            previous_hash.is_some_and(|hash| hash != init_hash) && !self.requires_all();
+        self.apply_switch(now, part);
+        let is_keyframe = part.header.is_rendition_keyframe(self.index);
+        self.needs_keyframe &= !(is_keyframe && self.is_playable(part));
+        is_keyframe || !self.needs_keyframe
+    }
+
+    /// Makes a pending switch if `part`, the next to play, is a keyframe of the new rendition.
+    pub fn apply_switch(&mut self, now: Instant, part: &Part) {
         if let Some(Switch {
             index,
             overlaps_until,
@@ -267,9 +301,6 @@ impl Renditions {
                 None => self.switch_now(index),
             }
         }
-        let is_keyframe = part.header.is_rendition_keyframe(self.index);
-        self.needs_keyframe &= !(is_keyframe && self.is_playable(part));
-        is_keyframe || !self.needs_keyframe
     }
 
     /// Describes the rendition of `part` that plays.

@@ -335,9 +335,9 @@ impl Session {
         } = saved;
         let header = part.to_verified_header();
         self.compare_header(context, &header, Relevance::Saved);
-        // The adaptation measures only live delivery, so a rewind takes the highest rendition.
         if self.timeline.is_rewinding() && self.timeline.renditions.is_auto() {
-            self.timeline.renditions.switch_at_keyframe(0);
+            let rate = self.backfill.take_download_rate();
+            self.supply.adapt_rewind(&part, rate, &mut self.timeline);
         }
         let (timeline, control) = (&mut self.timeline, self.authenticator.control());
         if control.is_compromised()

@@ -141,6 +141,17 @@ impl Supply {
         deadline.into_iter().chain(due_at).min()
     }
 
+    /// Chooses the rendition of a rewind at the saved `part`. `download_rate` is a new measurement, if any.
+    pub fn adapt_rewind(
+        &mut self,
+        part: &VerifiedPart,
+        download_rate: Option<u64>,
+        timeline: &mut Timeline,
+    ) {
+        self.adaptation
+            .record_saved_part(part, download_rate, &mut timeline.renditions);
+    }
+
     fn apply_rendition(&mut self, now: Now, pool: &mut Pool, timeline: &mut Timeline) {
         if self.adaptation.take_reconnect() {
             self.delivery.reconnect_suppliers(now, pool);

@@ -16,7 +16,7 @@ use crate::Fragment;
 /// groups of pictures span several segments.
 const TARGET_DURATION_SECONDS: u64 = 2;
 /// The longest duration that still rounds to the target.
-const MAX_SEGMENT_DURATION: Duration = Duration::from_millis(2_490);
+pub(super) const MAX_SEGMENT_DURATION: Duration = Duration::from_millis(2_490);
 /// A keyframe ends a segment of at least this duration, which admits jitter in 1 s intervals.
 const MIN_SEGMENT_DURATION: Duration = Duration::from_millis(900);
 /// Players start this far before the end of the playlist (section 6.3.3).
@@ -42,6 +42,8 @@ pub(super) struct Playlist {
     next_requested_number: AtomicU64,
     /// Players start at the oldest listed segment instead of near the newest.
     pub is_rewind: bool,
+    /// The next fragment starts a discontinuity.
+    pub is_discontinuity_pending: bool,
 }
 
 #[derive(Debug, Default, Clone)]
@@ -68,7 +70,9 @@ impl Playlist {
         let (key, link) = source.unzip();
         let duration = fragment.time.end - fragment.time.start;
         let data = fragment.encode_boxes();
-        let is_discontinuity = fragment.is_discontinuity || fragment.has_new_init;
+        let is_discontinuity = std::mem::take(&mut self.is_discontinuity_pending)
+            || fragment.is_discontinuity
+            || fragment.has_new_init;
         if is_discontinuity
             || (fragment.is_keyframe
                 && (self.open_info.duration >= MIN_SEGMENT_DURATION
@@ -165,7 +169,13 @@ impl Playlist {
             .find_entry_segment()
             .map_or(u64::MAX, |info| info.number);
         let get_first_number = |count: usize| self.open_info.number.saturating_sub(count as u64);
+        // One long fragment can add more segments than `is_full` leaves room for.
+        let unrequested_number = match self.is_rewind {
+            true => self.next_requested_number.load(Ordering::Relaxed),
+            false => u64::MAX,
+        };
         self.first_listed_number = entry_number
+            .min(unrequested_number)
             .clamp(
                 get_first_number(MAX_LISTED_COUNT),
                 get_first_number(MIN_LISTED_COUNT),

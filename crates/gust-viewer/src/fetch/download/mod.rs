@@ -4,6 +4,7 @@
 //! A slow or overloaded link delays every holder alike, so it causes no repeats.
 
 mod pipeline;
+mod throughput;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
 
 pub use self::pipeline::BUSY_TIMEOUT;
 use self::pipeline::Pipeline;
+use self::throughput::Throughput;
 use super::search::{RESPONSE_TIMEOUT, Search};
 use super::types::{FetchConfig, FetchMode};
 
@@ -34,6 +36,7 @@ const CATCH_UP_DURATION: Duration = Duration::from_millis(800);
 
 #[derive(Debug)]
 pub struct Downloads {
+    pub throughput: Throughput,
     /// Indexed like the holders.
     pipelines: Vec<Pipeline>,
     verifier: ChannelVerifier,
@@ -71,6 +74,7 @@ pub struct ReceivedPart {
 impl Downloads {
     pub fn new(config: &FetchConfig) -> Self {
         Self {
+            throughput: Throughput::default(),
             pipelines: Vec::new(),
             verifier: ChannelVerifier::new(config.channel).with_network(config.network_id),
             assumed_interval: PLAYBACK_PART_INTERVAL
@@ -197,6 +201,10 @@ impl Downloads {
                 {
                     search.send_message(outbox, index, ArchiveMessage::Expedite);
                 }
+                if self.is_empty() {
+                    let round_trip = search.holders()[index].round_trip();
+                    self.throughput.record_idle(now + round_trip);
+                }
                 let request = self.next_request;
                 self.next_request = request.wrapping_add(1);
                 self.pipelines[index].start_download(
@@ -258,6 +266,9 @@ impl Downloads {
             self.pipelines[index].push_part(now, &mut self.verifier, request, part.to_part())?;
         let limit = MAX_WASTED_PARTS.pow(2);
         if is_needed(id) {
+            let media_duration = Duration::from_secs(1) / (u32::from(id.last_part) + 1);
+            self.throughput
+                .record_part(now, part.payload.len(), media_duration);
             self.waste_allowance = limit.min(self.waste_allowance + 1);
             let duration =
                 Duration::from_secs(part.payload.len() as u64) / SATURATION_BYTES_PER_SECOND;

@@ -12,7 +12,7 @@ use anyhow::Context;
 use clap::Args;
 use gust_log::{ChannelId, MAX_SEQUENCE};
 use gust_net::client::{RevocationCache, Watcher};
-use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
+use gust_viewer::{Playback, RenditionChoice, StartAt, ViewerEvent, ViewerState};
 
 use self::codec_lock::CodecLock;
 use self::hls::HlsOutput;
@@ -78,13 +78,13 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     }
     config.rendition = match args.rendition.as_str().into() {
         // An HLS player chooses by itself.
-        gust_viewer::RenditionChoice::Auto if args.hls.is_some() => {
-            gust_viewer::RenditionChoice::All
-        }
+        RenditionChoice::Auto if args.hls.is_some() => RenditionChoice::AutoWithLower,
         choice => choice,
     };
-    let is_switching = config.rendition == gust_viewer::RenditionChoice::Auto
-        && config.playback != Playback::Lossless;
+    let is_switching = matches!(
+        config.rendition,
+        RenditionChoice::Auto | RenditionChoice::AutoWithLower
+    ) && config.playback != Playback::Lossless;
     let mut codec_lock = is_switching.then(CodecLock::default);
     let mut watcher = Watcher::new(config)?;
     if let Some(cache) = open_peer_cache(&link.network) {
@@ -120,7 +120,12 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
                 if let Some(choice) =
                     (codec_lock.as_mut()).and_then(|lock| lock.update_choice(&play))
                 {
-                    watcher.set_rendition(choice);
+                    watcher.set_rendition(match choice {
+                        _ if hls.is_none() => choice,
+                        RenditionChoice::Auto => RenditionChoice::AutoWithLower,
+                        // A variant cannot change its codec either.
+                        _ => RenditionChoice::All,
+                    });
                 }
                 output.start_write(&play)
             }
