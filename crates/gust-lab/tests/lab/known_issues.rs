@@ -99,8 +99,7 @@ fn known_issue_long_round_trips_stall_viewers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_step_down_in_quality_skips_media() {
+fn step_down_in_quality_waits_for_a_keyframe() {
     assert_promise(simulate_seeds("renditions", 2), |report| {
         report.figures.live_share.unwrap() >= 0.9999
     });

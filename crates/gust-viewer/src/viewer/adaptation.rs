@@ -19,6 +19,8 @@ use super::renditions::Renditions;
 const QUEUE_DELAY_MS: i64 = 180;
 /// Video is given up only at this delay, which a burst of duplicates or headers does not cause.
 const AUDIO_DELAY_MS: i64 = 1500;
+/// How far play may fall behind while a step down waits for a keyframe. It stays live at twice this.
+const STEP_DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The usual delay rises by one part in this many of the elapsed time, to follow a change of path.
 const BASELINE_DRIFT_DIVISOR: i64 = 50;
 /// A part that was announced this recently is simply in flight.
@@ -89,6 +91,8 @@ pub(super) struct Adaptation {
     /// A step up has just failed.
     has_step_failed: bool,
     needs_reconnect: bool,
+    /// The rendition that the link does not carry, and when play leaves it even without a keyframe.
+    overload: Option<(usize, Instant)>,
     /// The latest rate of a rewind's downloads.
     download_rate: Option<u64>,
 }
@@ -183,6 +187,7 @@ impl Adaptation {
         }
         let (rate, index) = (queue.get_rate(now), renditions.index());
         let lowest_video = renditions.find_lowest_video().unwrap_or(index);
+        let delay = Duration::from_millis(queued_ms as u64);
         if queue.is_bursty() {
             // The streamer is late, and a lower rendition would be as late.
             if elapsed >= PROBE_INTERVAL {
@@ -190,11 +195,17 @@ impl Adaptation {
             }
         } else if index < lowest_video && !self.fits_link(index, rate) {
             let fitting = (index + 1..lowest_video).find(|&index| self.fits_link(index, rate));
-            self.step_down(now, fitting.unwrap_or(lowest_video), rate, renditions);
+            self.step_down(
+                now,
+                fitting.unwrap_or(lowest_video),
+                rate,
+                delay,
+                renditions,
+            );
         } else if elapsed >= PROBE_INTERVAL {
             self.queue = Some(RateSample::new(now));
             if queued_ms >= AUDIO_DELAY_MS && rate < self.get_rate(index) {
-                self.step_down(now, renditions.get_lowest_index(), rate, renditions);
+                self.step_down(now, renditions.get_lowest_index(), rate, delay, renditions);
             }
         }
     }
@@ -253,7 +264,10 @@ impl Adaptation {
             self.race = None;
         }
         self.is_source_sending &= self.race.is_some();
-        if backlog.overdue_count == 0 && self.race.is_none() || !renditions.is_auto() {
+        if backlog.overdue_count == 0 && self.race.is_none()
+            || !renditions.is_auto()
+            || self.overload.is_some()
+        {
             return None;
         }
         self.abort_step_up(now, renditions);
@@ -272,15 +286,36 @@ impl Adaptation {
         let is_link_suspect = is_link_full || backlog.is_queued && backlog.overdue_count > 1;
         if is_link_suspect || backlog.overdue_count > 2 {
             let lowest_video = renditions.find_lowest_video().unwrap_or(index);
-            self.step_down(now, lowest_video, rate, renditions);
+            self.step_down(now, lowest_video, rate, backlog.age, renditions);
             self.needs_reconnect &= is_link_suspect;
         }
         Some(due_at).filter(|&due_at| due_at > now)
     }
 
-    /// Returns, once, whether a step down has left much of the higher rendition in socket buffers.
+    /// Makes a step down without its keyframe if that is overdue, and otherwise returns when it will be.
+    pub fn enforce_step_down(
+        &mut self,
+        now: Instant,
+        renditions: &mut Renditions,
+    ) -> Option<Instant> {
+        let (index, deadline) = self.overload.take()?;
+        match renditions
+            .next_index()
+            .filter(|_| renditions.is_auto() && renditions.index() == index)
+        {
+            Some(_) if now < deadline => self.overload = Some((index, deadline)),
+            Some(lower) => renditions.switch_now(lower),
+            None => {}
+        }
+        // The queue of the higher rendition says nothing about the lower.
+        (self.queue, self.race) = (None, None);
+        self.overload.map(|_| deadline)
+    }
+
+    /// Returns, once, whether a step down or a failed step up has left much of the higher rendition in
+    /// socket buffers.
     pub fn take_reconnect(&mut self) -> bool {
-        std::mem::take(&mut self.needs_reconnect)
+        self.overload.is_none() && std::mem::take(&mut self.needs_reconnect)
     }
 
     /// Records advice to lower the quality, whether or not it is followed.
@@ -288,22 +323,26 @@ impl Adaptation {
         self.explained_at = Some(now);
     }
 
-    /// Changes to rendition `index` if that is a lower one. While `link_rate` carries the playing
-    /// rendition, the change waits for a keyframe and leaves no gap.
+    /// Changes to rendition `index` at its next keyframe, if that is a lower one. Unless `link_rate`
+    /// carries the playing rendition, the wait ends once play is `STEP_DOWN_TIMEOUT` behind, `delay` included.
     fn step_down(
         &mut self,
         now: Instant,
         index: usize,
         link_rate: u64,
+        delay: Duration,
         renditions: &mut Renditions,
     ) {
-        if index <= renditions.index() {
+        if index <= renditions.index() || self.overload.is_some() {
             return;
         }
         let rate = self.get_rate(renditions.index());
         if link_rate < rate {
             self.needs_reconnect = self.fills_socket_buffers(renditions.index());
-            renditions.switch_now(index);
+            let timeout =
+                STEP_DOWN_TIMEOUT.saturating_sub(delay) * u32::from(renditions.has_released());
+            self.overload = Some((renditions.index(), now + timeout));
+            renditions.switch_at_keyframe(index);
         } else if renditions.next_index() == Some(index) {
             return;
         } else {
@@ -325,7 +364,8 @@ impl Adaptation {
             let overlap = self.overlap.take().filter(|_| renditions.is_overlapping());
             // A silent relay does not show that the link is too slow for the playing rendition.
             let known_rate = self.get_rate(renditions.index()) * HEADROOM_PERCENT / 100;
-            self.needs_reconnect |= self.fills_socket_buffers(higher)
+            self.needs_reconnect |= !self.is_refused()
+                && self.fills_socket_buffers(higher)
                 && self.overloads_link(
                     higher,
                     overlap.map(|sample| sample.get_rate(now).max(known_rate)),

@@ -137,8 +137,8 @@ impl Supply {
         let due_at =
             self.adaptation
                 .handle_backlog(now.instant, &backlog, &mut timeline.renditions);
-        self.apply_rendition(now, pool, timeline);
-        deadline.into_iter().chain(due_at).min()
+        let step_down_at = self.apply_rendition(now, pool, timeline);
+        deadline.into_iter().chain(due_at).chain(step_down_at).min()
     }
 
     /// Chooses the rendition of a rewind at the saved `part`. `download_rate` is a new measurement, if any.
@@ -152,11 +152,21 @@ impl Supply {
             .record_saved_part(part, download_rate, &mut timeline.renditions);
     }
 
-    fn apply_rendition(&mut self, now: Now, pool: &mut Pool, timeline: &mut Timeline) {
+    /// Returns the deadline of a pending step down.
+    fn apply_rendition(
+        &mut self,
+        now: Now,
+        pool: &mut Pool,
+        timeline: &mut Timeline,
+    ) -> Option<Instant> {
+        let deadline = self
+            .adaptation
+            .enforce_step_down(now.instant, &mut timeline.renditions);
         if self.adaptation.take_reconnect() {
             self.delivery.reconnect_suppliers(now, pool);
         }
         self.delivery.update_selection(now, pool, timeline);
+        deadline
     }
 
     /// Moves the push to a relay that has not lately sent parts, since the source may be what limits the

@@ -40,6 +40,9 @@ pub struct Harness {
     pub dialled: Vec<usize>,
     pub received_part_count: usize,
     pub timeout_count: usize,
+    /// The rate at which each connection carries saved parts.
+    pub downlink_bytes_per_ms: Option<u64>,
+    downlink_free_at_ms: BTreeMap<ConnectionId, u64>,
     connections: BTreeMap<ConnectionId, (usize, Option<Subscriber>)>,
     /// For each connection with a listing, how many parts of the relay's archive it was told of.
     listed_counts: BTreeMap<ConnectionId, usize>,
@@ -143,6 +146,8 @@ impl Harness {
             dialled: Vec::new(),
             received_part_count: 0,
             timeout_count: 0,
+            downlink_bytes_per_ms: None,
+            downlink_free_at_ms: BTreeMap::new(),
             listed_counts: BTreeMap::new(),
             connections: BTreeMap::new(),
             in_flight: EventQueue::default(),
@@ -403,7 +408,15 @@ impl Harness {
                 Some(filter) => filter(message),
                 None => vec![(0, message)],
             };
-            for (delay_ms, message) in filtered {
+            for (mut delay_ms, message) in filtered {
+                if let Some(rate) = self.downlink_bytes_per_ms
+                    && let Message::Archive(gust_wire::ArchiveMessage::Data { part, .. }) = &message
+                {
+                    let free_at_ms = self.downlink_free_at_ms.entry(connection).or_default();
+                    *free_at_ms =
+                        self.elapsed_ms.max(*free_at_ms) + part.payload.len() as u64 / rate;
+                    delay_ms += *free_at_ms - self.elapsed_ms;
+                }
                 self.send_packet(index, delay_ms, Packet::ToViewer(connection, message));
             }
         }

@@ -377,3 +377,80 @@ fn rewind_continues_into_a_show_with_other_renditions() {
         assert!(end_ms >= Some(harness.list_plays()[1].0));
     }
 }
+
+#[test]
+fn rewind_follows_its_download_rate_without_a_gap() {
+    for choice in [RenditionChoice::Auto, RenditionChoice::AutoWithLower] {
+        // The video renditions have 200 and 10 bytes a millisecond.
+        let mut harness = create_player(&[40_000, 2000, 0], choice);
+        for (index, relay) in harness.relays.iter_mut().enumerate() {
+            relay.archive = Some(if index == 0 {
+                relay.parts.clone()
+            } else {
+                Vec::new()
+            });
+        }
+        harness.run_for(60_000);
+        let start = gust_viewer::StartAt::Sequence(BASE + 10);
+        harness.viewer.watch(harness.now(), get_channel(), start);
+        for (rate, duration_ms, expected) in
+            [(100, 12_000, &[0, 1][..]), (1000, 40_000, &[0, 1, 0])]
+        {
+            harness.downlink_bytes_per_ms = Some(rate);
+            harness.run_for(duration_ms);
+            assert_eq!(
+                list_played(&harness),
+                expected,
+                "{}",
+                harness.describe_events()
+            );
+        }
+        assert_eq!(harness.list_gaps(), []);
+    }
+}
+
+#[test]
+fn auto_with_lower_starts_with_every_rendition_and_keeps_video() {
+    let mut harness = create_player(&[720, 360, 0], RenditionChoice::AutoWithLower);
+    harness.watch_for(4000);
+    for first_index in [1, 2] {
+        let advice = LiveMessage::LimitRenditions {
+            channel: get_channel(),
+            first_index,
+        };
+        harness.send_from(harness.list_subscribed(SubscriptionMode::Push)[0], advice);
+        harness.run_for(1000);
+    }
+    harness.run_for(20_000);
+    assert_uninterrupted(&harness);
+    assert_eq!(list_played(&harness), [0, 1, 0]);
+    for (_, play) in harness.list_plays() {
+        let index = play.rendition.as_ref().unwrap().index;
+        assert!((index..3).all(|lower| play.part.get_media(lower).is_some()));
+    }
+}
+
+#[test]
+fn step_up_that_overloads_the_link_closes_the_connection_with_its_parts() {
+    let mut harness = create_player(&[60_000, 2000], RenditionChoice::Auto);
+    for relay in &mut harness.relays {
+        relay.filter = Some(Box::new(|message| {
+            let is_high = matches!(&message, Message::Live(LiveMessage::Part(part)) if part.renditions().contains(0));
+            vec![(u64::from(is_high) * 5000, message)]
+        }));
+    }
+    harness.watch_for(500);
+    let connection = harness.find_connection(0).unwrap();
+    let has_stepped_up = (0..100).any(|_| {
+        harness.run_for(100);
+        harness.relays[0].selection.get().contains(0)
+    });
+    assert!(has_stepped_up);
+    harness.run_for(1000);
+    assert_ne!(harness.find_connection(0), Some(connection));
+    harness.run_for(20_000);
+    assert_eq!(
+        (list_played(&harness), harness.list_gaps()),
+        (vec![1], vec![])
+    );
+}
