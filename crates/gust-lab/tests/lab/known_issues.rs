@@ -99,13 +99,6 @@ fn known_issue_long_round_trips_stall_viewers() {
 }
 
 #[test]
-fn step_down_in_quality_waits_for_a_keyframe() {
-    assert_promise(simulate_seeds("renditions", 2), |report| {
-        report.figures.live_share.unwrap() >= 0.9999
-    });
-}
-
-#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_random_faults_stall_viewers() {
     assert_promise(simulate_random_faults(), |report| {

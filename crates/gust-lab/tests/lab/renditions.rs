@@ -10,3 +10,14 @@ fn slow_sources_cause_no_lasting_drop_in_quality() {
     assert!(report.passed, "{report}");
     assert!(report.figures.rendition_shares[&0] > 0.93, "{report}");
 }
+
+#[test]
+fn step_down_in_quality_waits_for_a_keyframe() {
+    for seed in [1, 2] {
+        let scenario = include_str!("../../../../scenarios/renditions.toml")
+            .replace("\nseed = 1\n", &format!("\nseed = {seed}\n"));
+        let report = simulate_scenario(&scenario, &SimulatorOptions::default()).unwrap();
+        assert!(report.passed, "{report}");
+        assert!(report.figures.live_share.unwrap() >= 0.9999, "{report}");
+    }
+}

@@ -292,10 +292,12 @@ impl Adaptation {
         Some(due_at).filter(|&due_at| due_at > now)
     }
 
-    /// Makes a step down without its keyframe if that is overdue, and otherwise returns when it will be.
+    /// Makes a step down without its keyframe if that is overdue, or unless play `may_wait`. Otherwise
+    /// returns the deadline.
     pub fn enforce_step_down(
         &mut self,
         now: Instant,
+        may_wait: bool,
         renditions: &mut Renditions,
     ) -> Option<Instant> {
         let (index, deadline) = self.overload.take()?;
@@ -303,7 +305,7 @@ impl Adaptation {
             .next_index()
             .filter(|_| renditions.is_auto() && renditions.index() == index)
         {
-            Some(_) if now < deadline => self.overload = Some((index, deadline)),
+            Some(_) if may_wait && now < deadline => self.overload = Some((index, deadline)),
             Some(lower) => renditions.switch_now(lower),
             None => {}
         }
@@ -339,8 +341,7 @@ impl Adaptation {
         let rate = self.get_rate(renditions.index());
         if link_rate < rate {
             self.needs_reconnect = self.fills_socket_buffers(renditions.index());
-            let timeout =
-                STEP_DOWN_TIMEOUT.saturating_sub(delay) * u32::from(renditions.has_released());
+            let timeout = STEP_DOWN_TIMEOUT.saturating_sub(delay);
             self.overload = Some((renditions.index(), now + timeout));
             renditions.switch_at_keyframe(index);
         } else if renditions.next_index() == Some(index) {

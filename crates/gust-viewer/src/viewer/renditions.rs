@@ -238,11 +238,6 @@ impl Renditions {
         });
     }
 
-    /// Returns whether a part with media has been offered for release.
-    pub fn has_released(&self) -> bool {
-        self.released_hash.is_some()
-    }
-
     /// Returns whether a higher rendition is being downloaded beside the playing one.
     pub fn is_overlapping(&self) -> bool {
         self.switch

@@ -20,7 +20,7 @@ use super::pool::{Pool, REJECTION_BACKOFF};
 use super::search::{Links, Search};
 use super::timeline::{HOLE_TIMEOUT, Timeline};
 use super::window::HeldPart;
-use crate::{ViewerEvent, ViewerWarning};
+use crate::{Playback, ViewerEvent, ViewerWarning};
 
 #[derive(Debug)]
 pub(super) struct Supply {
@@ -159,9 +159,11 @@ impl Supply {
         pool: &mut Pool,
         timeline: &mut Timeline,
     ) -> Option<Instant> {
-        let deadline = self
-            .adaptation
-            .enforce_step_down(now.instant, &mut timeline.renditions);
+        // The picture of a player with under a second of buffer would freeze for longer than the gap lasts.
+        let may_wait = timeline.has_released() && timeline.playback() != Playback::Reported;
+        let deadline =
+            self.adaptation
+                .enforce_step_down(now.instant, may_wait, &mut timeline.renditions);
         if self.adaptation.take_reconnect() {
             self.delivery.reconnect_suppliers(now, pool);
         }
