@@ -1,0 +1,13 @@
+# A failed step up stalled a pipe on a steady link
+
+- **Found by:** a model tester, on real processes behind shaped links.
+- **Symptom:** With renditions of 6 and 0.31 Mbit/s, viewers on 0.8 to 1 Mbit/s were live for 79 to 94% of a minute.
+- **Cause:** A step up was cancelled in time, but the source and its hedge had each written over 150 kB to their
+  sockets. That filled the link for 7 s, every relay missed its deadline, and the hedges kept the link full.
+- **Fix:** Such a step up closes the suppliers' connections, as a step down does. After a failure, a rendition of over
+  three times the delivery rate is tried only every four minutes. Eight viewers of eight then had no gap.
+- **Attempts:** Judging the overload by the rate estimate before the step left 76 to 100%: a new connection's estimate
+  was up to 150 times too high. The bytes received during the step now decide. Reconnecting whenever those were few
+  was slightly worse in `renditions.toml`, where relays are the cause, so the link is assumed to carry the playing rendition.
+- **Cost:** A failed step still delays play by about a second, and now takes two handshakes.
+- **Test:** `step_up_that_overloads_the_link_closes_the_connection_with_its_parts`.
