@@ -463,6 +463,27 @@ fn a_file_survives_a_change_of_the_audio_format() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_changed_audio_format_adds_adts_headers() {
+    let [first, second] = ["-t 2 -vn", "-t 2 -vn -ar 48000 -ac 2"]
+        .map(|options| transmux_tags(read_tags(&encode_clip(options))));
+    let fragment = second.last().unwrap().data.clone();
+    let mdat_offset = fragment
+        .windows(4)
+        .position(|kind| kind == b"mdat")
+        .unwrap();
+    let has_signed_samples = |chunks: &[_]| {
+        write_parts(&mut Default::default(), &split_into_parts(chunks))
+            .ends_with(&fragment[mdat_offset..])
+    };
+    assert!(has_signed_samples(&second));
+    assert!(
+        has_signed_samples(&[first, second].concat()),
+        "known issue: the samples are not raw AAC frames"
+    );
+}
+
+#[test]
 fn an_output_that_lacks_media_is_an_error() {
     let chunks =
         ["-t 2 -an", "-t 2"].map(|options| transmux_tags(read_tags(&encode_clip(options))));
