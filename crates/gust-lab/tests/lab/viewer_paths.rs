@@ -45,6 +45,15 @@ sites = ["north", "west", "south"]
 jitter_ms = 5
 "#;
 
+const LOSSY_CONDITIONS: &str = "rtt_ms = [[60, 250, 250], [250, 60, 250], [250, 250, 60]]
+        loss_percent = 1
+        [[events]]
+        at_s = 12
+        kind = 'malicious'
+        target = { count = 5 }
+        behaviours = ['forge', 'alter', 'replay', 'withhold', 'drip', 'drop_control', 'lure']
+        share = 0.5";
+
 fn assert_passes(conditions: &str) {
     for seed in 1..=4 {
         let text = format!("seed = {seed}{BASE_SCENARIO}{conditions}");
@@ -70,14 +79,18 @@ fn viewers_stay_live_on_links_of_one_and_a_half_times_the_rate() {
 
 #[test]
 fn viewers_stay_live_on_long_lossy_paths() {
-    assert_passes(
-        "rtt_ms = [[60, 250, 250], [250, 60, 250], [250, 250, 60]]
-        loss_percent = 1
-        [[events]]
-        at_s = 12
-        kind = 'malicious'
-        target = { count = 5 }
-        behaviours = ['forge', 'alter', 'replay', 'withhold', 'drip', 'drop_control', 'lure']
-        share = 0.5",
-    );
+    assert_passes(LOSSY_CONDITIONS);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_withholding_homes_on_long_lossy_paths_stall_viewers() {
+    for seed in 8000..8400 {
+        let text = format!("seed = {seed}{BASE_SCENARIO}{LOSSY_CONDITIONS}");
+        let report = simulate_scenario(&text, &SimulatorOptions::default()).unwrap();
+        assert!(
+            report.figures.live_share.unwrap() >= 0.999,
+            "known issue: {report}"
+        );
+    }
 }

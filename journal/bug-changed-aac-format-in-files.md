@@ -1,0 +1,10 @@
+# A changed AAC format puts ADTS headers into MP4 samples (no fix)
+
+- **Found by:** A model that compared the output with the specifications.
+- **Symptom:** After the sample rate or channels change, the fragmented MP4 of `gust watch` and `gust verify` is outside
+  ISO/IEC 14496-14. ffmpeg decodes all of it. HLS, the browser player and `gust export` conform.
+- **Attempt:** A file with a second sample entry, selected by `sample_description_index` in `tfhd`, is what the
+  specification asks for. ffmpeg 5.1 ignored the index, and failed on all 48 frames after the change. It also ignores a
+  second `moov`, and does not play a second track.
+- **Why no fix:** Each conforming form loses the audio in the players that these outputs are for, and a pipe cannot rewrite
+  its header at all.
