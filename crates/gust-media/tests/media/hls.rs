@@ -301,12 +301,15 @@ async fn a_rewind_serves_its_unrequested_segments_again_as_far_as_they_are_vouch
         .iter()
         .for_each(|play| reference.push_play(play).unwrap());
     reference.end_stream();
-    for unvouched_count in [0, 1] {
+    for (unvouched_count, is_ended) in [(0, false), (1, false), (0, true), (1, true)] {
         let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
         plays
             .iter()
             .for_each(|play| gateway.push_play(play).unwrap());
         assert!(fetch_segment(address, 0).await.is_some());
+        if is_ended {
+            gateway.end_stream();
+        }
         let first_sequence = gateway.withhold_segments(channel, 2).unwrap();
         gateway.remove_revoked(channel, 2);
         gateway.discard_segments();

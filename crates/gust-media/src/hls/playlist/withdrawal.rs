@@ -20,8 +20,10 @@ impl SegmentInfo {
     }
 
     fn is_revoked(&self, channel: ChannelId, floor: u64) -> bool {
-        self.key
-            .is_some_and(|(signer, serial)| signer == channel && serial < floor)
+        !self.links.is_empty()
+            && self
+                .key
+                .is_some_and(|(signer, serial)| signer == channel && serial < floor)
     }
 }
 
@@ -91,6 +93,7 @@ impl Playlist {
         let number = first.number;
         self.segments.retain(|(info, _)| info.number < number);
         self.open_data.clear();
+        self.is_ended = false;
         let last = self
             .segments
             .back()
