@@ -1,6 +1,6 @@
 //! Submission of a control record to relays in several failure domains.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,6 +84,8 @@ pub struct Submitter {
     candidates: Vec<Candidate>,
     /// Holds the deny list and, for a denial, the members that synchronized relays have named.
     directory: Directory,
+    /// The relays on the deny lists that were received.
+    listed_relays: BTreeSet<RelayId>,
     last_refusal: Option<SubmitRefusal>,
     bootstrap_count: usize,
     /// Bootstrap relays beyond the required ones have had their time to answer.
@@ -121,6 +123,7 @@ impl Submitter {
             requests,
             required_bootstrap_count: TARGET_BOOTSTRAP_COUNT,
             result: None,
+            listed_relays: BTreeSet::new(),
             last_refusal: None,
             started_at: now.instant,
             next_tick_at: now.instant,
@@ -192,7 +195,38 @@ impl Submitter {
             })
         };
         self.progress().domain_count >= SAVED_DOMAIN_COUNT
-            || !members.is_empty() && members.iter().all(is_held_in_domain)
+            || !members.is_empty()
+                && members.iter().all(is_held_in_domain)
+                && self.directory.domain_count() + self.count_expelled_domains()
+                    >= SAVED_DOMAIN_COUNT
+    }
+
+    /// Returns how many domains denials can have removed. A domain that is missing for another reason,
+    /// as during a change of authority, is still required.
+    fn count_expelled_domains(&self) -> usize {
+        let candidates = self.candidates.iter().zip(self.requests.iter());
+        let known: BTreeMap<_, _> = candidates
+            .filter_map(|(candidate, entry)| {
+                candidate
+                    .relay
+                    .or(entry.contact().id)
+                    .zip(candidate.domain.as_ref())
+            })
+            .collect();
+        let is_remaining = |domain| {
+            self.directory
+                .order()
+                .iter()
+                .any(|member| member.domain() == domain)
+        };
+        let expelled = known
+            .iter()
+            .filter(|&(&relay, &domain)| self.directory.is_denied(relay) && !is_remaining(domain));
+        let unknown = self
+            .listed_relays
+            .iter()
+            .filter(|&relay| self.directory.is_denied(*relay) && !known.contains_key(relay));
+        count_domains(expelled.map(|(_, &domain)| domain)) + unknown.count()
     }
 
     fn count_missing_bootstrap_relays(&self) -> usize {
@@ -232,7 +266,13 @@ impl Submitter {
             }
             Message::Control(ControlMessage::Records(records)) => {
                 let result = records.iter().try_for_each(|record| match record {
-                    ControlRecord::Denial(denial) => self.directory.apply_denial(denial).map(drop),
+                    ControlRecord::Denial(denial) => {
+                        self.directory.apply_denial(denial).map(|_| {
+                            let relay = denial.subject.into();
+                            self.listed_relays
+                                .extend(self.directory.is_denied(relay).then_some(relay));
+                        })
+                    }
                     _ => Ok(()),
                 });
                 if result.is_err() {

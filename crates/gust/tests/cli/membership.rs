@@ -55,8 +55,7 @@ fn a_denial_overrides_a_record_from_a_fast_clock_or_fails() {
 
 #[test]
 fn an_unconfirmed_denial_is_in_the_ledger() {
-    let cluster = Cluster::start(3, 3);
-    cluster.kill_relay(2);
+    let cluster = Cluster::start(2, 2);
     let deny = format!("network deny {} {AUTHORITY} {NETWORK}", cluster.channel);
     assert_failure(run_command(&cluster, &deny), 1, "failure domains");
     assert_eq!(count_entries(&cluster, AUTHORITY)[2], 1);
@@ -262,6 +261,15 @@ fn a_record_query_succeeds_if_every_connection_takes_over_three_seconds() {
         let records = gust_net::client::query_membership(&network).await.unwrap();
         assert!(!records.is_empty());
     });
+}
+
+#[test]
+fn a_denial_fails_if_a_domain_is_missing_that_no_denial_removed() {
+    let cluster = Cluster::start(4, 2);
+    for subject in [&cluster.channel, &cluster.relays[3].id] {
+        let deny = format!("network deny {subject} {AUTHORITY} {NETWORK}");
+        assert_failure(run_command(&cluster, &deny), 1, "failure domains");
+    }
 }
 
 #[test]
