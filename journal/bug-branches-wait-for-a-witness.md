@@ -26,3 +26,6 @@ Simulated, one run for each seed:
 | The same: work over its bound | 1.04, 1.09, 1.25, 0.91 | 1.04, 1.09, 1.25, 0.87 |
 | `partition`: recovery, overhead | 1.4 s, 1.655 | 1.5 s, 1.657 |
 | `forks`: overhead | 2.827 | 2.845 |
+
+On real processes, 15 relays on two shared cores with 240 viewers were live again 3 s after a pause of 10 s, before and
+after (one run each). With the stricter check, none of 400 generated fault scenarios violated P3.

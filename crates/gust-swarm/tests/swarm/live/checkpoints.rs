@@ -302,3 +302,23 @@ fn gossip_is_passed_on_at_a_bounded_rate() {
         channels.len()
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_homes_that_drop_every_offer_hide_a_fork() {
+    for relay_count in [12, 100] {
+        let mut network = TestNetwork::new(relay_count as u64);
+        network.dropping_witnesses.extend(0..5);
+        let mut encoders = [0, 1].map(|variant| network.add_encoder([], variant));
+        for _ in 0..125 {
+            for (encoder, rank) in encoders.iter_mut().zip(relay_count - 2..) {
+                let header = encoder.sign_part(network.now).header;
+                if is_checkpoint(&header) {
+                    show_header(&mut network, rank, &header);
+                }
+            }
+            network.run_for(Duration::from_millis(200));
+        }
+        assert_eq!(network.count_compromised(), relay_count, "known issue");
+    }
+}

@@ -14,8 +14,9 @@ use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelaySettings};
 use gust_testnet::{Dial, Endpoint, NetworkModel, Packet, VirtualNetwork};
 use gust_wire::{
-    Admission, CloseReason, ConnectionId, Contact, IngestMessage, Input, Instant, LiveMessage,
-    Message, Network, Node, Now, ReferralReason, Start, Subscription, SubscriptionMode,
+    Admission, CheckpointMessage, CloseReason, ConnectionId, Contact, IngestMessage, Input,
+    Instant, LiveMessage, Message, Network, Node, Now, ReferralReason, Start, Subscription,
+    SubscriptionMode,
 };
 
 pub const FIRST_SEQUENCE: u64 = 1_800_000_000;
@@ -46,6 +47,8 @@ pub struct TestNetwork {
     pub is_reachable: Reachability,
     /// Relays that process nothing.
     pub paused: BTreeSet<usize>,
+    /// Ranks that acknowledge every offered header and drop it.
+    pub dropping_witnesses: BTreeSet<usize>,
     stores: Vec<MemoryStore>,
     /// The parts that each publisher link supplies on request.
     announced: BTreeMap<(Client, Position), Part>,
@@ -101,6 +104,7 @@ impl TestNetwork {
             relays: relays.collect(),
             filters: BTreeMap::new(),
             is_reachable: |_, _| true,
+            dropping_witnesses: BTreeSet::new(),
             paused: BTreeSet::new(),
             stores: members.iter().map(|_| MemoryStore::new(1 << 40)).collect(),
             announced: BTreeMap::new(),
@@ -405,6 +409,14 @@ impl NetworkModel for TestNetwork {
     }
 
     fn route_packet(&mut self, packet: &mut Packet) -> Option<Instant> {
+        if self.dropping_witnesses.contains(&packet.target)
+            && let Input::Message {
+                message: Message::Checkpoint(CheckpointMessage::Offer(entries)),
+                ..
+            } = &mut packet.input
+        {
+            entries.clear();
+        }
         let extra_delay = match (self.filters.get(&packet.sender.0), &mut packet.input) {
             (
                 Some(filter),
