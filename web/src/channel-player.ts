@@ -269,6 +269,8 @@ export class ChannelPlayer implements Player {
       case "rejected":
         this.#notes.rejectedCount = (this.#notes.rejectedCount ?? 0) + 1;
         return;
+      case "raidWithdrawn":
+        return this.answerRaid(false);
       case "raid":
         this.#notes.raidChannel = event.channel;
         // A viewer who has paused or rewound has not reached the raid, and chooses.

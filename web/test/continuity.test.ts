@@ -45,6 +45,25 @@ describeSuite("continuity", () => {
     await assertNoSkip(fixture, startMs);
   });
 
+  testPlayer("resumes a replay that was paused near the live edge", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    await openLink((await cluster.startBroadcast()).link);
+    await player.waitForFrames({ count: 5 * FRAME_RATE });
+    await player.page.evaluate(() => {
+      const element = document.querySelector("gust-player")!;
+      element.seekTo(element.status.timeline!.current - 1);
+    });
+    const { index, unixMs } = await player.waitForFrames({
+      state: "rewind",
+      count: 6 * FRAME_RATE,
+    });
+    await player.page.keyboard.press("k");
+    await sleep(30_000);
+    await player.page.keyboard.press("k");
+    await player.waitForIndex(index + 20 * FRAME_RATE);
+    await assertNoSkip(fixture, unixMs);
+  });
+
   // The read-ahead of the shorter rewind holds video that is not yet vouched for.
   for (const seconds of [8, 30])
     testPlayer(`plays on ${seconds} s behind a revocation`, async (fixture) => {

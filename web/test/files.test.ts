@@ -1,9 +1,12 @@
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { broadcastClips } from "./support/show";
 import { waitUntil } from "./support/wait";
+
+const MAX_EMPTY_PART_LENGTH = 2500;
 
 describeSuite("files", () => {
   testPlayer("reports an outage of the encoder, and what is not checked", async (fixture) => {
@@ -70,17 +73,61 @@ describeSuite("files", () => {
     await publisher.stop("SIGINT");
     await fetchShow(fixture, link);
     await fixture.openLink(link);
-    await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
-    await waitUntil("the stored revocation", () =>
-      player.page.evaluate(() => Object.keys(localStorage).some((key) => key.includes("records"))),
-    );
+    await revokeKeys(fixture);
     await player.page.evaluate(() => (location.hash = ""));
     await player.waitForState("idle");
     await openFile(fixture, "show.gust");
     await player.waitForReason("invalid_file", "Not verified");
     assert.match(await player.page.innerText("#overlay-cause"), /revoked/);
   });
+
+  testPlayer(
+    "plays a killed publisher's recording without its revoked last segment",
+    async (fixture) => {
+      const { cluster, player } = fixture;
+      await cluster.generateIdentity();
+      const clip = await cluster.encodeClip({ seconds: 6 });
+      const { link, publisher, rtmpUrl } = await cluster.startPublisher(
+        "--identity identity.key --record show.gust",
+      );
+      await cluster.startEncoder(clip, rtmpUrl).exited;
+      await publisher.waitForLog(/encoder disconnected/);
+      await publisher.stop("SIGKILL");
+      const file = path.join(cluster.directory, "show.gust");
+      await writeFile(file, truncateInLastSegment(await readFile(file)));
+      await fixture.openLink(link);
+      await revokeKeys(fixture);
+      await player.waitForState("revoked");
+      await player.page.evaluate(() => (location.hash = ""));
+      await player.waitForState("idle");
+      await openFile(fixture, "show.gust");
+      await player.waitForState("file");
+    },
+  );
 });
+
+/** Revokes the keys of the channel that the page watches, and waits until the browser has stored that. */
+async function revokeKeys({ cluster, player }: Fixture): Promise<void> {
+  await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
+  await waitUntil("the stored revocation", () =>
+    player.page.evaluate(() => Object.keys(localStorage).some((key) => key.includes("records"))),
+  );
+}
+
+/** Cuts `recording` inside its last segment with video, which then has no vouch. */
+function truncateInLastSegment(recording: Buffer): Buffer {
+  const entries = [];
+  // docs/storage-formats.md specifies the entries. Seals and vouches separate the segments.
+  for (let offset = 9; offset + 4 < recording.length;) {
+    const length = recording.readUInt32LE(offset);
+    entries.push({ isPart: recording[offset + 4] === 0, length, end: (offset += 4 + length) });
+  }
+  const innerPart = entries.findLast(
+    ({ isPart, length }, index, all) =>
+      isPart && length > MAX_EMPTY_PART_LENGTH && all[index - 1]?.isPart && all[index + 1]?.isPart,
+  );
+  return recording.subarray(0, innerPart!.end);
+}
 
 /** Saves an ended show as `show.gust`, and leaves the page idle. */
 async function fetchShow({ cluster, player, openLink }: Fixture, link: string): Promise<void> {

@@ -52,7 +52,7 @@ pub enum Playback {
     /// preceding part. The viewer models that buffer, and skips ahead when it is too far behind.
     Paced,
     /// A player that seeks by itself and calls [`crate::Viewer::handle_displayed`]. The viewer
-    /// skips ahead when delivery is too far behind.
+    /// skips ahead when delivery is too far behind, unless the session started with a rewind.
     Reported,
 }
 

@@ -58,6 +58,8 @@ pub struct BrowserViewer {
     /// The viewer forgets the range for a round trip at each seek.
     range: Option<Range>,
     rendition: Option<PlayedRendition>,
+    /// The key that signed the last raid, whose offer outlasts a seek.
+    raid_serial: Option<u64>,
     is_video: bool,
     is_audio_removed: bool,
     outputs: VecDeque<Output>,
@@ -109,6 +111,7 @@ impl BrowserViewer {
             show_search: None,
             range: None,
             rendition: None,
+            raid_serial: None,
             is_video: true,
             is_audio_removed: false,
             outputs: VecDeque::new(),
@@ -354,7 +357,9 @@ impl BrowserViewer {
                 });
                 self.outputs.push_back(Output::Flush { reason });
             }
+            ViewerEvent::State(ViewerState::Compromised) => self.withdraw_raid(u64::MAX),
             ViewerEvent::Revocation(record) => {
+                self.withdraw_raid(record.version());
                 record_store::save_record(self.link.channel, &record)
             }
             ViewerEvent::Conflict(proof) => {
@@ -366,9 +371,12 @@ impl BrowserViewer {
             ViewerEvent::Rejected { reason, .. } => self.outputs.push_back(Output::Rejected {
                 reason: reason.to_string(),
             }),
-            ViewerEvent::Raid { target } => self.outputs.push_back(Output::Raid {
-                channel: target.to_string(),
-            }),
+            ViewerEvent::Raid { target } => {
+                self.raid_serial = self.viewer.get_raid_serial();
+                self.outputs.push_back(Output::Raid {
+                    channel: target.to_string(),
+                })
+            }
             ViewerEvent::Header(header) if header.length > 0 => {
                 self.media.handle_header(header.capture_time_ms)
             }
@@ -376,6 +384,13 @@ impl BrowserViewer {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Withdraws the last raid if its key is below `floor`.
+    fn withdraw_raid(&mut self, floor: u64) {
+        if self.raid_serial.take_if(|serial| *serial < floor).is_some() {
+            self.outputs.push_back(Output::RaidWithdrawn);
+        }
     }
 
     fn handle_play(&mut self, play: &Play) -> Result<(), Rejection> {

@@ -40,6 +40,8 @@ pub enum Output {
     Rejected { reason: String },
     /// The streamer sends viewers to this channel.
     Raid { channel: String },
+    /// The key that signed the last raid is revoked or compromised.
+    RaidWithdrawn,
 }
 
 /// One `moof` and `mdat`, on a timeline without holes.

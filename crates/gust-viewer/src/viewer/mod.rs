@@ -203,6 +203,12 @@ impl Viewer {
             .map_or(ViewerState::Starting, |session| session.liveness().state())
     }
 
+    /// Returns the serial of the key that signed the session's latest raid. An application that lets its user
+    /// decide must withdraw the offer when that key is revoked.
+    pub fn get_raid_serial(&self) -> Option<u64> {
+        self.session.as_ref()?.raids().get_serial()
+    }
+
     /// Returns the streamer's own name and title for the channel.
     pub fn profile(&self) -> ChannelProfile {
         (self.session.as_ref()).map_or_else(ChannelProfile::default, |session| {

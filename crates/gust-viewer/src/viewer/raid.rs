@@ -148,6 +148,10 @@ impl Raids {
         self.current.as_ref()?.report_at
     }
 
+    pub fn get_serial(&self) -> Option<u64> {
+        Some(self.current.as_ref()?.notice.serial())
+    }
+
     /// Returns whether the records of `target` have arrived, if a raid to it is prepared.
     pub fn find_preparation(&self, now: Instant, target: ChannelId, pool: &Pool) -> Option<bool> {
         let raid = self

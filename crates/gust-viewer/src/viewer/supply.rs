@@ -160,7 +160,8 @@ impl Supply {
         timeline: &mut Timeline,
     ) -> Option<Instant> {
         // The picture of a player with under a second of buffer would freeze for longer than the gap lasts.
-        let may_wait = timeline.has_released() && timeline.playback() != Playback::Reported;
+        let may_wait = timeline.has_released()
+            && (timeline.playback() != Playback::Reported || timeline.is_lossless());
         let deadline =
             self.adaptation
                 .enforce_step_down(now.instant, may_wait, &mut timeline.renditions);

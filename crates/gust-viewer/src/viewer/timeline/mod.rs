@@ -92,6 +92,8 @@ pub(super) struct Timeline {
     /// The earlier ones of parts that may not be displayed yet, each with the capture time at which it changed.
     key_changes: Vec<(u64, i64)>,
     is_rewinding: bool,
+    /// A player that seeks by itself chose the start, so nothing is skipped even after it has been live.
+    is_replay: bool,
     /// The application named the first sequence.
     has_explicit_start: bool,
 }
@@ -125,6 +127,7 @@ impl Timeline {
             last_serial: None,
             key_changes: Vec::new(),
             is_rewinding: start != StartAt::Live,
+            is_replay: start != StartAt::Live && playback == Playback::Reported,
             has_explicit_start: first.is_some(),
             pace: Pace::default(),
             renditions: Box::new(Renditions::new(
@@ -704,6 +707,7 @@ impl Timeline {
                     .is_some_and(|head| head.header.flags.is_end)
         };
         self.is_rewinding
+            || self.is_replay
             || self.playback == Playback::Lossless
             || self.playback == Playback::Streamed && is_streamed_whole()
     }
