@@ -11,6 +11,8 @@
 - **Rejected, by reasoning:** Longer lanes take 1.5 s for each silent rank, and never reach the holder of an earlier
   header. Gossip at one silent home would run for 41% of channels with a tenth of the roster dead. Gossip only at five
   would let one malicious home or contact suppress it.
+- **Failed attempt:** Headers were first kept for new neighbours for a minute. A model tester, part `trust-fixes`, noted that
+  two sides can join later (`branches_meet_when_two_sides_without_witnesses_join_minutes_later`).
 - **Cost:** Up to about 16 more links and 50 signature checks a second on each relay, which one malicious relay can also
   cause. One new `gust.3` message. A 0.5.0 relay compares a gossiped header and does not pass it on.
 - **Test:** `branches_meet_during_a_partition_without_witnesses`. Six tests of `substitutes.rs` have 0.4.0's assertions

@@ -18,6 +18,9 @@ const HEADER_RATE: u64 = 50;
 const MAX_ENTRY_COUNT: usize = MAX_OFFER_LENGTH;
 /// Covers the overlay's search for neighbours on a small side of a partition.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
+/// A header is kept longer until it has this age, the default retention, since two sides may join at any time.
+/// Its own age counts, so it cannot circulate for ever.
+const MAX_HEADER_AGE_SECONDS: u64 = 7200;
 /// Current headers of one channel in [`CHANNEL_PERIOD`]. As many old ones pass, so replays displace no current one.
 const MAX_CHANNEL_ENTRY_COUNT: usize = 8;
 const CHANNEL_PERIOD: Duration = Duration::from_secs(CHECKPOINT_INTERVAL);
@@ -78,8 +81,11 @@ impl Gossip {
     /// Queues the headers that each neighbour has not been offered.
     pub fn queue_headers(&mut self, environment: &Environment, routes: &mut Routes) {
         let now = environment.now.instant;
-        self.entries
-            .retain(|entry| now - entry.added_at < ENTRY_LIFETIME);
+        self.entries.retain(|entry| {
+            let age_seconds =
+                (environment.now.unix_ms / 1000).abs_diff(entry.header.position.sequence);
+            now - entry.added_at < ENTRY_LIFETIME || age_seconds < MAX_HEADER_AGE_SECONDS
+        });
         let removed_count = self.added_count - self.entries.len();
         self.cursors.retain(|_, cursor| *cursor > removed_count);
         if self.entries.is_empty() || environment.budgets.is_late(now) {

@@ -306,3 +306,19 @@ fn branches_meet_during_a_partition_without_witnesses() {
     let proof_count = count_proofs_in_partition(64, |from, to| (from < 56) == (to < 56));
     assert_eq!(proof_count, 8);
 }
+
+#[test]
+fn branches_meet_when_two_sides_without_witnesses_join_minutes_later() {
+    let mut network = TestNetwork::new(26);
+    let rivals = sign_rivals(&mut network);
+    network.paused.extend(0..20);
+    network.is_reachable = |from, to| (from < 23) == (to < 23);
+    network.run_for(MEETING_DEADLINE);
+    show_header(&mut network, 22, &rivals[0]);
+    show_header(&mut network, 23, &rivals[1]);
+    network.run_for(Duration::from_secs(120));
+    assert_eq!(network.count_compromised(), 0);
+    network.heal_partition();
+    network.run_for(3 * MEETING_DEADLINE);
+    assert_eq!(network.count_compromised(), 6);
+}
