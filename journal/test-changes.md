@@ -314,3 +314,37 @@ Each went back to its author.
 |---|---|
 | `default-fetch-skips-overlapped-broadcast` | The old one required exit 0 for an unvouched branch of a fork, against the documented exit 3. The new one requires exit 3, vouches, and makes the original check. It shows the bug on 0.5.0 and passes with the fix |
 | `damaged-shards-are-never-repaired`, without its wait for a release | **Looser**: it killed two of five plain copies, so it needed no shard. A copy that kills every relay with plain copies passes too (real processes, one run) |
+
+## From `d7cb280` to `f8a5ca8`
+
+Reviewed by a model that did not write the change. It read the differences and the journal, and ran no test.
+
+### Looser without need
+
+| Change | What is lost | Correction requested |
+|---|---|---|
+| New limit: after a partition of 30 minutes, a fetch ignores the far side | The fetch failed with the true reason; it can now omit saved video and exit 0. Leases introduced this wrong answer to remove a failure | Fix it or undo the leases. Until then it is a known issue, and needs an expected failure |
+| Three `auto-rendition-*` scripts deleted | Bounds on shaped links: 90% and 95% live, and 72 s of video in 90 s. The new HLS tests limit no link, and the step-up test delays parts without filling one. Only the rewind's test limits the rate | Restore the other two bounds, in scripts or in the simulator |
+| `late-raid-misses-target` deleted | The exit of a viewer whose target has already ended. The new test checks only the first sequence | Test an ended target |
+| The known issue of imported denials deleted | It remains at the first replacement on a network of 0.4.0. `--unlisted` could decide there too | Require that decision, or list the issue |
+| The limit of five copies now includes relays that are over two thirds full | The behaviour is old, but the argument for the limit covers only the first seconds. Further copies are now evictable | Show that the threshold is needed, or list the issue |
+
+### Looser, and accepted
+
+| Change | Reason |
+|---|---|
+| Expected failures for three withholding homes with two crashes, and for a thief's variants, now assert what holds | Three colluders can sign every receipt, and a thief's messages equal the streamer's. The faults are the same |
+| The expected failure for a lower bitrate now uses containers, not opaque bytes | Two opaque sources write the same bytes at the same times. The limit is documented |
+| Relays answer `List` in `fork_between_source_and_standby_…` | A file viewer must ask the archive before an unlinked broadcast. Assertions and deadline are the same |
+| An explicit range exits 0 without up to four final segments, and names them | A client cannot tell an unsaved tail from one that lost every copy |
+| `offline` for a streamer that is cut off with under three domains, unauthenticated handshake priority, HLS segments without keyframes and the browser's step down are limits | The rest of each issue is fixed, and the journal argues or measures the remainder |
+| `paused` only after 0.5 s; P1 allows vouched parts; the viewer's clock and connection count | The first removes false reasons. The others repeat what other documents said |
+| One copy of upload only "without faults" | The excess remains a known issue with an expected failure |
+
+### As strict, or stricter
+
+- Stricter: P3 without homes and six tests in `substitutes.rs`, P4 without the revoked key's excuse, the lab's confirmed fetch,
+  `control-links` with every property, and the FLV fuzz target.
+- Expected failures that became tests with the same or tighter bounds: the step down, joined pictures, the slow uplink, and branches
+  without witnesses. That of two encoders now scripts the homes' answers, and a test on real processes covers them.
+- As strict: the `LaggingTrack` warning, the unmarked shard of an earlier run, scripted listings, and new fields of test doubles.
