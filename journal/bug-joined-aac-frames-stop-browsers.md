@@ -9,3 +9,5 @@
 - **Cost:** Every audio frame is parsed. Other object types, which browsers cannot play anyway, and frames of 960 samples
   are not split, and keep the warning. HE-AAC was not tested, for lack of an encoder.
 - **Test:** `several_raw_aac_frames_in_one_message_are_all_carried`.
+- **In Chromium:** Two frames in each message played both before and after the fix (one run each), so the stop itself was
+  not reproduced.

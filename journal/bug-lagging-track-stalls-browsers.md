@@ -9,3 +9,5 @@
 - **Cost:** The stream is as late as its later track, and is signed with that age. From about 4.5 s on, viewers therefore
   report `stalled`.
 - **Test:** `a_track_that_is_sent_3_s_late_plays_beside_the_other`.
+- **In Chromium:** With video 3 s late, a viewer who was there from the start stalled for 0.3 s while the tracks were
+  aligned, against 5.1 s before (real processes, one run each).

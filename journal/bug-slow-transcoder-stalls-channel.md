@@ -10,4 +10,5 @@
   continue at the end of a connection.
 - **Cost:** A track that stays slow is awaited for 1.5 s every 10 s, as a stopped one was.
 - **Test:** `a_track_at_half_of_real_speed_is_left_out`, `stale_input_that_trickles_in_causes_one_warning`, and the script
-  of the report. The end of a connection has no test.
+  of the report. For the end of a connection,
+  `a_transcoder_that_never_finishes_holds_back_no_chunk`.

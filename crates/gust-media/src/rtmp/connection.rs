@@ -233,3 +233,46 @@ impl Connection {
         let _ = self.events.send(event).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transmux::Tag;
+
+    #[tokio::test]
+    async fn a_transcoder_that_never_finishes_holds_back_no_chunk() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let config = IngestConfig {
+            stream_key: String::new(),
+            fragment_duration: Duration::from_millis(200),
+            transcoded_heights: vec![32],
+            rendition_timeout: Duration::from_millis(100),
+        };
+        let (sender, mut events) = mpsc::channel(100);
+        let mut connection = Connection::new(
+            TcpStream::connect(address).await.unwrap(),
+            address,
+            &config,
+            sender,
+        );
+        connection.drain_timeout = Duration::MAX;
+        let _process = connection.transcoders.clone_output_sender();
+        let arguments = "-v error -f lavfi -i testsrc2=s=64x64:d=2 -c:v libx264 -f flv -";
+        let output = std::process::Command::new("ffmpeg")
+            .args(arguments.split(' '))
+            .output()
+            .unwrap();
+        let mut tags = bytes::Bytes::from(output.stdout).slice(13..);
+        while let Some(tag) = Tag::take_from(&mut tags) {
+            connection.transmuxer.push_tag(tag, Instant::now()).unwrap();
+        }
+        while connection.transmuxer.poll_source_picture().is_some() {}
+        let receive_chunk =
+            async { while !matches!(events.recv().await, Some(IngestEvent::Chunk(..))) {} };
+        tokio::select! {
+            () = connection.drain_transcoders() => panic!("the transcoder has not exited"),
+            result = timeout(Duration::from_secs(30), receive_chunk) => result.unwrap(),
+        }
+    }
+}

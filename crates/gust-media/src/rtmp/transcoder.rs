@@ -196,3 +196,11 @@ async fn run_process(
         ))),
     }
 }
+
+#[cfg(test)]
+impl Transcoders {
+    /// Returns a sender that stands for a process which neither answers nor exits.
+    pub fn clone_output_sender(&self) -> Option<mpsc::Sender<TranscoderOutput>> {
+        self.output_sender.clone()
+    }
+}

@@ -47,15 +47,6 @@ pub fn measure_stream(encoder: &mut Encoder, seconds: u64) -> (u64, f64) {
     )
 }
 
-#[track_caller]
-fn assert_substitute_follows_one_turn_each(encoder: &Encoder) {
-    let homes = encoder.list_push_homes();
-    assert!(
-        homes.is_sorted_by(|a, b| a < b) && homes.last() == Some(&5),
-        "{homes:?}"
-    );
-}
-
 #[test]
 fn a_healthy_stream_is_uploaded_once() {
     let mut encoder = start_on_narrow_uplink();
@@ -128,7 +119,7 @@ fn a_substitute_gets_the_push_before_a_withholding_home_gets_it_again() {
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..4, Behaviour::Withhold);
     assert!(measure_stream(&mut encoder, 12).0 < 2000);
-    assert_substitute_follows_one_turn_each(&encoder);
+    assert_eq!(encoder.list_push_homes(), [0, 1, 2, 3, 5]);
 }
 
 #[test]
@@ -140,7 +131,7 @@ fn five_homes_that_stop_forwarding_together_cost_under_2_s() {
         latency_ms < 2000 && copy_count < 1.3,
         "{latency_ms} ms, {copy_count} copies"
     );
-    assert_substitute_follows_one_turn_each(&encoder);
+    assert_eq!(encoder.list_push_homes(), [0, 1, 2, 5]);
 }
 
 #[test]
