@@ -118,12 +118,14 @@ fn of_two_encoders_that_start_together_one_signs_however_the_homes_order_their_c
         });
         encoders[1].restart_publisher();
         for _ in 0..200 {
-            let [running, other] = &mut encoders;
-            running.run_for(Duration::from_millis(100));
-            if let Some(part) = running.parts.last() {
-                other.network.insert_part(2, part.clone());
+            let heads = encoders.each_mut().map(|encoder| {
+                encoder.run_for(Duration::from_millis(100));
+                encoder.parts.last().cloned()
+            });
+            for (other, head) in encoders.iter_mut().rev().zip(heads) {
+                head.into_iter()
+                    .for_each(|part| other.network.insert_part(2, part));
             }
-            encoders.reverse();
         }
         let signers = encoders.iter().filter(|encoder| !encoder.parts.is_empty());
         assert_eq!(
