@@ -11,3 +11,5 @@
 - **Test:** `a_track_that_is_sent_3_s_late_plays_beside_the_other`.
 - **In Chromium:** With video 3 s late, a viewer who was there from the start stalled for 0.3 s while the tracks were
   aligned, against 5.1 s before (real processes, one run each).
+- **A bug of the fix:** A model tester saw a transcoder left out, losing 18 of 270 frames, while its input waited for late audio.
+  That time no longer counts against it: `a_transcoder_is_not_late_while_its_input_waits_for_lagging_audio`.

@@ -15,4 +15,6 @@
   clock that is wrong along with the relays' and homes that lack the head has no evidence of a used sequence. Such forks are
   detected.
 - **Test:** `one_of_three_encoders_that_start_together_signs_and_one_of_the_others_takes_over` (real processes),
-  `only_a_current_claim_with_a_key_delays_another_encoder`, and the last three tests of `standby.rs`.
+  `only_a_current_claim_with_a_key_delays_another_encoder`, and the last four tests of `standby.rs`.
+- **A gap in the fix:** A model tester read that the first claim could expire before its encoder's first part arrived. An encoder
+  now waits for the highest index that it was ever given.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use super::flv::TagKind;
 use super::format::TrackFormat;
 use super::picture::Picture;
-use super::timing::MAX_INTERLEAVING_MS;
+use super::timing::{MAX_FRAME_DURATION_MS, MAX_INTERLEAVING_MS};
 use crate::mp4::Sample;
 
 /// Players absorb a smaller lag.
@@ -78,6 +78,14 @@ impl Interleaver {
             .as_ref()
             .filter(|lag| lag.is_steady)
             .map(|lag| lag.kind)
+    }
+
+    /// Returns whether the next picture waits for more audio than lies between two pictures.
+    pub fn is_realigning_video(&self) -> bool {
+        let limit_ms = self.newest_times_ms[TagKind::Audio as usize] + MAX_FRAME_DURATION_MS;
+        self.queues[TagKind::Video as usize]
+            .front()
+            .is_some_and(|frame| frame.time_ms > limit_ms)
     }
 
     pub fn push_frame(&mut self, frame: Frame) {

@@ -64,6 +64,8 @@ pub struct Transmuxer {
     picture_received_at: Option<Instant>,
     timeline: Timeline,
     interleaver: Interleaver,
+    /// The latest time at which all video waited for lagging audio to catch up.
+    video_held_at: Option<Instant>,
     fragmenter: Fragmenter,
     secondary_parsers: BTreeMap<TrackSource, VideoParser>,
     /// Frames of further tracks that precede the first of the main track.
@@ -197,6 +199,11 @@ impl Transmuxer {
             self.push_waiting_pictures();
         }
         self.release_frames(Some(now));
+        // The transcoders get no input meanwhile.
+        let held_at = self.interleaver.is_realigning_video().then_some(now);
+        if let Some(previous_at) = std::mem::replace(&mut self.video_held_at, held_at) {
+            self.excuse_delay(now.saturating_duration_since(previous_at));
+        }
         // The successor of a delayed picture has already arrived.
         if self.interleaver.get_lagging_kind() != Some(TagKind::Audio) {
             self.fragmenter.handle_timeout(now);
@@ -517,5 +524,40 @@ fn get_kind_name(kind: TagKind) -> &'static str {
     match kind {
         TagKind::Audio => "audio",
         TagKind::Video => "video",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transcoder_is_not_late_while_its_input_waits_for_lagging_audio() {
+        let arguments = "-v error -f lavfi -i testsrc2=s=64x64 -f lavfi -i sine -t 9 -c:v libx264 -bf 0 -c:a aac -f flv -";
+        let output = std::process::Command::new("ffmpeg")
+            .args(arguments.split(' '))
+            .output()
+            .unwrap();
+        let mut file = Bytes::from(output.stdout).slice(13..);
+        let mut tags = Vec::from_iter(std::iter::from_fn(|| Tag::take_from(&mut file)));
+        let get_arrival_ms =
+            |tag: &Tag| tag.timestamp_ms + 3000 * u32::from(tag.kind == TagKind::Audio);
+        tags.sort_by_key(get_arrival_ms);
+        let (mut transmuxer, start) = (Transmuxer::new(Duration::from_millis(200)), Instant::now());
+        transmuxer.configure_renditions(&[32], DEFAULT_RENDITION_TIMEOUT);
+        // The transcoder returns each picture once it has been given seven more.
+        let video = tags.iter().filter(|tag| tag.kind == TagKind::Video);
+        let mut outputs = std::iter::repeat_n(None, 6).chain(video.map(Some));
+        for tag in tags.iter().filter(|tag| get_arrival_ms(tag) < 9000) {
+            let now = start + Duration::from_millis(get_arrival_ms(tag).into());
+            transmuxer.push_tag(tag.clone(), now).unwrap();
+            while transmuxer.poll_source_picture().is_some() {
+                if let Some(output) = outputs.next().flatten() {
+                    transmuxer.push_transcoded(32, Ok(output.clone()), now);
+                }
+            }
+        }
+        let warnings = Vec::from_iter(std::iter::from_fn(|| transmuxer.poll_warning()));
+        assert_eq!(warnings, [TransmuxWarning::LaggingTrack("audio")]);
     }
 }

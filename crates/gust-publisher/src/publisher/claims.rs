@@ -29,7 +29,8 @@ pub(super) struct Claims {
 #[derive(Debug, Default)]
 struct Claim {
     next_renewal_at: Instant,
-    /// The index in the home's queue, once it has answered.
+    /// The highest index that the home has answered. An older claim expires once its encoder has started,
+    /// possibly before its first part arrives.
     index: Option<u8>,
 }
 
@@ -58,7 +59,7 @@ impl Claims {
 
     pub fn handle_answer(&mut self, connection: ConnectionId, index: u8) {
         if let Some(claim) = self.claims.get_mut(&connection) {
-            claim.index = Some(index);
+            claim.index = claim.index.max(Some(index));
         }
     }
 

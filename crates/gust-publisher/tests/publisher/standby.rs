@@ -158,3 +158,19 @@ fn a_standby_claims_nothing_that_would_delay_a_restart_of_the_primary() {
     standby.run_for(Duration::from_secs(2));
     assert!(standby.network.sent_messages.contains(&claim));
 }
+
+#[test]
+fn an_encoder_waits_its_turn_although_the_older_claim_expires_before_a_head_appears() {
+    let mut encoder = Encoder::start();
+    for (older_claim_count, expected) in [
+        (1, PublisherPhase::Starting),
+        (0, PublisherPhase::Starting),
+        (0, PublisherPhase::Live),
+    ] {
+        for relay in &mut encoder.network.relays {
+            relay.older_claim_count = older_claim_count;
+        }
+        encoder.stream_for(2);
+        assert_eq!(encoder.publisher.status().phase, expected);
+    }
+}
