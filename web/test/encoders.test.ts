@@ -64,7 +64,8 @@ async function playStream({ cluster, player, openLink }: Fixture, options: strin
   cluster.startEncoder(clip, `${NO_INTERLEAVING} ${rtmpUrl}`);
   const first = await player.waitForFrames({ count: 1, startMs: 0 });
   await player.waitForIndex(LAST_FRAME_INDEX);
-  const { states, notices } = await player.readRecording();
+  const { states, notices, holeTimes } = await player.readRecording();
+  assert.deepEqual(holeTimes, []);
   assert.deepEqual(
     notices.filter(({ text }) => !CATCH_UP_NOTICE.test(text)),
     [],

@@ -38,6 +38,19 @@ describeSuite("playback", () => {
     },
   );
 
+  // `waitForFrames` also counts the frames that a busy browser drops.
+  testInBothBrowsers("presents consecutive frames", async ({ cluster, player, openLink }) => {
+    await openLink((await cluster.startBroadcast()).link);
+    await waitUntil("a second of frames that each follow their predecessor", async () => {
+      const { frames } = await player.readRecording();
+      const consecutive = frames.filter(
+        ({ index, state }, position) =>
+          state === "live" && frames[position - 1]?.index === index - 1,
+      );
+      return consecutive.length >= FRAME_RATE;
+    });
+  });
+
   testPlayer(
     "joins at the live edge when the last keyframe is older than 5 s",
     async ({ cluster, player, openLink }) => {
@@ -74,7 +87,7 @@ describeSuite("playback", () => {
       replaceEncoder(clips[1], "SIGKILL");
       await player.page.getByText("Audio only").waitFor();
       await sleep(6000);
-      await player.waitForState("live");
+      assert.equal((await player.readStatus()).state, "live");
       replaceEncoder(clips[2], "SIGKILL");
       await player.waitForFrames({ clipId: 4 });
       await player.assertFramesInOrder();
@@ -169,7 +182,13 @@ describeSuite("playback", () => {
         others.every((other) => other < 4),
         JSON.stringify(notices),
       );
-      assert.ok((await player.readStatus()).gapCount! >= notices.length);
+      await waitUntil("one notice for each counted gap", () =>
+        player.page.evaluate(
+          () =>
+            document.querySelector("gust-player")!.status.gapCount ===
+            window.recording.notices.length,
+        ),
+      );
       assert.ok(
         after.index > before.index + (seconds - 2) * FRAME_RATE,
         `${before.index} to ${after.index}`,

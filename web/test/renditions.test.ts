@@ -11,6 +11,7 @@ describeSuite("renditions", () => {
     const { player, openLink } = fixture;
     await openLink(await startRenditions(fixture));
     await player.waitForFrames();
+    const startMs = Date.now();
     for (const [name, width] of [
       ["90p", 160],
       ["360p", 640],
@@ -20,6 +21,8 @@ describeSuite("renditions", () => {
       await waitForWidth(fixture, width);
       await player.waitForFrames();
     }
+    const { states } = await player.readRecording();
+    assert.ok(states.every(({ unixMs }) => unixMs < startMs));
     await player.assertFramesInOrder();
     assert.deepEqual(player.warnings, []);
     // Without a sound device, Firefox plays no stream that has only audio.

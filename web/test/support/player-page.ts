@@ -37,6 +37,8 @@ declare global {
       /** When each click and key press reached the page. */
       inputTimes: number[];
       underrunTimes: number[];
+      /** The media times at which the buffer has had a hole. They do not depend on the machine's speed. */
+      holeTimes: number[];
     };
   }
 }
@@ -190,11 +192,18 @@ export class PlayerPage {
 
 /** Runs in the page. */
 function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
-  window.recording = { frames: [], states: [], notices: [], inputTimes: [], underrunTimes: [] };
+  window.recording = {
+    frames: [],
+    states: [],
+    notices: [],
+    inputTimes: [],
+    underrunTimes: [],
+    holeTimes: [],
+  };
   for (const type of ["click", "keydown"])
     addEventListener(type, () => window.recording.inputTimes.push(Date.now()), true);
   void new Promise((resolve) => addEventListener("DOMContentLoaded", resolve)).then(async () => {
-    const { frames, states, notices, underrunTimes } = window.recording;
+    const { frames, states, notices, underrunTimes, holeTimes } = window.recording;
     const player = document.querySelector("gust-player");
     if (!player?.shadowRoot) return;
     const video = player.shadowRoot.querySelector("video")!;
@@ -206,6 +215,9 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
     setInterval(() => {
       if (states.length > 0) states.at(-1)!.confirmedMs = previousMs;
       previousMs = Date.now();
+      const { buffered } = video;
+      if (buffered.length > 1 && !holeTimes.includes(buffered.end(0)))
+        holeTimes.push(buffered.end(0));
     }, 50);
     new MutationObserver((mutations) => {
       for (const { textContent } of mutations.flatMap(({ addedNodes }) => [...addedNodes]))
