@@ -80,6 +80,20 @@ impl HlsGateway {
 
     /// Returns whether a rewind must wait for its players to request more segments.
     pub fn is_full(&self) -> bool {
+        self.is_awaiting_players(Playlist::is_full)
+    }
+
+    /// Returns whether a rewind lists a segment that no player has requested.
+    pub fn has_backlog(&self) -> bool {
+        self.is_awaiting_players(|playlist| playlist.count_unrequested() > 0)
+    }
+
+    /// Lists the segments that are being filled, since their channel adds no more.
+    pub fn close_segments(&mut self) {
+        self.update_variants(|variant| variant.playlist.close_segment());
+    }
+
+    fn is_awaiting_players(&self, is_waiting: impl Fn(&Playlist) -> bool) -> bool {
         if !self.is_rewind || self.is_replaying() {
             return false;
         }
@@ -88,7 +102,7 @@ impl HlsGateway {
             .iter()
             .filter(|variant| variant.playlist.is_playable())
             .peekable();
-        playable.peek().is_some() && playable.all(|variant| variant.playlist.is_full())
+        playable.peek().is_some() && playable.all(|variant| is_waiting(&variant.playlist))
     }
 
     /// Returns whether the stream has ended and, in a rewind, a player has requested its last segment.

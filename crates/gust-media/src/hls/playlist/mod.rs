@@ -133,17 +133,21 @@ impl Playlist {
     /// Returns whether more media could remove a segment that no player has reached from the playlist.
     /// After the end, returns whether there is such a segment.
     pub fn is_full(&self) -> bool {
-        let next_number = self.next_requested_number.load(Ordering::Relaxed);
-        let unrequested = self
-            .list_segments()
-            .filter(|info| info.number >= next_number);
         // The end of the stream can close two segments at once.
         let limit = if self.is_ended {
             1
         } else {
             MIN_LISTED_COUNT - 2
         };
-        unrequested.count() >= limit
+        self.count_unrequested() >= limit
+    }
+
+    /// Returns the number of listed segments that no player has reached.
+    pub fn count_unrequested(&self) -> usize {
+        let next_number = self.next_requested_number.load(Ordering::Relaxed);
+        self.list_segments()
+            .filter(|info| info.number >= next_number)
+            .count()
     }
 
     pub fn get_init(&self, number: u64) -> Option<Bytes> {
@@ -154,7 +158,7 @@ impl Playlist {
         Some(info.init.clone())
     }
 
-    fn close_segment(&mut self) {
+    pub fn close_segment(&mut self) {
         if self.open_data.is_empty() {
             return;
         }

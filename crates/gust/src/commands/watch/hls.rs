@@ -1,10 +1,10 @@
 //! `--hls`: serves the verified stream to players on this machine.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gust_log::ChannelId;
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
-use gust_viewer::{ViewerEvent, ViewerState};
+use gust_viewer::{StartAt, ViewerEvent, ViewerState};
 
 use crate::listener::spawn_http_server;
 use crate::shutdown::ShutdownSignal;
@@ -15,11 +15,17 @@ const DRAIN_DURATION: Duration = Duration::from_secs(10);
 /// How often a rewind that waits for its players checks their requests.
 pub const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A raid that waited longer continues where the raiding channel was left, instead of at the live edge.
+const MAX_RAID_DELAY: Duration = Duration::from_secs(2);
+
 pub struct HlsOutput {
     gateway: HlsGateway,
     has_warned: bool,
     /// The channel of the last played part.
     channel: Option<ChannelId>,
+    last_sequence: u64,
+    /// The target of a raid that is not followed yet, and when it was reported.
+    raid: Option<(ChannelId, Instant)>,
 }
 
 impl HlsOutput {
@@ -40,6 +46,8 @@ impl HlsOutput {
             gateway,
             has_warned: false,
             channel: None,
+            last_sequence: 0,
+            raid: None,
         })
     }
 
@@ -53,8 +61,13 @@ impl HlsOutput {
         let replay_start = floor.and_then(|(channel, floor)| {
             Some((channel, self.gateway.withhold_segments(channel, floor)?))
         });
+        // The key that signed the video may have signed the raid.
+        self.raid.take_if(|_| replay_start.is_some());
         match event {
+            ViewerEvent::Play(_) | ViewerEvent::State(ViewerState::Ended)
+                if self.raid.is_some() => {}
             ViewerEvent::Play(play) => {
+                self.last_sequence = play.part.header.position.sequence;
                 self.channel = Some(play.part.header.channel);
                 if let Err(error) = self.gateway.push_play(play)
                     && !std::mem::replace(&mut self.has_warned, true)
@@ -75,7 +88,7 @@ impl HlsOutput {
 
     /// Returns whether a rewind must wait for its players.
     pub fn is_full(&self) -> bool {
-        self.gateway.is_full()
+        self.gateway.is_full() || self.raid.is_some()
     }
 
     /// Returns whether the stream has ended, and a rewind's players have reached its end.
@@ -83,10 +96,22 @@ impl HlsOutput {
         self.gateway.is_finished()
     }
 
-    /// Prepares for the parts of another channel.
-    pub fn handle_gap(&mut self) {
+    /// Holds a raid to `target` until [`Self::poll_raid`] returns it.
+    pub fn defer_raid(&mut self, target: ChannelId) {
+        self.gateway.close_segments();
+        self.raid = Some((target, Instant::now()));
+    }
+
+    /// Returns the raid to follow, once players have requested a rewind's segments. Until then the viewer
+    /// must keep receiving their channel's revocations.
+    pub fn poll_raid(&mut self) -> Option<(ChannelId, StartAt)> {
+        let (target, reported_at) = self.raid.take_if(|_| !self.gateway.has_backlog())?;
         self.channel = None;
         self.gateway.handle_gap();
+        Some(match reported_at.elapsed() < MAX_RAID_DELAY {
+            true => (target, StartAt::Live),
+            false => (target, StartAt::Sequence(self.last_sequence)),
+        })
     }
 
     /// Keeps serving while players fetch the last segments.

@@ -95,7 +95,13 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         .map(|directory| RevocationCache::new(&directory, link.network.id()));
     restore_revocations(&mut watcher, revocations.as_ref(), link.channel);
     watcher.watch(link.channel, args.from.unwrap_or_default());
+    let mut raid = None;
     loop {
+        if let Some((target, start)) = raid.take().or_else(|| hls.as_mut()?.poll_raid()) {
+            output.handle_gap();
+            restore_revocations(&mut watcher, revocations.as_ref(), target);
+            watcher.watch(target, start);
+        }
         if let Some(hls) = hls.as_ref().filter(|hls| hls.is_finished()) {
             hls.drain_players(&mut shutdown).await;
             break output.check_file()?;
@@ -133,12 +139,10 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             ViewerEvent::State(ViewerState::Ended) if hls.is_none() => {
                 break output.check_file()?;
             }
-            ViewerEvent::Raid { target } if !args.ignore_raids => {
-                output.handle_gap();
-                hls.iter_mut().for_each(HlsOutput::handle_gap);
-                restore_revocations(&mut watcher, revocations.as_ref(), target);
-                watcher.watch(target, StartAt::Live);
-            }
+            ViewerEvent::Raid { target } if !args.ignore_raids => match &mut hls {
+                Some(hls) => hls.defer_raid(target),
+                None => raid = Some((target, StartAt::Live)),
+            },
             ViewerEvent::Revocation(record) if let Some(cache) = &mut revocations => {
                 cache.save_record(record)
             }
