@@ -29,5 +29,5 @@ Simulated, one run for each seed:
 | `partition`: recovery, overhead | 1.4 s, 1.655 | 1.5 s, 1.657 |
 | `forks`: overhead | 2.827 | 2.845 |
 
-On real processes, 15 relays on two shared cores with 240 viewers were live again 3 s after a pause of 10 s, before and
-after (one run each). With the stricter check, none of 400 generated fault scenarios violated P3.
+On real processes, 15 relays on two shared cores with 240 viewers were live again 3, 2 and 3 s after a pause of 10 s
+before the change, and 3, 3 and 4 s with it (two of those builds had other fixes too). With the stricter check, none of 400 generated fault scenarios violated P3.
