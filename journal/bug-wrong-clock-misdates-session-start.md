@@ -8,3 +8,6 @@
   prevents a false correction.
 - **Test:** `waiting_recording_with_a_fast_clock_gets_the_start_of_a_show_after_an_outage`,
   `recording_with_a_slow_clock_ignores_a_show_that_ended_before_its_start`.
+- **Second case:** a model tester of this fix started the viewer without a network. It chose its first position before any relay
+  had answered, and played nothing. The first correction now moves that position. Test:
+  `recording_with_a_wrong_clock_that_starts_without_relays_gets_the_video_since`.

@@ -200,8 +200,9 @@ impl Session {
         }
         if !self.timeline.has_released()
             && let Some(offset_ms) = find_nearest_offset_ms(now, context.pool)
+            && self.timeline.correct_start_time(now, offset_ms)
         {
-            self.timeline.correct_start_time(now, offset_ms);
+            self.backfill.restart_fetch(context.pool);
         }
         let may_play =
             self.authenticator

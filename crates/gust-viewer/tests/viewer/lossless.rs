@@ -855,3 +855,21 @@ fn rewind_by_a_duration_declares_lost_first_segments_but_not_the_time_before_the
         assert_eq!(show.harness.list_gaps().len(), lost_count.min(1));
     }
 }
+
+#[test]
+fn recording_with_a_wrong_clock_that_starts_without_relays_gets_the_video_since() {
+    for clock_error_ms in [45_000, -15_000] {
+        let mut show = start_recording(0..=50);
+        show.harness.clock_error_ms = clock_error_ms;
+        show.harness.watch_for(0);
+        show.restart_relays(0..5, 32_000);
+        show.run_until(60_000);
+        let plays = show.harness.list_plays();
+        let first = plays.first().map(|(_, play)| play.part.header.position);
+        assert_eq!(
+            (first, plays.len()),
+            (Some(Position::new(BASE + 20, 0)), 31 * 5)
+        );
+        assert_eq!(show.harness.viewer.state(), ViewerState::Ended);
+    }
+}

@@ -114,14 +114,26 @@ impl Timeline {
     }
 
     /// Dates the session's start by relays whose clocks are `offset_ms` ahead of the wall clock. An
-    /// offline channel has no freshness proof that could.
-    pub fn correct_start_time(&mut self, now: Now, offset_ms: i64) {
+    /// offline channel has no freshness proof that could. Returns whether the next position moved.
+    pub fn correct_start_time(&mut self, now: Now, offset_ms: i64) -> bool {
         let offsets_ms = MIN_CLOCK_OFFSET_MS..=gust_log::CLOCK_TOLERANCE_SECONDS * 1000;
+        let wall_ms = self.clock.get_unix_ms(now.instant);
+        let previous_start = Some(self.get_session_start(now, wall_ms));
         self.corrected_start_ms = None;
         if offsets_ms.contains(&offset_ms.unsigned_abs()) {
             let time_ms = now.unix_ms.saturating_add_signed(offset_ms);
             self.corrected_start_ms = Some(self.get_start_ms(now, time_ms));
         }
+        let start = Some(self.get_session_start(now, wall_ms));
+        let has_moved = !self.is_rewinding
+            && self.uncovered == previous_start
+            && start
+                .zip(previous_start)
+                .is_some_and(|(new, old)| new.sequence.abs_diff(old.sequence) > 1);
+        if has_moved {
+            (self.next, self.uncovered) = (start, start);
+        }
+        has_moved
     }
 
     /// Returns whether a thief has led the session to `position`, far ahead of the streamer's broadcast.
