@@ -206,3 +206,32 @@ fn notice_that_waited_out_a_long_pause_is_followed_from_its_sequence() {
         BASE + 23
     );
 }
+
+#[test]
+fn late_raid_to_a_show_that_has_ended_plays_its_rest_and_ends() {
+    let (mut harness, target) = start_with_target();
+    let key = harness.relays[0].keys[2].clone();
+    let mut parts = create_stream(&key, BASE..=BASE + 26, 0);
+    let mut draft = gust_log::PartDraft {
+        capture_time_ms: (BASE + 27) * 1000,
+        ..Default::default()
+    };
+    (draft.flags.is_last, draft.flags.is_end) = (true, true);
+    let mut writer = gust_log::LogWriter::from_head(&parts[parts.len() - 1].header);
+    parts.push(writer.append_part(&key, draft).unwrap());
+    for relay in &mut harness.relays {
+        relay.parts.retain(|part| part.header.channel != target);
+        relay.parts.extend(parts.clone());
+        relay.archive = Some(parts.clone());
+    }
+    harness.viewer.set_paused(harness.now(), true);
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.run_for(16_000);
+    harness.viewer.set_paused(harness.now(), false);
+    follow_raid(&mut harness, target);
+    harness.run_for(3000);
+    let plays = harness.list_plays();
+    let played = Vec::from_iter(plays.iter().map(|(_, play)| play.part.to_part()));
+    assert!(played == parts[23 * 5..]);
+    assert_eq!(harness.viewer.state(), ViewerState::Ended);
+}
