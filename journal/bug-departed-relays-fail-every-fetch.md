@@ -7,11 +7,11 @@
   who had left.
 - **Rejected:** tolerating silent ranks beyond the homes, or a fraction of them. A publisher in a partition saves
   exactly there. Probes by the homes start only with the channel, so they cannot tell a departure from that partition.
-- **Fix:** an advertisement carries a lease, which a running relay renews for an hour every 30 minutes, and a stopping
-  one ends 30 s ahead. A search ignores a silent relay for later sequences, if most relays that answer have run long
-  enough to know of a renewal.
-- **Cost:** two floods an hour for each relay, and two for a clean restart. A crashed relay still counts for up to an
-  hour, and a relay of 0.5.0, or one that crashed before its first lease, until it is denied. A partition of over 30
-  minutes can hide a show that starts after that time.
-- **Test:** `silent_relays_hide_nothing_after_the_end_of_their_leases`,
-  `lease_is_renewed_while_a_relay_runs_and_ends_when_it_stops`.
+- **Attempt, undone:** in 5ec7411 an advertisement carried a lease, which a running relay renewed every 30 minutes and a
+  stopping one ended. A search ignored a silent relay after its lease, and the tester's script passed. Another model tester
+  then restarted a relay behind a partition of 30 s. The near side never saw the renewal, and a fetch called 19 saved
+  segments never published, with exit 0. Any partition that outlasts a lease does the same. A rolling restart also brought
+  the old failure back for an hour. A wrong answer is worse than an exit 1, so the lease is removed.
+- **What a fix needs:** a relay must issue no receipt until every side that could answer a client knows that it is back,
+  which stops saves in a partition. A denial by the authority is the only such agreement today.
+- **Open:** `known_issue_three_departed_relays_fail_the_fetch_of_a_later_show`. The error names `gust network deny`.

@@ -49,8 +49,8 @@ pub use header::{
 pub use keys::{ChannelId, KeyParseError, NetworkId, PublicKey, RelayId, SecretKey};
 pub use manifest::{Manifest, Rendition};
 pub use membership::{
-    Advertisement, ChannelGrant, Denial, LEASE_SECONDS, Lease, MAX_ADDRESS_LENGTH,
-    RelayAdvertisement, RelayCertificate, SoftwareVersion, is_valid_address,
+    Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
+    SoftwareVersion, is_valid_address,
 };
 pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};

@@ -242,28 +242,7 @@ impl RelayAdvertisement {
     }
 }
 
-/// How long after its renewal a running relay's [`Lease`] ends.
-pub const LEASE_SECONDS: u64 = 3600;
-
-/// A relay's statement that it stores no later sequence, unless a newer advertisement says so. It tells a
-/// relay that has left from one that is only silent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lease {
-    /// The end of the lease, in Unix seconds.
-    pub last_sequence: u64,
-}
-
-impl Field for Lease {
-    type Record = RelayAdvertisement;
-    const NUMBER: u8 = 3;
-}
-
 impl Advertisement {
-    /// Returns the end of the relay's [`Lease`]. A relay of 0.5.0 or earlier states none.
-    pub fn find_lease_end(&self) -> Option<u64> {
-        Some(self.get_field::<Lease>().ok()??.last_sequence)
-    }
-
     /// Returns the version that the relay runs. A relay of 0.4.0 or earlier states none.
     pub fn software_version(&self) -> Option<SoftwareVersion> {
         self.get_field().ok().flatten()

@@ -21,8 +21,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, LEASE_SECONDS, Lease, NetworkId, RecordKind,
-    Rejection, RelayAdvertisement, RelayId, SecretKey, Signed,
+    Advertisement, ChannelId, ControlRecord, NetworkId, RecordKind, Rejection, RelayAdvertisement,
+    RelayId, SecretKey, Signed,
 };
 use gust_wire::{
     Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
@@ -46,10 +46,6 @@ use crate::Budgets;
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Period of digests, which also serve as keep-alives.
 const DIGEST_INTERVAL: Duration = Duration::from_secs(1);
-/// The first lease follows the start by one to two times this, so that an upgrade floods few at once.
-const FIRST_LEASE_DELAY: Duration = Duration::from_secs(300);
-/// A stopping relay's lease covers its drain, and publishers whose clocks are ahead.
-const FINAL_LEASE_SECONDS: u64 = 30;
 /// The same on dormant links. It is long enough for a neighbour that only receives to notice too.
 const DORMANT_DIGEST_INTERVAL: Duration = Duration::from_secs(5);
 /// Period of certificate expiry checks. Certificates last a year.
@@ -106,10 +102,6 @@ pub enum ControlEvent {
 pub struct ControlPlane {
     key: SecretKey,
     advertisement: Advertisement,
-    /// When an advertisement without a lease gets one.
-    first_lease_at: Instant,
-    /// The end of the lease, once the relay is stopping.
-    final_lease_end: Option<u64>,
     network: Network,
     records: RecordSet,
     overlay: Overlay,
@@ -151,12 +143,6 @@ impl ControlPlane {
             overlay: Overlay::new(&advertisement, &network.bootstrap, &mut rng),
             floor_exchange: FloorExchange::new(&records),
             is_denied: records.is_denied(advertisement.id()),
-            first_lease_at: now.instant
-                + FIRST_LEASE_DELAY
-                + Duration::from_secs(
-                    advertisement.certificate.rank_salt % FIRST_LEASE_DELAY.as_secs(),
-                ),
-            final_lease_end: None,
             key,
             advertisement,
             network,
@@ -194,12 +180,6 @@ impl ControlPlane {
         self.advertisement = config.advertisement;
         (self.overlay).set_bootstrap(&self.advertisement, &config.network.bootstrap);
         self.next_expiry_at = now.instant;
-        self.publish_advertisement(now, outbox);
-    }
-
-    /// Ends the relay's lease, so that clients stop counting it as a silent holder of later video.
-    pub fn end_lease(&mut self, now: Now, outbox: &mut Outbox) {
-        self.final_lease_end = Some(now.unix_ms / 1000 + FINAL_LEASE_SECONDS);
         self.publish_advertisement(now, outbox);
     }
 
@@ -509,7 +489,7 @@ impl ControlPlane {
     }
 
     /// Makes the set hold this relay's current addresses, above any serial that it issued before
-    /// a clock step or disk loss. An unchanged entry is kept, so a restart after a crash floods nothing.
+    /// a clock step or disk loss. An unchanged entry is kept, so a restart floods nothing.
     fn publish_advertisement(&mut self, now: Now, outbox: &mut Outbox) {
         let key = ControlRecord::Advertisement(self.advertisement.clone()).key();
         if let Some(ControlRecord::Advertisement(held)) = self.records.get(key) {
@@ -521,11 +501,8 @@ impl ControlPlane {
             if held.certificate.supersedes(&content.certificate) {
                 content.certificate = held.certificate.clone();
             }
-            let mut fields = self.advertisement.added_fields().clone();
-            if let Some(last_sequence) = self.choose_lease_end(now, held.find_lease_end()) {
-                fields = fields.with_field(&Lease { last_sequence });
-            }
-            if content == *held.content() && fields == *held.added_fields() {
+            let fields = self.advertisement.added_fields();
+            if content == *held.content() && fields == held.added_fields() {
                 self.advertisement = held.clone();
                 return;
             }
@@ -533,21 +510,10 @@ impl ControlPlane {
                 self.displaced_at = [self.displaced_at[1], Some(now.instant)];
             }
             content.serial = self.advertisement.serial.max(held.serial.saturating_add(1));
-            self.advertisement = Signed::sign_with_fields(content, fields, &self.key);
+            self.advertisement = Signed::sign_with_fields(content, fields.clone(), &self.key);
         }
         let record = ControlRecord::Advertisement(self.advertisement.clone());
         self.accept_record(now, outbox, record, None, Arrival::Pushed);
-    }
-
-    /// Renews a lease that ends at `held_end` once half of it has passed.
-    fn choose_lease_end(&self, now: Now, held_end: Option<u64>) -> Option<u64> {
-        let sequence = now.unix_ms / 1000;
-        let is_due = held_end.map_or(now.instant >= self.first_lease_at, |end| {
-            end < sequence + LEASE_SECONDS / 2
-        });
-        (self.final_lease_end)
-            .or(is_due.then_some(sequence + LEASE_SECONDS))
-            .or(held_end)
     }
 
     fn is_only_relay(&self) -> bool {

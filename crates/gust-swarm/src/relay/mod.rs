@@ -168,7 +168,6 @@ impl Relay {
     pub fn begin_drain(&mut self, now: Now) {
         if !std::mem::replace(&mut self.context.is_draining, true) {
             self.drain_deadline = Some(now.instant + DRAIN_TIMEOUT);
-            (self.context.control).end_lease(now, &mut self.context.outbox);
             self.context.outbox.broadcast(
                 self.sessions.connections().collect(),
                 SessionMessage::Draining,

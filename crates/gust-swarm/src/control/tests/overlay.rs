@@ -503,24 +503,3 @@ fn a_relay_that_is_itself_late_replaces_no_neighbour() {
     }
     assert_eq!(network.relays[1].dial_count, 0);
 }
-
-#[test]
-fn lease_is_renewed_while_a_relay_runs_and_ends_when_it_stops() {
-    let mut network = TestNetwork::start(3);
-    let get_remaining_seconds = |network: &TestNetwork| {
-        let id = network.relays[0].plane.advertisement().id();
-        let relay = network.relays[1].plane.records().roster().get(id).unwrap();
-        relay.find_lease_end().unwrap() as i64 - (network.now.unix_ms / 1000) as i64
-    };
-    network.run_for(Duration::from_secs(2500));
-    assert!(get_remaining_seconds(&network) > 3000);
-
-    let relay = &mut network.relays[0];
-    relay.plane.end_lease(network.now, &mut relay.outbox);
-    network.run_for(Duration::from_secs(31));
-    assert!(get_remaining_seconds(&network) < 0);
-
-    network.restart_relay(0, RecordSet::default());
-    network.run_for(Duration::from_secs(20));
-    assert!(get_remaining_seconds(&network) > 3000);
-}

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use gust_log::{Advertisement, HOME_COUNT, LEASE_SECONDS, SAVED_DOMAIN_COUNT, count_domains};
+use gust_log::{Advertisement, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{Instant, Listing, Now, SegmentId, StorageOrder};
 
 use super::holder::{Holder, Origin, RESPONSE_TIMEOUT};
@@ -15,8 +15,6 @@ pub struct Answers<'a> {
     holders: &'a [Holder],
     order: &'a StorageOrder,
     is_single_disk: bool,
-    /// The lowest sequence that the search needs.
-    first_sequence: u64,
 }
 
 impl<'a> Answers<'a> {
@@ -24,13 +22,11 @@ impl<'a> Answers<'a> {
         holders: &'a [Holder],
         order: &'a StorageOrder,
         is_single_disk: bool,
-        first_sequence: u64,
     ) -> Self {
         Self {
             holders,
             order,
             is_single_disk,
-            first_sequence,
         }
     }
 
@@ -106,8 +102,8 @@ impl<'a> Answers<'a> {
 
     /// Returns how many homes have answered or failed.
     pub fn count_settled_homes(self) -> usize {
-        (self.order.iter().take(HOME_COUNT))
-            .filter_map(|relay| self.find_holder(relay))
+        self.iter_homes()
+            .flatten()
             .filter(|home| !home.is_searching())
             .count()
     }
@@ -212,7 +208,7 @@ impl<'a> Answers<'a> {
                 || listing.started_at_sequence <= Some(*sequences.start())
         };
         let (mut domains, mut has_silent_relay) = (Vec::new(), false);
-        for relay in self.iter_possible_holders() {
+        for relay in self.order.iter().take(WIDE_SEARCH_DEPTH) {
             let holder = self.find_holder(relay);
             match holder.and_then(find_answer) {
                 Some(listing) if shows_absence(listing) => continue,
@@ -263,38 +259,21 @@ impl<'a> Answers<'a> {
     /// Returns the median of the relays' retention boundaries, which a minority cannot move.
     pub fn estimate_retained_from(self) -> u64 {
         let listings = self.holders.iter().flat_map(|holder| &holder.listing);
-        find_lower_median(listings.map(|listing| listing.retained_from_sequence))
+        let mut sequences: Vec<_> = listings
+            .map(|listing| listing.retained_from_sequence)
+            .collect();
+        sequences.sort_unstable();
+        sequences
+            .get(sequences.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(0)
     }
 
     fn iter_homes(self) -> impl Iterator<Item = Option<&'a Holder>> {
-        self.iter_possible_holders()
+        self.order
+            .iter()
             .take(HOME_COUNT)
             .map(move |relay| self.find_holder(relay))
-    }
-
-    fn iter_possible_holders(self) -> impl Iterator<Item = &'a Advertisement> {
-        (self.order.iter().take(WIDE_SEARCH_DEPTH)).filter(move |relay| !self.has_left(relay))
-    }
-
-    /// Returns whether `relay` is silent, and its lease ended before the needed sequences. Most relays that
-    /// answered must have run since then, or for a whole lease, so that they would know of a renewal.
-    fn has_left(self, relay: &Advertisement) -> bool {
-        let has_answered = |holder: &Holder| {
-            holder.listing.is_some() || holder.get_claims_from(0).next().is_some()
-        };
-        let Some(lease_end) =
-            (relay.find_lease_end()).filter(|_| !self.find_holder(relay).is_some_and(has_answered))
-        else {
-            return false;
-        };
-        let clocks = self.holders.iter().filter_map(|holder| holder.clock);
-        let clock_sequence = find_lower_median(clocks.map(|(_, unix_ms)| unix_ms / 1000));
-        let listings = self.holders.iter().flat_map(|holder| &holder.listing);
-        let start_sequence = find_lower_median(
-            listings.map(|listing| listing.started_at_sequence.unwrap_or(u64::MAX)),
-        );
-        lease_end < clock_sequence.min(self.first_sequence.max(self.estimate_retained_from()))
-            && start_sequence < lease_end.max(clock_sequence.saturating_sub(LEASE_SECONDS))
     }
 
     /// Prefers a usable holder, since a bootstrap entry may name the relay by a dead address.
@@ -310,12 +289,4 @@ impl<'a> Answers<'a> {
             .find(|holder| holder.is_usable())
             .or_else(|| holders.find(has_roster_address))
     }
-}
-
-/// Returns 0 if `values` is empty.
-fn find_lower_median(values: impl Iterator<Item = u64>) -> u64 {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    let index = values.len().saturating_sub(1) / 2;
-    values.get(index).copied().unwrap_or(0)
 }

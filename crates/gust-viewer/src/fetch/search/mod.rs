@@ -96,12 +96,7 @@ impl Search {
     }
 
     pub fn answers(&self) -> Answers<'_> {
-        Answers::new(
-            &self.holders,
-            &self.order,
-            self.config.is_single_disk(),
-            *self.sequences.start(),
-        )
+        Answers::new(&self.holders, &self.order, self.config.is_single_disk())
     }
 
     pub fn control(&self) -> &ChannelControl {

@@ -3,10 +3,7 @@
 use std::collections::BTreeMap;
 
 use gust_log::fixtures::derive_key;
-use gust_log::{
-    AddedFields, Advertisement, ControlRecord, Hash, Lease, Part, Payload, RelayAdvertisement,
-    Signed, Statement,
-};
+use gust_log::{Advertisement, ControlRecord, Hash, Part, Payload, Signed, Statement};
 use gust_wire::{
     ArchiveMessage, ControlMessage, FetchMessage, Listing, Message, SegmentId, SessionMessage,
 };
@@ -80,11 +77,6 @@ impl ModelRelay {
         }
     }
 
-    pub fn set_lease(&mut self, last_sequence: u64) {
-        let fields = AddedFields::default().with_field(&Lease { last_sequence });
-        self.sign_advertisement(self.advertisement.content().clone(), fields);
-    }
-
     pub fn replace_authority(&mut self) {
         let (mut content, authority) = (
             self.advertisement.content().clone(),
@@ -93,13 +85,9 @@ impl ModelRelay {
         let mut certificate = content.certificate.content().clone();
         certificate.authority = authority.public_key();
         content.certificate = Signed::sign(certificate, &authority);
-        self.sign_advertisement(content, AddedFields::default());
-    }
-
-    fn sign_advertisement(&mut self, content: RelayAdvertisement, fields: AddedFields) {
         let mut keys = (0..).map(|index| derive_key("relay", index));
         let key = keys.find(|key| content.id() == key.public_key().into());
-        self.advertisement = Signed::sign_with_fields(content, fields, &key.unwrap());
+        self.advertisement = Signed::sign(content, &key.unwrap());
     }
 
     /// Lists a segment that does not exist, and sends `parts` for it.

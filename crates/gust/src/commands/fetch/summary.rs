@@ -216,6 +216,7 @@ impl Summary {
             causes.push("the relays are busy, so try again later".into());
         } else if let Some(failure) = fetch.last_failure() {
             causes.push(format!("the last connection failure was {failure}"));
+            causes.push("a relay that has left counts until `gust network deny` removes it".into());
         }
         if let Some((sequences, last)) = fetch.sequences().zip(self.last_header.as_ref()) {
             causes.push(format!(
