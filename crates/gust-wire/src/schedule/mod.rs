@@ -209,6 +209,7 @@ impl Scheduler {
         let slow_start = peer.estimate().round_trip() * SLOW_START_ROUND_TRIP_COUNT;
         peer.record_part(now, arrival);
         let position = arrival.position;
+        let is_skipped = arrival.is_new && self.assign_skipped_parts(now, connection, position);
         let index = self.assignments.iter().rposition(|assignment| {
             assignment.connection == connection && assignment.covers(position)
         });
@@ -232,7 +233,7 @@ impl Scheduler {
         };
         let assignment = &mut self.assignments[index];
         assignment.first = arrival.next_position;
-        let (kind, asked_at) = (assignment.kind, assignment.asked_at);
+        let kind = assignment.kind;
         let is_winner = arrival.is_new
             || matches!(kind, Kind::Trial { tolerance, .. } if now - arrival.announced_at < tolerance);
         if !is_winner {
@@ -240,6 +241,43 @@ impl Scheduler {
             let is_lost = matches!(kind, Kind::Trial { max_wait, .. } if now - arrival.announced_at > max_wait);
             return self.cancel_assignments(now, |other| is_lost && other.connection == connection);
         }
+        self.end_race(now, index, arrival);
+        if is_skipped && let Some(index) = self.find_push(connection) {
+            self.end_race(now, index, arrival);
+        }
+    }
+
+    /// Returns whether the push on `connection` had skipped `position`. A relay that fetches a backlog
+    /// then sends the rest of it too, which competes with the other peers as a request does.
+    fn assign_skipped_parts(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        position: Position,
+    ) -> bool {
+        let push = self
+            .find_push(connection)
+            .map(|index| &self.assignments[index]);
+        let Some(push) = push.filter(|push| (push.start..push.first).contains(&position)) else {
+            return false;
+        };
+        let positions = position..=get_previous(push.first);
+        let mut assignments = self.assignments.iter();
+        if !assignments.any(|other| other.connection == connection && other.covers(position)) {
+            (self.assignments).push(Assignment::new(now, connection, Kind::Request, positions));
+        }
+        true
+    }
+
+    /// Cancels the competitors of the assignment at `index`, which has won with `arrival`.
+    fn end_race(&mut self, now: Instant, index: usize, arrival: &Arrival) {
+        let (assignment, position) = (&mut self.assignments[index], arrival.position);
+        let Assignment {
+            connection,
+            kind,
+            asked_at,
+            ..
+        } = *assignment;
         // One part that is long overdue may be a trickle. Only a second shows that the peer has resumed.
         let (is_first, last) = (assignment.progressed_at.is_none(), assignment.last);
         let resumed_after = (assignment.progressed_at.replace(now)).max(Some(arrival.announced_at));
@@ -579,8 +617,13 @@ impl Scheduler {
             .filter(|assignment| assignment.kind != Kind::Request)
     }
 
+    fn find_push(&self, connection: ConnectionId) -> Option<usize> {
+        (self.assignments.iter())
+            .position(|other| other.kind != Kind::Request && other.connection == connection)
+    }
+
     fn is_pushing(&self, connection: ConnectionId) -> bool {
-        self.iter_pushes().any(|push| push.connection == connection)
+        self.find_push(connection).is_some()
     }
 }
 

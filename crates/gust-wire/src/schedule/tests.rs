@@ -178,3 +178,19 @@ fn peers_that_withhold_leave_retries_for_a_search() {
     assert!(!receiver.run_for(3000).is_empty());
     assert!(receiver.budget.has_capacity(receiver.now, 5));
 }
+
+#[test]
+fn a_push_that_fills_its_hole_cancels_the_request_for_it() {
+    let mut receiver = Receiver::new(6);
+    receiver.receive_part(SOURCE, 6);
+    receiver.frontier = Some(7);
+    let hole = get_position(1)..=get_position(5);
+    assert_eq!(
+        receiver.run_for(150),
+        [(STANDBY, Action::Request(hole.clone()))]
+    );
+    receiver.receive_part(SOURCE, 1);
+    assert_eq!(receiver.run_for(50), [(STANDBY, Action::Cancel(hole))]);
+    let rest = get_position(2)..=get_position(5);
+    assert_eq!(receiver.run_for(1000), [(STANDBY, Action::Request(rest))]);
+}
