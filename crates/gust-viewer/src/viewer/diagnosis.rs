@@ -317,9 +317,15 @@ impl Diagnosis {
                 .carried_since
                 .is_some_and(|since| now - since >= OFFLINE_TIMEOUT);
         let connected_count = pool.count_links(|link| link.advertisement.is_some());
+        let denial_count = count_refusals(ReferralReason::NotAdmitted);
+        // Each operator may block a channel, so the relays of the viewer's own sample get their time.
+        let is_search_over = now - evidence.timeline.started_at() >= REPLY_TIMEOUT
+            || pool.config.is_pinned && denial_count == pool.config.bootstrap.len();
         Some(match &self.newest {
             _ if has_records
-                && count_refusals(ReferralReason::NotAdmitted) * 2 > connected_count =>
+                && is_search_over
+                && denial_count * 2 > connected_count
+                && denial_count == pool.count_links(|link| link.subscription.has_answered()) =>
             {
                 StallReason::NotAdmitted
             }

@@ -234,3 +234,19 @@ fn pause_of_the_viewer_is_not_the_silence_of_the_streamer() {
     let offline = ViewerEvent::Stall(StallReason::StreamerOffline);
     assert_eq!(harness.find_event(&offline), None);
 }
+
+#[test]
+fn three_blocking_relays_do_not_show_that_a_channel_is_not_admitted() {
+    for is_live in [true, false] {
+        let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+        if !is_live {
+            harness.set_parts(&[]);
+        }
+        for relay in &mut harness.relays[..3] {
+            refuse_subscriptions(relay, ReferralReason::NotAdmitted);
+        }
+        harness.watch_for(15_000);
+        let expected = Vec::from_iter((!is_live).then_some(StallReason::NotLiveYet));
+        assert_eq!(list_reasons(&harness), expected);
+    }
+}
