@@ -91,6 +91,25 @@ fn known_issue_one_way_partition_stalls_viewers() {
 
 #[test]
 #[should_panic(expected = "known issue")]
+fn known_issue_partition_leaves_viewers_without_an_honest_relay() {
+    assert_promise(
+        simulate_seeds("known-issues/partition-without-seeds", 8),
+        |report| report.figures.isolated_viewer_share.unwrap() <= 0.0005,
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_overload_stalls_established_viewers() {
+    assert_promise(
+        simulate_seeds("resilience/viewers-over-bandwidth", 8)
+            .chain(simulate_seeds("resilience/viewers-over-cpu", 16)),
+        |report| report.figures.established_live_share.unwrap() >= 0.999,
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
 fn known_issue_long_round_trips_stall_viewers() {
     assert_promise(
         simulate_seeds("known-issues/long-round-trips", 2),
