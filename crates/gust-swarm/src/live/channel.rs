@@ -342,7 +342,9 @@ impl Channel {
                 .get_playable_head(channel)
                 .filter(|_| subscriber.role == Role::Viewer)
         });
-        let offered = feed.and_then(Feed::get_offered_head).filter(|offered| {
+        let late_end = feed.and_then(|feed| feed.find_late_end(scope));
+        let offered = late_end.or_else(|| Some(feed?.get_offered_head()?.to_signed()));
+        let offered = offered.filter(|offered| {
             subscriber.receives_media()
                 && head
                     .as_ref()
@@ -364,7 +366,7 @@ impl Channel {
             },
         );
         if let Some(offered) = offered {
-            scope.send_control(connection, LiveMessage::Header(offered.to_signed()));
+            scope.send_control(connection, LiveMessage::Header(offered));
         }
     }
 }

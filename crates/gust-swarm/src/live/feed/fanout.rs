@@ -24,6 +24,8 @@ const MAX_ANNOUNCING_CPU_PERCENT: u64 = 50;
 pub(super) struct Fanout {
     /// The highest position announced to the subscribers of headers.
     announced: Option<Position>,
+    /// The end marker that was announced without its part.
+    late_end: Option<Position>,
     waiting_requests: Vec<WaitingRequest>,
     /// The subscribers whose requests have lately been admitted, and when first.
     requesters: FxHashMap<ConnectionId, Instant>,
@@ -134,6 +136,30 @@ impl Fanout {
                         Priority::Relay,
                     );
                 }
+            }
+        }
+    }
+
+    /// Announces `end` once to every subscriber of media, unless its part was forwarded.
+    pub fn announce_late_end(&mut self, scope: &mut Scope, end: SignedHeader) {
+        if self.announced >= Some(end.position)
+            || self.late_end.replace(end.position) == Some(end.position)
+        {
+            return;
+        }
+        let groups = [
+            Group::PushRelays,
+            Group::StandbyRelays,
+            Group::PassiveRelays,
+            Group::PushViewers,
+            Group::StandbyViewers,
+            Group::ThinnedViewers,
+        ];
+        for group in groups {
+            for renditions in scope.subscribers.list_selections(group) {
+                let connections = scope.subscribers.get_connections(group, renditions);
+                let message = LiveMessage::Header(end.clone());
+                (scope.context.outbox).broadcast(connections, message, Priority::Relay);
             }
         }
     }

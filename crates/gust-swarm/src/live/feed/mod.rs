@@ -37,7 +37,7 @@ use raids::Raids;
 pub(super) use rates::Rates;
 use topology::{FeedStatus, Topology};
 use upstreams::Upstreams;
-use window::{Insertion, Lookup, Window};
+use window::{Insertion, LIVE_SEQUENCES, Lookup, Window};
 
 /// Period of eviction, rate measurement and the review of upstreams. All feeds share its phase, so
 /// the relay wakes once for them.
@@ -200,6 +200,25 @@ impl Feed {
         announced.map(|slot| slot.header()).or(self.latest())
     }
 
+    /// Returns the end marker of the feed's broadcast if it is too old to arrive as a live part. After an
+    /// outage the publisher uploads it only to the archive.
+    pub fn find_late_end(&self, scope: &Scope) -> Option<SignedHeader> {
+        let sequence = scope.context.now.unix_ms / 1000;
+        let is_late =
+            |position: Position| position.sequence.saturating_add(LIVE_SEQUENCES) < sequence;
+        let lower_bound = match self.head() {
+            Some(head) => Some(head.position).filter(|&position| is_late(position))?,
+            None => Position::new(
+                sequence.saturating_sub((scope.now - self.created_at).as_secs()),
+                0,
+            ),
+        };
+        (scope.context.get_stored_head(scope.channel))
+            .filter(|stored| stored.position > lower_bound)
+            .or_else(|| Some(self.head()?.to_signed()))
+            .filter(|end| end.flags.is_end && is_late(end.position))
+    }
+
     pub fn get_oldest_stored_sequence(&self) -> Option<u64> {
         self.upstreams.get_oldest_stored_sequence()
     }
@@ -278,6 +297,9 @@ impl Feed {
                 return !self.publishers.is_empty();
             }
             self.review_fetching(scope);
+            if let Some(end) = self.find_late_end(scope) {
+                self.fanout.announce_late_end(scope, end);
+            }
             self.attach_upstreams(scope);
             self.upstreams
                 .try_earlier_standby(scope, self.window.head().map(|head| head.next_position()));

@@ -13,7 +13,7 @@ use gust_wire::Instant;
 /// A supplier keeps a request for this long, and links are reliable, so it is not repeated sooner.
 pub(super) const REQUEST_LIFETIME: Duration = Duration::from_millis(2500);
 /// Parts this many sequences behind the head are no longer live, and are left to the archive.
-const LIVE_SEQUENCES: u64 = 5;
+pub(super) const LIVE_SEQUENCES: u64 = 5;
 /// Every failover finds its position in memory.
 const MIN_RETENTION: Duration = Duration::from_secs(2 * LIVE_SEQUENCES);
 /// Limit on holding parts for the newest keyframe. OBS's default interval is 8.3 s.
