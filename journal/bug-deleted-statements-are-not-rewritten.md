@@ -7,3 +7,4 @@
   each minute. The archive writes the lost ones again from memory, as it does those that outlast their file.
 - **Cost:** Those reads. A loss is mended within 75 s, and a flipped bit on a relay with 25 channels within about 15 minutes.
 - **Test:** `deleted_or_damaged_statements_are_reported_once`, `vouch_of_a_lost_file_is_written_again_once_the_disk_has_room`.
+- **Later:** A model tester read that a statement was acknowledged while it awaited that write. It no longer is; the second test checks it.

@@ -398,7 +398,9 @@ impl Catalog {
         statement: Statement,
         sender: Option<ConnectionId>,
     ) -> Result<(), Rejection> {
-        if self.statements.contains(&statement) {
+        if self.statements.contains(&statement)
+            && !(sender.is_some() && self.statements.is_volatile(&statement))
+        {
             self.events
                 .extend(sender.map(|sender| CatalogEvent::StatementStored(statement, sender)));
         } else if now.instant >= self.retry_at {

@@ -1,10 +1,10 @@
 //! The seals and vouches that a relay holds. Each is durable before it is acknowledged or served.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use gust_log::{ChannelId, Rejection, Statement, StatementSet};
+use gust_log::{ChannelId, Hash, Rejection, Statement, StatementSet};
 use gust_wire::{ConnectionId, INVENTORY_BLOCK_LENGTH};
 
 use super::disk::DiskRequest;
@@ -29,6 +29,8 @@ pub(super) struct Statements {
     renewals: BTreeMap<u64, Statement>,
     /// The statements that are only in memory, because their file is lost or their renewal failed.
     unwritten: Vec<Statement>,
+    /// The hashes of `unwritten` and `renewals`.
+    volatile_hashes: BTreeSet<Hash>,
     next_token: u64,
 }
 
@@ -56,6 +58,11 @@ impl Statements {
     pub fn contains(&self, statement: &Statement) -> bool {
         self.get(statement.channel())
             .is_some_and(|set| set.contains(statement))
+    }
+
+    /// Returns whether `statement` is held only in memory.
+    pub fn is_volatile(&self, statement: &Statement) -> bool {
+        self.volatile_hashes.contains(&statement.hash())
     }
 
     pub fn iter_durable(&self) -> impl Iterator<Item = &Statement> {
@@ -127,7 +134,10 @@ impl Statements {
     pub fn finish_write(&mut self, token: u64, file: Option<u32>) -> Option<PendingWrite> {
         if let Some(statement) = self.renewals.remove(&token) {
             match file {
-                Some(file) => self.files.push_back((file, statement)),
+                Some(file) => {
+                    self.volatile_hashes.remove(&statement.hash());
+                    self.files.push_back((file, statement));
+                }
                 None => self.unwritten.push(statement),
             }
             return None;
@@ -144,8 +154,10 @@ impl Statements {
     pub fn remove_files(&mut self, files: RangeInclusive<u32>) {
         let start = self.files.partition_point(|(file, _)| file < files.start());
         let end = self.files.partition_point(|(file, _)| file <= files.end());
-        self.unwritten
-            .extend(self.files.drain(start..end).map(|(_, statement)| statement));
+        for (_, statement) in self.files.drain(start..end) {
+            self.volatile_hashes.insert(statement.hash());
+            self.unwritten.push(statement);
+        }
     }
 
     /// Drops the statements that have no file, and returns the requests that store those again for
@@ -162,6 +174,7 @@ impl Statements {
                 requests.push(self.create_request(statement, clock_seconds));
             } else if let Some(set) = self.channels.get_mut(&statement.channel()) {
                 set.remove(&statement);
+                self.volatile_hashes.remove(&statement.hash());
             }
         }
         self.channels.retain(|_, set| !set.is_empty());

@@ -374,7 +374,7 @@ impl Backfill {
                     !is_conclusive && timeline.is_rewinding() && timeline.has_released();
                 let is_final = if may_hide_broadcast && is_tail && timeline.has_reached_end() {
                     fetch.is_inconclusive =
-                        !(self.timer).record_inconclusive_search(now.instant, timeline, true);
+                        !(self.timer).record_inconclusive_end(now.instant, timeline);
                     false
                 } else if is_rest_absent
                     && !(may_hide_broadcast && hole.reason == MissingReason::NeverPublished)

@@ -756,6 +756,19 @@ fn rewind_waits_for_silent_relays_that_may_hold_a_further_show() {
 }
 
 #[test]
+fn rewind_ends_within_a_minute_although_three_domains_are_lost_for_good() {
+    let parts = create_broadcast(&create_key(1), 0..=2);
+    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+        relay.parts = parts.clone();
+        relay.archive = (index < 2).then(|| parts.clone());
+    }
+    show.harness.run_for(50_000);
+    assert_eq!(show.harness.list_plays().len(), parts.len());
+    assert_eq!(show.harness.viewer.state(), gust_viewer::ViewerState::Ended);
+}
+
+#[test]
 fn waiting_recording_with_a_fast_clock_gets_the_start_of_a_show_after_an_outage() {
     let mut show = start_recording(40..=70);
     show.harness.clock_error_ms = 40_000;

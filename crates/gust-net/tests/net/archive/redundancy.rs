@@ -380,6 +380,10 @@ fn vouch_of_a_lost_file_is_written_again_once_the_disk_has_room() {
     (host.relay.as_mut().unwrap())
         .handle_disk_response(network.now, DiskResponse::StatementsLost { file: 0 });
     network.run_for_seconds(20);
+    assert_eq!(
+        network.send_messages(0, sign_vouches(2, &sign_stream(1, SEQUENCES, 0))),
+        []
+    );
     network.hosts[0].disk.set_quota(u64::MAX);
     network.run_for_seconds(20);
     assert_eq!(network.hosts[0].disk.recover_index().statements.len(), 1);

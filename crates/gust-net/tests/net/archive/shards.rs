@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{HOME_COUNT, Part};
-use gust_swarm::archive::{DiskRequest, MemoryStore};
+use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
 use gust_viewer::fetch::FetchItem;
 use gust_wire::{Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage};
 
@@ -401,5 +401,37 @@ fn holders_of_duplicate_shards_take_lost_ones() {
     assert!(
         indices.len() >= SHARD_COUNT - gust_wire::MAX_MISSING_SHARD_COUNT,
         "{indices:?}"
+    );
+}
+
+#[test]
+fn holders_above_two_thirds_of_their_quota_restore_plain_copies() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    spread_stream(&mut network);
+    let order = network.get_order();
+    let plain_bytes = network.get_relay(order[0]).archive_stats().stored_bytes;
+    for &index in &order[HOME_COUNT..] {
+        let shard_bytes = network.get_relay(index).archive_stats().shard_bytes;
+        network.hosts[index]
+            .disk
+            .set_quota(shard_bytes + plain_bytes);
+        network.hosts[index].disk_filter = Box::new(|request| match *request {
+            DiskRequest::Write { token, options, .. } if options.class.is_evictable() => {
+                Some(DiskResponse::Written {
+                    token,
+                    result: Err(DiskError::Reserved),
+                })
+            }
+            _ => None,
+        });
+    }
+    order[..HOME_COUNT]
+        .iter()
+        .for_each(|&index| network.replace_disk(index));
+    network.run_for_seconds(80);
+    assert!(
+        network
+            .find_holders(SEQUENCES)
+            .starts_with(&order[..HOME_COUNT])
     );
 }

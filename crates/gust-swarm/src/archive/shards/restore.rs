@@ -72,7 +72,7 @@ impl Restorer {
             let (channel, ids) = (*entry.key(), entry.get_mut());
             let Some(id) = ids
                 .pop()
-                .filter(|_| environment.catalog.accepts_supplementary(now.instant))
+                .filter(|_| environment.catalog.accepts_repair(now.instant))
             else {
                 entry.remove();
                 continue;
@@ -90,7 +90,7 @@ impl Restorer {
                 Progress::Pending => return ids.push(id),
                 Progress::Done(parts) => {
                     let origin = Origin::Repair {
-                        class: WriteClass::Supplementary,
+                        class: WriteClass::Required,
                         saved_at_seconds: id.sequence,
                     };
                     environment.catalog.write_segment(now, parts, origin);
