@@ -388,3 +388,20 @@ fn vouch_of_a_lost_file_is_written_again_once_the_disk_has_room() {
     network.run_for_seconds(20);
     assert_eq!(network.hosts[0].disk.recover_index().statements.len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_vouch_of_a_late_backlog_reaches_the_homes() {
+    let (mut network, sequences) = (VirtualNetwork::start(8), START - 10_809..=START - 10_800);
+    let (order, parts) = (network.get_order(), sign_stream(1, sequences.clone(), 0));
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    network.send_messages(order[7], sign_vouches(2, &parts));
+    network.run_for_seconds(30);
+    let [other_count, home_count] = [order[7], order[0]].map(|index| {
+        request_listing(&mut network, index, sequences.clone())
+            .statements
+            .len()
+    });
+    assert_eq!(other_count, 1);
+    assert_eq!(home_count, 1, "known issue");
+}
