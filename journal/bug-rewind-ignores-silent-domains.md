@@ -7,3 +7,6 @@
   meanwhile.
 - **Cost:** with three silent domains a rewind waits up to 5 minutes at the end of each show.
 - **Test:** `rewind_waits_for_silent_relays_that_may_hold_a_further_show`.
+- **Follow-up:** in 1 of 250 simulated scenarios, seed 300095, this rule stalled a rewind at a publisher's restart of 5 s, behind
+  two destroyed and three colluding relays. An interruption of under 10 s without an end marker is passed again, since no standby
+  starts that soon. Test: `rewind_passes_a_quick_restart_although_three_relays_are_silent`.

@@ -24,6 +24,8 @@ const SAVED_SEQUENCES: u64 = 2;
 const VOUCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time for relays that store an earlier broadcast to show the head of a running one.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// A standby encoder takes over no sooner than this many seconds after an outage.
+const MIN_TAKEOVER_SEQUENCES: u64 = 10;
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
 const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
@@ -370,8 +372,10 @@ impl Backfill {
             if let Some(hole) = find_hole(&item, timeline) {
                 let is_tail = !has_successor && timeline.find_awaited(now).is_none();
                 // A publisher's link or end marker says nothing of a broadcast that it did not see.
-                let may_hide_broadcast =
-                    !is_conclusive && timeline.is_rewinding() && timeline.has_released();
+                let may_hide_broadcast = !is_conclusive
+                    && timeline.is_rewinding()
+                    && timeline.has_released()
+                    && !is_quick_restart(&hole, timeline);
                 let is_final = if may_hide_broadcast && is_tail && timeline.has_reached_end() {
                     fetch.is_inconclusive =
                         !(self.timer).record_inconclusive_end(now.instant, timeline);
@@ -540,6 +544,13 @@ fn is_explained(
         _ => false,
     };
     is_absent && (timeline.is_rewinding() || timeline.find_running_head(now).is_none())
+}
+
+/// Returns whether `hole` interrupts a show too briefly for another encoder's broadcast.
+fn is_quick_restart(hole: &MissingRange, timeline: &Timeline) -> bool {
+    timeline.last_header().is_some_and(|last| {
+        !last.flags.is_end && hole.last_sequence < last.position.sequence + MIN_TAKEOVER_SEQUENCES
+    })
 }
 
 /// Skips `hole`, but no part that is held. Unless a saved segment follows (`has_successor`), the head

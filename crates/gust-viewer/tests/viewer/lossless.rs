@@ -886,3 +886,17 @@ fn recording_with_a_wrong_clock_that_starts_without_relays_gets_the_video_since(
         assert_eq!(show.harness.viewer.state(), ViewerState::Ended);
     }
 }
+
+#[test]
+fn rewind_passes_a_quick_restart_although_three_relays_are_silent() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 0..=4, false);
+    append_broadcast(&mut parts, &create_key(2), 10..=14, true);
+    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+        relay.parts = parts.clone();
+        relay.archive = (index < 2).then(|| parts.clone());
+    }
+    show.harness.run_for(10_000);
+    assert_eq!(show.harness.list_plays().len(), parts.len());
+}
