@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use gust_log::ControlRecord;
@@ -29,7 +30,9 @@ pub struct ControlStore {
     database: Option<Database>,
     /// `None` on an injected backend.
     path: Option<PathBuf>,
-    /// The records of a deleted file, until a write succeeds.
+    /// The device and inode of the open file.
+    file_id: Option<(u64, u64)>,
+    /// The records of a deleted or replaced file, until a write succeeds.
     unwritten_records: Vec<ControlRecord>,
     /// Excludes other relays from the directory, also while `database` is closed.
     _directory_lock: Option<File>,
@@ -78,6 +81,7 @@ impl ControlStore {
         };
         Ok(Self {
             database,
+            file_id: read_file_id(&path),
             path: Some(path),
             unwritten_records: Vec::new(),
             _directory_lock: Some(directory_lock),
@@ -94,6 +98,7 @@ impl ControlStore {
         Ok(Self {
             database: Some(initialize_database(database)?),
             path: None,
+            file_id: None,
             unwritten_records: Vec::new(),
             _directory_lock: None,
         })
@@ -117,23 +122,35 @@ impl ControlStore {
         }
     }
 
-    /// Returns whether the database is closed or deleted, so that the next write must open it.
+    /// Returns whether the database is closed, deleted or replaced, so that the next write must open it.
     pub fn needs_reopening(&self) -> bool {
-        self.database.is_none() || self.path.as_ref().is_some_and(|path| !path.exists())
+        self.database.is_none()
+            || self
+                .path
+                .as_ref()
+                .is_some_and(|path| self.file_id.is_none() || read_file_id(path) != self.file_id)
     }
 
     /// Replaces the records with the same keys as `records`. They are durable on return.
     pub fn write_records(&mut self, records: &[ControlRecord]) -> Result<(), ControlStoreError> {
         if let (Some(database), Some(path)) = (&self.database, &self.path)
-            && !path.try_exists()?
+            && self.needs_reopening()
         {
-            tracing::warn!("{} was deleted; writing it again", path.display());
+            tracing::warn!(
+                "{} was deleted or replaced; writing it again",
+                path.display()
+            );
             self.unwritten_records = read_records(database)?;
             self.database = None;
         }
         let database = match self.database.take() {
             Some(database) => database,
-            None => open_or_replace_file(self.path.as_ref().ok_or(redb::Error::PreviousIo)?)?,
+            None => {
+                let path = self.path.as_ref().ok_or(redb::Error::PreviousIo)?;
+                let database = open_or_replace_file(path)?;
+                self.file_id = read_file_id(path);
+                database
+            }
         };
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
@@ -149,6 +166,11 @@ impl ControlStore {
         (self.database, self.unwritten_records) = (Some(database), Vec::new());
         Ok(())
     }
+}
+
+fn read_file_id(path: &Path) -> Option<(u64, u64)> {
+    let metadata = path.metadata().ok()?;
+    Some((metadata.dev(), metadata.ino()))
 }
 
 fn read_records(database: &Database) -> Result<Vec<ControlRecord>, ControlStoreError> {
@@ -251,6 +273,25 @@ mod tests {
                 .write_records(&[ControlRecord::Advertisement(relay)])
                 .unwrap();
         }
+        drop(store);
+        let store = ControlStore::open(directory.path()).unwrap();
+        assert_eq!(store.load_records().unwrap().len(), 2);
+    }
+
+    #[test]
+    fn write_after_a_replacement_by_an_older_copy_keeps_every_record() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let [path, backup_path] =
+            [CONTROL_FILE_NAME, "backup"].map(|name| directory.path().join(name));
+        let [first, second] = [0, 1].map(|index| {
+            ControlRecord::Advertisement(create_relay(&derive_key("authority", 0), index, "a", 1).1)
+        });
+        let mut store = ControlStore::open(directory.path()).unwrap();
+        std::fs::copy(&path, &backup_path).unwrap();
+        store.write_records(&[first]).unwrap();
+        std::fs::rename(&backup_path, &path).unwrap();
+        store.write_records(&[second]).unwrap();
+        assert!(!store.needs_reopening());
         drop(store);
         let store = ControlStore::open(directory.path()).unwrap();
         assert_eq!(store.load_records().unwrap().len(), 2);
