@@ -785,3 +785,15 @@ fn deleted_or_damaged_statements_are_reported_once() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_store_over_two_thirds_full_takes_a_shard_that_fits() {
+    let directory = TempDir::new().unwrap();
+    let store = TestStore::open_with(directory.path(), StoreOptions::new(100_000));
+    let is_filled = |parts: &Vec<Part>| store.write_segment(parts, 5).unwrap().offset > 67_000;
+    assert!(create_segments(60).iter().any(is_filled));
+    let result = store.write_shard(&create_shards()[0]);
+    assert_ne!(result, Err(DiskError::Reserved), "known issue");
+    result.unwrap();
+}
