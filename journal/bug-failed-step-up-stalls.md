@@ -10,4 +10,7 @@
   was up to 150 times too high. The bytes received during the step now decide. Reconnecting whenever those were few
   was slightly worse in `renditions.toml`, where relays are the cause, so the link is assumed to carry the playing rendition.
 - **Cost:** A failed step still delays play by about a second, and now takes two handshakes.
-- **Test:** `step_up_that_overloads_the_link_closes_the_connection_with_its_parts`.
+- **Test:** `step_up_that_overloads_the_link_closes_the_connection_with_its_parts` and
+  `failed_steps_up_do_not_stall_steady_slow_links`. Nine simulated seeds were 94.3 to 96.9% live before, and eight are now 100%.
+- **Open:** The ninth is 99.8% live. With five clusters on three cores, one real viewer of 24 was 93% live, and the others 100%.
+  The cause was not traced. Test: `known_issue_automatic_quality_stalls_a_steady_slow_link`.

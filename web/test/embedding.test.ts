@@ -40,6 +40,11 @@ describeSuite("embedding", () => {
     renameSync(`${wasm}.absent`, wasm);
     await player.page.getByText("Try again").click();
     await player.waitForFrames();
+    // A seek to the timeline's last second means live.
+    await waitUntil("a timeline to rewind on", async () => {
+      const { timeline } = await player.readStatus();
+      return timeline && timeline.last > timeline.first;
+    });
     await runScript("player.pause()");
     await player.waitForState("paused");
     await runScript("player.play(); player.seekTo(player.status.timeline.first)");

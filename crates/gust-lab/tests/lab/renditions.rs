@@ -21,3 +21,10 @@ fn step_down_in_quality_waits_for_a_keyframe() {
         assert!(report.figures.live_share.unwrap() >= 0.9999, "{report}");
     }
 }
+
+#[test]
+fn failed_steps_up_do_not_stall_steady_slow_links() {
+    let scenario = include_str!("../../../../scenarios/known-issues/steady-slow-links.toml");
+    let report = simulate_scenario(scenario, &SimulatorOptions::default()).unwrap();
+    assert!(report.figures.live_share.unwrap() >= 0.99, "{report}");
+}
