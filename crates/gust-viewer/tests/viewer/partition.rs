@@ -65,10 +65,12 @@ fn redials_of_dead_relays_do_not_keep_a_viewer_from_insisting() {
     for seed in 0..10 {
         let mut harness = create_player(40, 5, seed);
         crate::handover::sign_proofs_with_identity(&mut harness);
+        (1..7).for_each(|index| harness.relays[index].is_frozen = true);
         harness.watch_for(3500);
         freeze_all_except(&mut harness, &[39]);
         let dead = harness.relays[0].sample[10..15].to_vec();
         harness.relays[39].parts.clear();
+        harness.relays[39].sample.drain(..15);
         harness.run_for(20_000);
         assert_eq!(harness.viewer.state(), ViewerState::Stalled);
         (harness.relays[38].is_frozen, harness.relays[38].referrals) = (false, Some(dead));
