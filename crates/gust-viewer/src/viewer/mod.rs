@@ -95,11 +95,14 @@ impl Viewer {
     ///
     /// If a file or pipe follows a raid after a backlog, [`StartAt::Live`] starts at the time of the raid.
     pub fn watch(&mut self, now: Now, channel: ChannelId, start: StartAt) {
-        let start = (self.session.as_ref())
+        let late_sequence = (self.session.as_ref())
             .filter(|_| start == StartAt::Live && !self.pool.config.playback.is_player())
-            .and_then(|session| session.raids().find_late_sequence(now.instant, channel))
-            .map_or(start, StartAt::Sequence);
+            .and_then(|session| session.raids().find_late_sequence(now.instant, channel));
+        let start = late_sequence.map_or(start, StartAt::Sequence);
         self.start_session(now, channel, start, false);
+        if let Some(session) = &mut self.session {
+            session.raids_mut().followed_sequence = late_sequence;
+        }
     }
 
     fn start_session(&mut self, now: Now, channel: ChannelId, start: StartAt, is_query: bool) {

@@ -34,6 +34,8 @@ pub(super) struct Raids {
     current: Option<Box<Raid>>,
     /// The records of targets that a later notice replaced.
     superseded: Vec<ChannelControl>,
+    /// The sequence of the late raid that started this session, which stands for its start.
+    pub followed_sequence: Option<u64>,
 }
 
 /// A verified notice, and what the control links have said about its target.
@@ -44,6 +46,8 @@ struct Raid {
     received_at: Instant,
     /// The notice waited out a pause or an outage of the viewer.
     is_delayed: bool,
+    /// The notice may have been signed before the session started.
+    precedes_session: bool,
     /// When the application is told, until it has been.
     report_at: Option<Instant>,
     reported_at: Option<Instant>,
@@ -56,6 +60,7 @@ impl Raid {
         now: Instant,
         notice: Delegated<RaidNotice>,
         is_delayed: bool,
+        precedes_session: bool,
         pool: &mut Pool,
     ) -> Self {
         let subscription = Subscription {
@@ -81,6 +86,7 @@ impl Raid {
             notice,
             received_at: now,
             is_delayed,
+            precedes_session,
             report_at: Some(now + Duration::from_millis(pool.rng.u64(PREPARATION_MS))),
             reported_at: None,
             subscriptions,
@@ -211,13 +217,25 @@ impl Raids {
             timeline.estimate_time_ms(now, &head.header)
         });
         let (start, sequence) = (timeline.get_session_start(now, time_ms), time_ms / 1000);
-        let sequences =
-            start.sequence.saturating_sub(MAX_NOTICE_AGE)..=sequence + MAX_RAID_DISTANCE;
-        if !sequences.contains(&notice.sequence) {
+        if notice.sequence > sequence + MAX_RAID_DISTANCE {
             return Err(Rejection::Replayed);
         }
+        let start_sequence = self.followed_sequence.unwrap_or(start.sequence);
+        // Honest relays repeat old notices. One from before a followed raid could lead back to its channel.
+        if notice.sequence + MAX_NOTICE_AGE < start_sequence
+            || self.followed_sequence >= Some(notice.sequence)
+        {
+            return Ok(());
+        }
+        let precedes_session = notice.sequence <= start_sequence;
         let is_delayed = notice.sequence + MAX_NOTICE_AGE < sequence;
-        let raid = Box::new(Raid::start(now.instant, notice, is_delayed, pool));
+        let raid = Box::new(Raid::start(
+            now.instant,
+            notice,
+            is_delayed,
+            precedes_session,
+            pool,
+        ));
         let records = self.current.replace(raid).map(|raid| raid.finish(pool));
         self.superseded
             .extend(records.filter(|records| !records.to_records().is_empty()));
@@ -243,10 +261,14 @@ impl Raids {
             .window
             .head()
             .is_some_and(|head| head.header.flags.is_end);
+        let is_of_earlier_show = raid.precedes_session
+            && (timeline.window.head())
+                .is_some_and(|head| head.header.broadcast.first_sequence > raid.notice.sequence);
         if raid
             .report_at
             .take_if(|report_at| now.instant >= *report_at || is_ending)
             .is_some()
+            && !is_of_earlier_show
             && !control.is_compromised()
             && !control.is_revoked(raid.notice.serial())
         {

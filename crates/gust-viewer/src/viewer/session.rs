@@ -118,6 +118,10 @@ impl Session {
         &self.raids
     }
 
+    pub fn raids_mut(&mut self) -> &mut Raids {
+        &mut self.raids
+    }
+
     pub fn liveness(&self) -> &Liveness {
         &self.liveness
     }

@@ -235,3 +235,42 @@ fn late_raid_to_a_show_that_has_ended_plays_its_rest_and_ends() {
     assert!(played == parts[23 * 5..]);
     assert_eq!(harness.viewer.state(), ViewerState::Ended);
 }
+
+#[test]
+fn notice_of_an_earlier_show_does_not_move_a_viewer_of_the_next() {
+    let (_, target) = start_with_target();
+    let mut harness = Harness::new(5, |_| {});
+    harness.set_parts(&create_parts(1, 22..=40, 0));
+    harness.watch_for(3000);
+    harness.send_from(0, create_notice(BASE + 19, target));
+    harness.run_for(3000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
+}
+
+#[test]
+fn late_follower_is_told_of_the_raid_of_its_target() {
+    let (mut harness, channel) = start_with_target();
+    let key = harness.relays[0].keys[2].clone();
+    let parts = create_stream(&key, BASE..=BASE + 60, 0);
+    for relay in &mut harness.relays {
+        relay.parts.retain(|part| part.header.channel != channel);
+        relay.parts.extend(parts.clone());
+        relay.archive = Some(parts[..200].to_vec());
+    }
+    harness.viewer.set_paused(harness.now(), true);
+    harness.send_from(0, create_notice(BASE + 23, channel));
+    harness.run_for(16_000);
+    harness.viewer.set_paused(harness.now(), false);
+    follow_raid(&mut harness, channel);
+    let target = derive_key("identity", 2).public_key().into();
+    let notice = key.sign_record(RaidNotice {
+        channel,
+        delegation_hash: key.delegation.hash(),
+        sequence: BASE + 28,
+        target,
+    });
+    harness.send_from(0, LiveMessage::Raid(notice));
+    harness.run_for(3000);
+    assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+}

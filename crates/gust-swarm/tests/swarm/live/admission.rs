@@ -371,3 +371,33 @@ fn raid_notice_reaches_a_viewer_that_returns_through_a_new_relay_but_no_new_view
         assert_eq!(has_notice, start != Start::Keyframe);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_viewer_that_returns_at_the_live_edge_misses_a_raid() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    let connected = network.add_viewer(0);
+    network.stream_for(&mut encoder, 5);
+    let notice = LiveMessage::Raid(encoder.key.sign_record(RaidNotice {
+        channel: network.channel,
+        delegation_hash: encoder.key.delegation.hash(),
+        sequence: FIRST_SEQUENCE + 4,
+        target: derive_key("identity", 1).public_key().into(),
+    }));
+    network.send_message(encoder.links[0], notice.clone());
+    network.stream_for(&mut encoder, 20);
+    let start = Start::Position(gust_log::Position::new(FIRST_SEQUENCE + 24, 0));
+    let returned = network.subscribe_client(0, SubscriptionMode::Push, start, true);
+    network.stream_for(&mut encoder, 2);
+    let has_notice = |viewer| {
+        network
+            .get_live_messages(viewer)
+            .any(|message| *message == notice)
+    };
+    assert!(has_notice(connected));
+    assert!(
+        has_notice(returned),
+        "known issue: the notice is not repeated"
+    );
+}
