@@ -17,5 +17,5 @@
 - **Attempts:** Separate budgets for dials, probes and messages gained the same, at up to 1.6 times the bound.
 - **Remains:** A viewer that no relay answers dials its reserve slowly, since all viewers would dial 40 relays in an
   outage of the whole network. Without an honest seed on its side, up to 5.5% of a channel's viewers (before: 8.6%) still have no honest
-  relay for 10 s. Joins take up to 9 s, and the live share stays at 97 to 99.9%.
+  relay for 10 s. On seeds 21 to 24, joins take up to 10 s and outages up to 13 s, and the live share stays at 97 to 99.9%.
 - **Tests:** `partition::*` of the viewer.
