@@ -45,6 +45,16 @@ sites = ["north", "west", "south"]
 jitter_ms = 5
 "#;
 
+const SLOW_LINK_CONDITIONS: &str = "rtt_ms = [[15, 80, 170], [80, 20, 120], [170, 120, 25]]
+        loss_percent = 0.1
+        [[events]]
+        at_s = 10
+        kind = 'degrade'
+        target = { role = 'viewer', count = 60 }
+        mbit_s = 3.1
+        delay_ms = 100
+        for_s = 28";
+
 const LOSSY_CONDITIONS: &str = "rtt_ms = [[60, 250, 250], [250, 60, 250], [250, 250, 60]]
         loss_percent = 1
         [[events]]
@@ -64,17 +74,17 @@ fn assert_passes(conditions: &str) {
 
 #[test]
 fn viewers_stay_live_on_links_of_one_and_a_half_times_the_rate() {
-    assert_passes(
-        "rtt_ms = [[15, 80, 170], [80, 20, 120], [170, 120, 25]]
-        loss_percent = 0.1
-        [[events]]
-        at_s = 10
-        kind = 'degrade'
-        target = { role = 'viewer', count = 60 }
-        mbit_s = 3.1
-        delay_ms = 100
-        for_s = 28",
-    );
+    assert_passes(SLOW_LINK_CONDITIONS);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_failover_on_a_slow_link_stalls_viewers() {
+    for seed in 100..300 {
+        let text = format!("seed = {seed}{BASE_SCENARIO}{SLOW_LINK_CONDITIONS}");
+        let report = simulate_scenario(&text, &SimulatorOptions::default()).unwrap();
+        assert!(report.passed, "known issue: seed {seed}: {report}");
+    }
 }
 
 #[test]

@@ -756,6 +756,26 @@ fn rewind_waits_for_silent_relays_that_may_hold_a_further_show() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rewind_ends_before_a_show_whose_holders_stay_silent() {
+    let visible = create_broadcast(&create_key(1), 0..=2);
+    let mut parts = visible.clone();
+    append_broadcast(&mut parts, &create_key(1), 4..=6, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+        relay.parts = visible.clone();
+        relay.archive = (index < 2).then(|| visible.clone());
+    }
+    show.harness.run_for(50_000);
+    assert_eq!(show.harness.list_plays().len(), visible.len());
+    assert_ne!(
+        show.harness.viewer.state(),
+        gust_viewer::ViewerState::Ended,
+        "known issue"
+    );
+}
+
+#[test]
 fn rewind_ends_within_a_minute_although_three_domains_are_lost_for_good() {
     let parts = create_broadcast(&create_key(1), 0..=2);
     let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));

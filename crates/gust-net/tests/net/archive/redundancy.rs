@@ -173,8 +173,8 @@ fn segments_with_under_three_copies_are_repaired_first_and_beyond_the_rate_limit
     assert!(network.get_relay(3).archive_stats().segment_count < 3000);
 }
 
-#[test]
-fn repair_of_large_segments_keeps_to_the_rate_limit_in_any_five_seconds() {
+/// Returns the most bytes that an empty relay repairs in five seconds, with segments of 4.7 MB.
+fn measure_peak_repair_bytes() -> u64 {
     let mut network = VirtualNetwork::start(5);
     network.store_parts(&[0, 1, 2, 3], &sign_sized_stream(30, 94));
     let mut samples = vec![0; 5];
@@ -183,11 +183,24 @@ fn repair_of_large_segments_keeps_to_the_rate_limit_in_any_five_seconds() {
         samples.push(network.get_relay(4).archive_stats().stored_bytes);
     }
     assert_eq!(network.get_relay(4).archive_stats().segment_count, 30);
-    let peak_bytes = samples.windows(6).map(|window| window[5] - window[0]).max();
-    assert!(
-        peak_bytes <= Some(5 * 12_500_000 + 4_750_000),
-        "{peak_bytes:?}"
-    );
+    samples
+        .windows(6)
+        .map(|window| window[5] - window[0])
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn repair_of_large_segments_keeps_to_the_rate_limit_in_any_five_seconds() {
+    let peak_bytes = measure_peak_repair_bytes();
+    assert!(peak_bytes <= 5 * 12_500_000 + 4_750_000, "{peak_bytes}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_repair_bursts_above_its_rate_limit() {
+    let peak_bytes = measure_peak_repair_bytes();
+    assert!(peak_bytes <= 5 * 12_500_000, "known issue: {peak_bytes}");
 }
 
 #[test]
