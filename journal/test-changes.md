@@ -348,3 +348,42 @@ Reviewed by a model that did not write the change. It read the differences and t
 - Expected failures that became tests with the same or tighter bounds: the step down, joined pictures, the slow uplink, and branches
   without witnesses. That of two encoders now scripts the homes' answers, and a test on real processes covers them.
 - As strict: the `LaggingTrack` warning, the unmarked shard of an earlier run, scripted listings, and new fields of test doubles.
+
+## From `f8a5ca8` to `8650af5`
+
+Reviewed by a model that did not write the change. It read the differences and the journal, and ran no test.
+No checker, existing scenario, audit or fuzz target changed, and no existing test became looser without need.
+
+### The five corrections above
+
+| Correction | State |
+|---|---|
+| Leases | Undone. Departed relays are a known issue with an expected failure |
+| Bounds on shaped links | Two scripts are back with the same bounds. **The third is looser:** 99% over 30 simulated viewers lets one fall to 70%, where the script required 95% of each. The script failed one run in six, which is a known issue with an expected failure. Add the bound for each viewer |
+| A raid to an ended target | Tested in the viewer's state machine, not by the exit of a process |
+| Imported denials | **Listed as a limit, without an expected failure.** The journal names a possible fix, declined to keep a command of 0.5.0 working. That makes it a known issue |
+| Relays over two thirds full | A known issue with an expected failure |
+
+### Promises weakened to match the behaviour
+
+| Change | What is lost | Correction requested |
+|---|---|---|
+| A rewind waits 40 s at a signed end, not 5 minutes | It exits 0 without a later show whose holders are silent. The wait was shortened to pass three unchanged `wide_storage` tests. It is a known issue | Exit 1 with the reason. `rewind_ends_within_a_minute_…` requires `Ended` where the expected failure forbids it, on the same answers from relays, so a fix must replace it |
+| A rewind passes an interruption of under 10 s without a conclusive search | The argument is that no standby starts sooner. In `startup.rs`, only an encoder that saw the other running waits 10 s after an outage. Others wait 5 s, or not at all if they saw no head. A short broadcast behind a partition could thus be skipped (read, not reproduced). `docs/failover.md` omits the exception | Test that case, then fix it or list it |
+| Recovery from a pause of nearly saturated relays takes 4 to 9 s, not 3 to 5 s | A regression past the 5 s bound, with no cause found. The changelog states it, but an older expected failure hides it from CI | Find the cause |
+
+### Looser, and accepted
+
+| Change | Reason |
+|---|---|
+| Two tests of leases deleted | Leases are gone |
+| `not_admitted` takes 4 s | The earlier answer could be wrong and was final |
+| The embedding test waits for a timeline of two sequences | A seek to the only sequence means live. The assertions are the same. The cause was read from a log, not reproduced |
+| Three browser checks stay loose: further gaps after a pause, catch-up gaps, and `live` until the timers last ran | A correct player skips on a slow machine. New checks forbid holes in the buffer and gaps without a notice |
+
+### As strict, or stricter
+
+- Stricter: two exact push orders, no acknowledgement of an unwritten statement, the exhausted retry budget in
+  `redials_of_dead_relays_…`, two restored browser checks, and the check of consecutive frames.
+- As strict: two encoders both advance before they exchange heads, and helpers extracted from the tests of the repair rate and slow links.
+- The known issue of two authorities has no expected failure, and is marked so.
