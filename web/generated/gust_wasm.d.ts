@@ -3,7 +3,7 @@
 /**
  * A network command or a playback event.
  */
-export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "renditions"; types: [string, string][] } | { kind: "flush"; reason: string | undefined } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string };
+export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "renditions"; types: [string, string][] } | { kind: "flush"; reason: string | undefined } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string } | { kind: "raidWithdrawn" };
 
 /**
  * A recording or clip whose signatures are valid.

@@ -920,3 +920,54 @@ fn rewind_passes_a_quick_restart_although_three_relays_are_silent() {
     show.harness.run_for(10_000);
     assert_eq!(show.harness.list_plays().len(), parts.len());
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_recording_that_starts_late_in_an_outage_omits_video() {
+    let mut show = start_recording(0..=60);
+    show.outage_ms = 14_000..24_000;
+    show.run_until(65_000);
+    let first = show.harness.list_plays()[0].1.part.header.position;
+    assert!(
+        first.sequence <= BASE + 20,
+        "known issue: started at {first}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_backlog_that_uploads_for_over_ten_seconds_becomes_a_gap() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=39, false);
+    append_broadcast(&mut parts, &create_key(1), 41..=60, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    show.outage_ms = 25_000..41_000;
+    show.run_until(42_500);
+    show.harness.run_for(14_000);
+    show.run_until(65_000);
+    assert!(show.harness.has_state(ViewerState::Ended));
+    assert!(
+        show.harness.list_plays().len() == show.parts.len(),
+        "known issue"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_video_whose_vouch_arrives_late_becomes_a_gap() {
+    let mut parts = create_broadcast(&create_key(1), 0..=4);
+    append_broadcast(&mut parts, &create_key(2), 6..=60, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    show.revoke_keys(2);
+    for (statements, end_ms) in [(Vec::new(), 35_000), (sign_vouches(&show.parts), 65_000)] {
+        for relay in &mut show.harness.relays {
+            relay.statements = statements.clone();
+        }
+        show.run_until(end_ms);
+    }
+    assert!(show.harness.has_state(ViewerState::Ended));
+    assert!(
+        show.harness.list_plays().len() == show.parts.len(),
+        "known issue"
+    );
+}

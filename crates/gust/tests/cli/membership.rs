@@ -485,3 +485,25 @@ fn a_membership_query_skips_the_records_of_an_added_authority() {
         [3, 0, 0]
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_network_without_an_id_imports_a_backdated_denial() {
+    let cluster = Cluster::start(3, 3);
+    let run = |line: String| assert_success(run_command(&cluster, &line));
+    let victim = run("key generate --output victim.key".into());
+    run(format!(
+        "network deny {victim} {AUTHORITY} {NETWORK} --ledger thief.ledger"
+    ));
+    for RelayEntry { id, domain, .. } in &cluster.relays {
+        run(format!(
+            "network certify {id} {AUTHORITY} --domain {domain} --output {id}.toml"
+        ));
+    }
+    let replace =
+        "network init --replace network.toml --ledger cluster-authority.ledger --directory new";
+    assert!(
+        !run_command(&cluster, replace).status.success(),
+        "known issue"
+    );
+}
