@@ -83,3 +83,18 @@ failed, probably because the checker itself took over its limit of 10 s for the 
 | 9,000 | 3,852 | 1,867 | 77 |
 
 Disk use was level from 7,500 s. Memory still grew by 1.4% in the last 25 minutes.
+
+## 2 h 10 min in real time, on d7cb280
+
+`python3 -m audit.soak` with a release build on three shared cores. Two relays were killed and restarted with empty disks. All 54
+checks passed, among them six fetches of 7,200 sequences. It predates the eviction of shards and the restoration of plain copies.
+
+| Seconds | Disk of all relays, MB | Resident memory of all, MB | Of the largest, MB |
+|---|---|---|---|
+| 600 | 336 | 894 | 40 |
+| 3,600 | 1,890 | 1,252 | 59 |
+| 7,200 | 3,757 | 1,576 | 74 |
+| 7,500 | 3,891 | 1,600 | 75 |
+| 7,800 | 3,897 | 1,613 | 75 |
+
+Disk use was level from 7,500 s. Memory still grew by 0.8% in the last five minutes.

@@ -221,12 +221,18 @@ impl Submitter {
         };
         let expelled = known
             .iter()
-            .filter(|&(&relay, &domain)| self.directory.is_denied(relay) && !is_remaining(domain));
+            .filter(|&(&relay, &domain)| self.may_be_unlisted(relay) && !is_remaining(domain));
         let unknown = self
             .listed_relays
             .iter()
-            .filter(|&relay| self.directory.is_denied(*relay) && !known.contains_key(relay));
+            .filter(|&relay| self.may_be_unlisted(*relay) && !known.contains_key(relay));
         count_domains(expelled.map(|(_, &domain)| domain)) + unknown.count()
+    }
+
+    /// Returns whether a denial may keep `relay` out of the storage orders. Relays send those before they
+    /// store the record, so this includes the relay whose denial the record lifts.
+    fn may_be_unlisted(&self, relay: RelayId) -> bool {
+        self.directory.is_denied(relay) || self.record.key().subject == relay.into()
     }
 
     fn count_missing_bootstrap_relays(&self) -> usize {
@@ -269,8 +275,9 @@ impl Submitter {
                     ControlRecord::Denial(denial) => {
                         self.directory.apply_denial(denial).map(|_| {
                             let relay = denial.subject.into();
-                            self.listed_relays
-                                .extend(self.directory.is_denied(relay).then_some(relay));
+                            if self.may_be_unlisted(relay) {
+                                self.listed_relays.insert(relay);
+                            }
                         })
                     }
                     _ => Ok(()),
