@@ -57,5 +57,5 @@ them panics, and no target checks the properties that they broke.
 | `tls_record` | 1,312,007 | 4,534 |
 | `scenario` | 4,671,625 | 4,566 |
 
-**Not covered.** The control database (redb's format), the key file types private to the `gust`
+**Not covered.** The key file types private to the `gust`
 binary (they use the parser of `toml_file`), and the lab's host lists, fault files and trace filters.

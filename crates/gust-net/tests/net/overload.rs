@@ -41,6 +41,25 @@ async fn only_a_certified_key_gets_the_message_rate_of_a_relay() {
 }
 
 #[tokio::test]
+async fn dialled_connection_has_a_message_rate_limit() {
+    let server = ProbeServer::start(ServerOptions::default());
+    let peer = ProbeServer::start_with_key(&derive_key("relay", 1), ServerOptions::default());
+    let contact = peer.contact.clone();
+    server.update(|probe| probe.outbox.connect(contact)).await;
+    peer.wait_until(|probe| !probe.inputs.is_empty()).await;
+    let (start, message) = (Instant::now(), create_media_message(100));
+    peer.update(move |probe| {
+        let connection = probe.list_accepted()[0];
+        (0..8000).for_each(|_| (probe.outbox).send(connection, message.clone(), Priority::Bulk));
+    })
+    .await;
+    server
+        .wait_until(|probe| probe.messages.len() == 8000)
+        .await;
+    assert!(start.elapsed() > Duration::from_secs(2));
+}
+
+#[tokio::test]
 async fn partial_frames_are_charged_to_the_memory_budget() {
     let server = ProbeServer::start(ServerOptions {
         limits: ServerLimits {

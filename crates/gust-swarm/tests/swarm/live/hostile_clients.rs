@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ControlRecord, Payload, Position, PublicKey, RenditionSet};
 use gust_wire::{
-    ArchiveMessage, CLAIM_LIFETIME, ConnectionId, ControlMessage, FetchMessage, IngestMessage,
-    Input, LiveMessage, Message, Node, SessionMessage, Start, Subscription, SubscriptionMode,
+    ArchiveMessage, CLAIM_LIFETIME, Command, ConnectionId, ControlMessage, FetchMessage,
+    IngestMessage, Input, LiveMessage, Message, Node, SessionMessage, Start, Subscription,
+    SubscriptionMode,
 };
 
 use super::network::{Client, Encoder, TestNetwork};
@@ -123,6 +124,38 @@ fn subscription_on_a_dialled_link_takes_no_capacity() {
     }
     network.stream_for(&mut encoder, 2);
     assert_eq!(network.relays[0].stats().viewer_count, 0);
+}
+
+#[test]
+fn link_that_the_relay_closes_leaves_no_verification_budget() {
+    let mut network = TestNetwork::new(3);
+    let mut encoder = network.add_encoder(0..3, 0);
+    network.stream_for(&mut encoder, 2);
+    let record = ControlRecord::Delegation(encoder.parts[0].header.delegation.clone());
+    let relay = &mut network.relays[0];
+    for connection in (0..20).step_by(2).map(ConnectionId) {
+        let submission = ControlMessage::Submit(record.clone());
+        for message in [submission.into(), SessionMessage::Draining.into()] {
+            relay.handle_input(
+                network.now,
+                Input::Message {
+                    connection,
+                    message,
+                },
+            );
+        }
+    }
+    let state = format!("{relay:?}");
+    let (_, fields) = state.split_once("verification_budgets").unwrap();
+    let (budgets, _) = fields.split_once("muted").unwrap();
+    let mut closed_count = 0;
+    while let Some(command) = relay.poll_command() {
+        if let Command::Close { connection } = command {
+            assert!(!budgets.contains(&format!("{connection:?}")), "{budgets}");
+            closed_count += 1;
+        }
+    }
+    assert!(closed_count > 0);
 }
 
 #[test]
