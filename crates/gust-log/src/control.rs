@@ -56,6 +56,9 @@ pub struct RecordKey {
     pub kind: RecordKind,
 }
 
+/// A register, and the authority that signed its record, if one did. A relay stores one record for each.
+pub type OriginKey = (RecordKey, Option<PublicKey>);
+
 /// A subject's registers, ordered so that a record follows those that admit it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RecordKind {
@@ -112,6 +115,14 @@ impl ControlRecord {
             ),
         };
         RecordKey { subject, kind }
+    }
+
+    /// Returns the register and the signing authority. A roster entry has none, since its relay signs it.
+    pub fn origin_key(&self) -> OriginKey {
+        match self {
+            Self::Advertisement(_) => (self.key(), None),
+            _ => (self.key(), self.authority()),
+        }
     }
 
     /// Returns the version. A record replaces only one of the same key with a lower version.

@@ -35,7 +35,7 @@ pub use attribute::{
     ATTRIBUTE_KIND_COUNT, AttributeValue, ChannelAttribute, MAX_ATTRIBUTE_LENGTH, NetworkAttribute,
 };
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
-pub use control::{ChannelControl, ControlRecord, RecordKey, RecordKind, Revocation};
+pub use control::{ChannelControl, ControlRecord, OriginKey, RecordKey, RecordKind, Revocation};
 pub use delegation::{
     Delegated, Delegation, IdentityFreshness, SessionRecord, compute_min_serial, restrict_key,
 };

@@ -19,11 +19,11 @@ const FORMAT_VERSION: u32 = 1;
 /// The relay holds every record in memory and reads the database only at start.
 const CACHE_SIZE: usize = 1 << 20;
 
-/// Maps an encoded `RecordKey` to its encoded `ControlRecord`.
+/// Maps an encoded `OriginKey` to its encoded `ControlRecord`.
 const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
 const METADATA: TableDefinition<&str, u32> = TableDefinition::new("metadata");
 
-/// The newest version of every control record.
+/// The newest version of every control record, from each authority.
 #[derive(Debug)]
 pub struct ControlStore {
     /// `None` after a failed write: redb refuses further writes until it is reopened.
@@ -131,7 +131,7 @@ impl ControlStore {
                 .is_some_and(|path| self.file_id.is_none() || read_file_id(path) != self.file_id)
     }
 
-    /// Replaces the records with the same keys as `records`. They are durable on return.
+    /// Replaces the records with the same origin keys as `records`. They are durable on return.
     pub fn write_records(&mut self, records: &[ControlRecord]) -> Result<(), ControlStoreError> {
         if let (Some(database), Some(path)) = (&self.database, &self.path)
             && self.needs_reopening()
@@ -141,6 +141,8 @@ impl ControlStore {
                 path.display()
             );
             self.unwritten_records = read_records(database)?;
+            // The keys of 0.5.0 name no authority, so two rows can have one origin key.
+            self.unwritten_records.sort_by_key(ControlRecord::version);
             self.database = None;
         }
         let database = match self.database.take() {
@@ -155,9 +157,10 @@ impl ControlStore {
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
         for record in self.unwritten_records.iter().chain(records) {
-            let key = record.key();
+            let (key, authority) = record.origin_key();
+            let authority = authority.as_ref().map_or(&[][..], |key| &key.0);
             table.insert(
-                &[&key.subject.0[..], &[key.kind.to_byte()]].concat()[..],
+                &[&key.subject.0[..], &[key.kind.to_byte()], authority].concat()[..],
                 &encode_record(record)[..],
             )?;
         }

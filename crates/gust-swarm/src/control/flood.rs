@@ -191,7 +191,7 @@ impl ControlPlane {
         if self.flood.muted.contains(&connection) {
             return Err(SubmitRefusal::Invalid);
         }
-        if !self.records.is_improved_by(record) {
+        if !self.records.is_improved_by(record) && self.records.find_superseded(record).is_none() {
             return Ok(false);
         }
         self.check_admission(record, arrival)?;
@@ -259,10 +259,17 @@ impl ControlPlane {
         arrival: Arrival,
     ) {
         if self.network.admission == Admission::Granted && self.records.lacks_grant(&record) {
-            self.floor_exchange.record_change(record.key());
+            self.floor_exchange.record_change(record.origin_key());
             self.records.insert_ungranted(record.clone());
             self.persist.push_record(record.clone());
             return self.events.push_back(ControlEvent::RecordAccepted(record));
+        }
+        if let Some(superseded) = self.records.find_superseded(&record) {
+            self.floor_exchange.record_change(superseded.origin_key());
+            if !self.records.is_improved_by(&record) {
+                self.records.insert_verified(record.clone());
+                return self.persist.push_record(record);
+            }
         }
         let admitted_records = match &record {
             ControlRecord::Grant(grant) => self.records.take_ungranted(grant.channel),
@@ -270,7 +277,7 @@ impl ControlPlane {
         };
         self.store_and_forward(now, outbox, record, source, arrival);
         for record in admitted_records {
-            self.floor_exchange.remove_record(record.key());
+            self.floor_exchange.remove_record(record.origin_key());
             self.store_and_forward(now, outbox, record, None, arrival);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{ControlRecord, RecordKey};
+use gust_log::{ControlRecord, OriginKey};
 use gust_wire::{ConnectionId, ControlMessage, Outbox, SubmitRefusal};
 
 use super::ControlEvent;
@@ -22,13 +22,13 @@ pub(super) struct PersistQueue {
 
 #[derive(Debug, Default)]
 struct Batch {
-    records: BTreeMap<RecordKey, ControlRecord>,
-    waiters: Vec<(ConnectionId, RecordKey)>,
+    records: BTreeMap<OriginKey, ControlRecord>,
+    waiters: Vec<(ConnectionId, OriginKey)>,
 }
 
 impl PersistQueue {
     pub fn push_record(&mut self, record: ControlRecord) {
-        self.pending.records.insert(record.key(), record);
+        self.pending.records.insert(record.origin_key(), record);
     }
 
     /// Writes `record`, then acknowledges it on `connection`.
@@ -40,7 +40,7 @@ impl PersistQueue {
         if self.pending.waiters.len() >= MAX_WAITERS {
             return Err(SubmitRefusal::Overloaded);
         }
-        self.pending.waiters.push((connection, record.key()));
+        self.pending.waiters.push((connection, record.origin_key()));
         self.push_record(record);
         Ok(())
     }
@@ -64,11 +64,11 @@ impl PersistQueue {
         else {
             return;
         };
-        for (connection, key) in batch.waiters {
+        for (connection, origin_key @ (key, _)) in batch.waiters {
             let reply = if is_durable {
                 ControlMessage::Stored {
                     key,
-                    version: batch.records[&key].version(),
+                    version: batch.records[&origin_key].version(),
                 }
             } else {
                 ControlMessage::Refused {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gust_log::{
-    AttributeValue, ChannelId, ControlRecord, NetworkAttribute, PublicKey, RecordKey, RecordKind,
-    TierShape,
+    AttributeValue, ChannelId, ControlRecord, NetworkAttribute, OriginKey, PublicKey, RecordKey,
+    RecordKind, TierShape,
 };
 use gust_wire::{Admission, Digest, Network};
 
@@ -25,6 +25,9 @@ pub struct RecordSet {
     /// The channels whose grant has gone with its authority. Their records stay in force, but out
     /// of the digests until the next grant, since a new relay may refuse them.
     ungranted: BTreeMap<PublicKey, Vec<ControlRecord>>,
+    /// Each authority's newest record in the registers that another authority has overwritten. It is in force
+    /// again once the other is no longer listed.
+    superseded: BTreeMap<OriginKey, ControlRecord>,
     record_count: usize,
     /// The time at which certificate expiry was last evaluated.
     expiry_time_ms: u64,
@@ -59,9 +62,13 @@ impl RecordSet {
 
     /// Stores a record that the caller has verified, and returns whether it improved the set.
     pub fn insert_verified(&mut self, record: ControlRecord) -> bool {
+        if let Some(superseded) = self.find_superseded(&record).cloned() {
+            self.superseded.insert(superseded.origin_key(), superseded);
+        }
         if !self.is_improved_by(&record) {
             return false;
         }
+        self.superseded.remove(&record.origin_key());
         let key = record.key();
         self.record_count += usize::from(self.tree.insert(record));
         if matches!(key.kind, RecordKind::Advertisement | RecordKind::Denial) {
@@ -84,6 +91,24 @@ impl RecordSet {
                 .get(key)
                 .map(ControlRecord::version)
                 .or(default_version)
+    }
+
+    /// Returns the record that inserting `record` adds to the superseded ones: the held one, or `record` itself.
+    pub(super) fn find_superseded<'a>(
+        &'a self,
+        record: &'a ControlRecord,
+    ) -> Option<&'a ControlRecord> {
+        let origin_key @ (key, Some(_)) = record.origin_key() else {
+            return None;
+        };
+        let held = self
+            .get(key)
+            .filter(|held| held.origin_key() != origin_key)?;
+        if record.version() > held.version() {
+            return Some(held);
+        }
+        let version = self.superseded.get(&origin_key).map(ControlRecord::version);
+        (Some(record.version()) > version).then_some(record)
     }
 
     /// Returns the record with `key`.
@@ -185,9 +210,22 @@ impl RecordSet {
         records.push(record);
     }
 
-    pub(super) fn iter_ungranted_floors(&self) -> impl Iterator<Item = RecordKey> {
-        let keys = self.ungranted.values().flatten().map(ControlRecord::key);
-        keys.filter(|key| key.kind == RecordKind::Floor)
+    /// Returns the keys of the ungranted floors and the superseded records, which no digest covers.
+    pub(super) fn iter_undigested_keys(&self) -> impl Iterator<Item = OriginKey> {
+        let keys = self
+            .ungranted
+            .values()
+            .flatten()
+            .map(ControlRecord::origin_key);
+        keys.filter(|(key, _)| key.kind == RecordKind::Floor)
+            .chain(self.superseded.keys().copied())
+    }
+
+    pub(super) fn get_undigested(&self, origin_key: OriginKey) -> Option<&ControlRecord> {
+        match origin_key {
+            (key, None) => self.get(key),
+            _ => self.superseded.get(&origin_key),
+        }
     }
 
     /// Removes the stored records that waited for a grant of `channel`.

@@ -2,10 +2,12 @@
 //!
 //! A relay with an empty disk cannot tell them from floors of invented channels, so it accepts a
 //! limited number. Sets with a limit need not converge, which is why no digest covers them.
+//!
+//! The same pages carry the records that another authority has superseded, since a digest has one version per register.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use gust_log::{ControlRecord, RecordKey};
+use gust_log::{ControlRecord, OriginKey};
 use gust_wire::{ConnectionId, ControlMessage, MAX_RECORDS_PER_MESSAGE, Now, Outbox};
 use rustc_hash::FxHashMap;
 
@@ -16,8 +18,8 @@ use super::{ControlPlane, RecordSet};
 #[derive(Debug, Default)]
 pub(super) struct FloorExchange {
     /// The latest change of each floor, by its number.
-    changes: BTreeMap<u64, RecordKey>,
-    change_numbers: BTreeMap<RecordKey, u64>,
+    changes: BTreeMap<u64, OriginKey>,
+    change_numbers: BTreeMap<OriginKey, u64>,
     change_count: u64,
     cursors: FxHashMap<ConnectionId, Cursor>,
     /// Senders of pages with new floors. One is acknowledged in each tick, which bounds the signature checks.
@@ -33,20 +35,20 @@ struct Cursor {
 impl FloorExchange {
     pub fn new(records: &RecordSet) -> Self {
         let mut exchange = Self::default();
-        for key in records.iter_ungranted_floors() {
+        for key in records.iter_undigested_keys() {
             exchange.record_change(key);
         }
         exchange
     }
 
-    pub fn record_change(&mut self, key: RecordKey) {
+    pub fn record_change(&mut self, key: OriginKey) {
         self.remove_record(key);
         self.changes.insert(self.change_count, key);
         self.change_numbers.insert(key, self.change_count);
         self.change_count += 1;
     }
 
-    pub fn remove_record(&mut self, key: RecordKey) {
+    pub fn remove_record(&mut self, key: OriginKey) {
         if let Some(number) = self.change_numbers.remove(&key) {
             self.changes.remove(&number);
         }
@@ -81,7 +83,7 @@ impl ControlPlane {
         let changes = exchange.changes.range(cursor.next_number..);
         let mut page = Vec::new();
         for (&number, &key) in changes.take(MAX_RECORDS_PER_MESSAGE) {
-            page.extend(self.records.get(key).cloned());
+            page.extend(self.records.get_undigested(key).cloned());
             cursor.next_number = number + 1;
         }
         if !page.is_empty() {

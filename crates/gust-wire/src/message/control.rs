@@ -45,8 +45,8 @@ define_messages! {
             records: Vec<ControlRecord>,
             is_synchronized: bool,
         } = 12,
-        /// Between neighbours: floors of channels that have lost their grant, which no digest covers.
-        /// The next page waits for `UngrantedFloorsReceived`.
+        /// Between neighbours: floors of channels that have lost their grant, and records that another
+        /// authority has superseded. No digest covers them. The next page waits for `UngrantedFloorsReceived`.
         UngrantedFloors(Vec<ControlRecord>) = 13,
         /// Acknowledges `UngrantedFloors`.
         UngrantedFloorsReceived = 14,

@@ -458,8 +458,16 @@ fn relays_that_cannot_open_their_control_store_say_so_until_they_can() {
     wait_until("a new file", TIMEOUT, || paths[0].exists());
 }
 
-#[test]
-fn a_membership_query_skips_the_records_of_an_added_authority() {
+fn restart_relays(cluster: &mut Cluster, network: &Network) {
+    network
+        .write_file(&cluster.path("relay-network.toml"))
+        .unwrap();
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    (0..3).for_each(|index| cluster.restart_relay(index));
+}
+
+/// Starts three relays that also list the authority `added/authority.key`.
+fn start_with_added_authority() -> Cluster {
     let mut cluster = Cluster::start(3, 3);
     assert_success(run_command(&cluster, "network init --directory added"));
     let [old, added] = ["network.toml", "added/network.toml"]
@@ -468,11 +476,43 @@ fn a_membership_query_skips_the_records_of_an_added_authority() {
         authorities: [old.authorities[0], added.authorities[0]].into(),
         ..old.clone()
     };
-    extended
-        .write_file(&cluster.path("relay-network.toml"))
-        .unwrap();
-    (0..3).for_each(|index| cluster.kill_relay(index));
-    (0..3).for_each(|index| cluster.restart_relay(index));
+    restart_relays(&mut cluster, &extended);
+    cluster
+}
+
+#[test]
+fn removing_an_authority_restores_the_denials_that_it_had_overwritten() {
+    let mut cluster = start_with_added_authority();
+    let run = |line: String| run_command(&cluster, &format!("{line} --network relay-network.toml"));
+    let channels = ["early", "late"].map(|name| {
+        assert_success(run_command(
+            &cluster,
+            &format!("key generate --output {name}.key"),
+        ))
+    });
+    let [early, late] = &channels;
+    assert_success(run(format!("network deny {early} {AUTHORITY}")));
+    assert_success(run(format!(
+        "network deny {late} {AUTHORITY} --output late.toml"
+    )));
+    for channel in &channels {
+        assert_success(run(format!(
+            "network deny {channel} --undo --authority added/authority.key"
+        )));
+    }
+    assert_failure(run("network submit late.toml".into()), 1, "has no effect");
+
+    let network = Network::read_file(&cluster.path("network.toml")).unwrap();
+    restart_relays(&mut cluster, &network);
+    for channel in &channels {
+        let status = run_command(&cluster, &format!("status {channel} {NETWORK}"));
+        assert_failure(status, 1, "do not admit");
+    }
+}
+
+#[test]
+fn a_membership_query_skips_the_records_of_an_added_authority() {
+    let cluster = start_with_added_authority();
     let grant = format!(
         "network grant {} --authority added/authority.key --network relay-network.toml",
         cluster.channel

@@ -226,3 +226,30 @@ fn only_neighbours_add_ungranted_channels_and_only_up_to_the_limit() {
         );
     }
 }
+
+#[test]
+fn a_superseded_record_reaches_an_empty_relay() {
+    let mut network = TestNetwork::start(3);
+    let [denial, readmission] = [0, 1].map(|index| {
+        let authority = derive_key("authority", index);
+        let denial = Denial {
+            authority: authority.public_key(),
+            subject: get_channel(0).into(),
+            serial: index + 1,
+            is_denied: index == 0,
+        };
+        ControlRecord::Denial(Signed::sign(denial, &authority))
+    });
+    network.restart_relay(1, RecordSet::from_iter([readmission, denial.clone()]));
+    for relay in &mut network.relays {
+        let authorities = [0, 1].map(|index| derive_key("authority", index).public_key());
+        relay.plane.network.authorities = authorities.into();
+    }
+    network.run_until(|network| {
+        let mut sets = network.relays.iter().map(|relay| relay.plane.records());
+        sets.all(|set| {
+            set.get_undigested(denial.origin_key()) == Some(&denial)
+                && !set.is_denied(get_channel(0))
+        })
+    });
+}
