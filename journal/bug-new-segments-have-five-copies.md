@@ -11,6 +11,4 @@
   and that is another definition of saved. Sending every copy at once would shorten it to a round trip, for up to 15 times the stream
   in place of 8. A fetch meanwhile fails with the true reason, and works once a home returns with its disk:
   `fetch_reports_new_segments_unreachable_until_one_of_two_crashed_honest_homes_returns`.
-- **Open:** Relays over two thirds full take no shards or further copies. Some reserve is needed: without one, a save could evict a shard
-  just after its receipt let the publisher drop the block, and the shards of a channel with a 0.5.0 home cannot be evicted at all.
-  A smaller reserve was not tried: `known_issue_store_over_two_thirds_full_takes_a_shard_that_fits`.
+- **Later:** Relays over two thirds full took no shards or further copies; see bug-reserve-excludes-shards.md.

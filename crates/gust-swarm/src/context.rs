@@ -94,6 +94,7 @@ impl Context {
         (self.control).apply_config(self.now, &mut self.outbox, config);
 
         self.archive.set_memory_bytes(settings.memory_bytes);
+        self.archive.clear_space_shortage();
         (self.archive).set_channel_policy(settings.channel_policy.clone());
         self.channel_policy = settings.channel_policy;
     }

@@ -39,6 +39,10 @@ pub(super) enum Problem {
     #[error("writes to the data directory fail or hang, so it saves no new segment or revocation")]
     StorageFailed,
     #[error(
+        "no space for all shards and copies beyond the fifth, which protect saved video from colluders; raise limits.disk_mb or free disk space"
+    )]
+    StorageLow,
+    #[error(
         "a relay at another address runs with the same key, so peers find only one of them; stop the other"
     )]
     DuplicateKey,
@@ -57,7 +61,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Denied,
         Self::Expired,
         Self::CutOff,
@@ -65,6 +69,7 @@ impl Problem {
         Self::Synchronizing,
         Self::StorageFull,
         Self::StorageFailed,
+        Self::StorageLow,
         Self::DuplicateKey,
         Self::Rebuilding,
         Self::AtCapacity,
@@ -82,6 +87,7 @@ impl Problem {
             Self::Synchronizing => "synchronizing",
             Self::StorageFull => "storage_full",
             Self::StorageFailed => "storage_failed",
+            Self::StorageLow => "storage_low",
             Self::DuplicateKey => "duplicate_key",
             Self::Rebuilding => "rebuilding",
             Self::AtCapacity => "at_capacity",
@@ -120,6 +126,7 @@ pub(super) struct HealthFacts {
     /// Control records cannot be written, or a save hangs.
     pub is_store_blocked: bool,
     pub is_quota_exhausted: bool,
+    pub has_space_shortage: bool,
     pub missing_segment_count: u64,
     pub is_at_connection_limit: bool,
     pub cpu_percent: u64,
@@ -133,15 +140,15 @@ impl HealthFacts {
         let is_cut_off = !self.has_neighbour
             && (self.knows_other_relay || is_synchronizing)
             && self.uptime > START_UP_TIME;
+        let is_full = self.is_quota_exhausted || self.write_error == Some(DiskError::Full);
         let is_present = |problem: &Problem| match problem {
             Problem::Denied => self.is_denied,
             Problem::Expired => self.certificate_lifetime.is_none(),
             Problem::CutOff => is_member && is_cut_off,
             Problem::Draining => self.is_draining,
             Problem::Synchronizing => is_member && is_synchronizing && !is_cut_off,
-            Problem::StorageFull => {
-                self.is_quota_exhausted || self.write_error == Some(DiskError::Full)
-            }
+            Problem::StorageFull => is_full,
+            Problem::StorageLow => self.has_space_shortage && !is_full,
             Problem::StorageFailed => {
                 self.is_store_blocked || self.write_error == Some(DiskError::Io)
             }

@@ -17,6 +17,8 @@ pub(super) const FILE_HEADER_LENGTH: usize = 16;
 pub(super) const RECORD_HEADER_LENGTH: usize = 111;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const CLOCK_FILE_LENGTH: usize = FILE_HEADER_LENGTH + 8 + CHECKSUM_LENGTH;
+/// Covers the header of a statements file and the entry that marks it as evictable.
+pub(super) const EVICTABLE_PREFIX_LENGTH: u64 = 64;
 const FILE_MAGIC: &[u8; 8] = b"GUSTSEGS";
 /// Starts a save time in a statements file. No statement has this tag, so version 0.5.0 skips the entry.
 const SAVE_TIME_TAG: u8 = 127;

@@ -86,11 +86,12 @@ impl SegmentStore {
 
     /// Returns whether the store deletes its file at `path` when a save needs the space.
     pub fn is_evictable(path: &Path) -> bool {
-        /// Covers the file header and the first entry, which is the marker.
-        const PREFIX_LENGTH: u64 = 64;
         let mut bytes = Vec::new();
         std::fs::File::open(path.with_extension("statements"))
-            .and_then(|file| file.take(PREFIX_LENGTH).read_to_end(&mut bytes))
+            .and_then(|file| {
+                file.take(format::EVICTABLE_PREFIX_LENGTH)
+                    .read_to_end(&mut bytes)
+            })
             .is_ok_and(|_| format::has_evictable_marker(&bytes))
     }
 

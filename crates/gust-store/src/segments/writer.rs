@@ -9,15 +9,15 @@ use std::sync::mpsc::Receiver;
 
 use gust_log::{Part, Statement};
 use gust_swarm::archive::{
-    DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions, compute_shard_quota,
+    DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions, compute_pinned_quota,
     compute_unproven_quota,
 };
 use gust_wire::Shard;
 
 use super::directory::Directory;
 use super::format::{
-    self, CHECKSUM_LENGTH, CLOCK_FILE_LENGTH, FILE_HEADER_LENGTH, RECORD_HEADER_LENGTH,
-    RecordHeader,
+    self, CHECKSUM_LENGTH, CLOCK_FILE_LENGTH, EVICTABLE_PREFIX_LENGTH, FILE_HEADER_LENGTH,
+    RECORD_HEADER_LENGTH, RecordHeader,
 };
 use super::shard_file;
 use crate::WritableFile;
@@ -452,7 +452,10 @@ impl Writer {
         let required_bytes = used_bytes + byte_count + FILE_OVERHEAD_BYTES;
         let is_reserved = match class {
             WriteClass::Required => false,
-            WriteClass::Supplementary => required_bytes > compute_shard_quota(quota_bytes),
+            WriteClass::Supplementary if is_evictable => {
+                required_bytes + EVICTABLE_PREFIX_LENGTH > quota_bytes
+            }
+            WriteClass::Supplementary => required_bytes > compute_pinned_quota(quota_bytes),
             WriteClass::Unproven => {
                 self.measure_unproven() + byte_count > compute_unproven_quota(quota_bytes)
             }

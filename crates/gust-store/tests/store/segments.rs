@@ -487,18 +487,21 @@ fn acknowledged_shards_survive_power_loss_after_any_failed_operation() {
 }
 
 #[test]
-fn shards_leave_room_for_segments_across_restarts_and_expire() {
+fn pinned_shards_leave_room_for_segments_across_restarts_and_expire() {
     let (directory, shards) = (TempDir::new().unwrap(), create_shards());
     let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
     let stored_count = shards
         .iter()
-        .take_while(|shard| open_store().write_shard(shard).is_ok())
+        .take_while(|shard| open_store().write_shard_with(shard, false).is_ok())
         .count();
     assert!((2..10).contains(&stored_count), "{stored_count}");
 
     let store = open_store();
     assert!(store.read_recovered_shards() == shards[..stored_count]);
-    assert_eq!(store.write_shard(&shards[23]), Err(DiskError::Reserved));
+    assert_eq!(
+        store.write_shard_with(&shards[23], false),
+        Err(DiskError::Reserved)
+    );
     for parts in create_segments(5) {
         store.write_segment(&parts, 5).unwrap();
     }
@@ -510,7 +513,7 @@ fn shards_leave_room_for_segments_across_restarts_and_expire() {
         store.responses.recv(),
         Ok(DiskResponse::Expired { .. })
     ));
-    store.write_shard(&shards[23]).unwrap();
+    store.write_shard_with(&shards[23], false).unwrap();
     drop(store);
     assert!(open_store().read_recovered_shards() == shards[23..]);
 }
@@ -787,13 +790,44 @@ fn deleted_or_damaged_statements_are_reported_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_store_over_two_thirds_full_takes_a_shard_that_fits() {
-    let directory = TempDir::new().unwrap();
-    let store = TestStore::open_with(directory.path(), StoreOptions::new(100_000));
-    let is_filled = |parts: &Vec<Part>| store.write_segment(parts, 5).unwrap().offset > 67_000;
-    assert!(create_segments(60).iter().any(is_filled));
-    let result = store.write_shard(&create_shards()[0]);
-    assert_ne!(result, Err(DiskError::Reserved), "known issue");
-    result.unwrap();
+fn shards_use_all_free_space_and_never_cause_a_refused_save() {
+    const QUOTA_BYTES: u64 = 100_000;
+    let (segments, shards) = (create_segments(80), create_shards());
+    let count_saves = |shards: &[Shard]| {
+        let directory = TempDir::new().unwrap();
+        let store = TestStore::open_with(directory.path(), StoreOptions::new(QUOTA_BYTES));
+        let measure_free_bytes = || {
+            let files = fs::read_dir(directory.path().join("segments")).unwrap();
+            let lengths = files.map(|file| file.unwrap().metadata().unwrap().len());
+            QUOTA_BYTES
+                .checked_sub(lengths.sum())
+                .expect("the store keeps to its quota")
+        };
+        let mut shard_bytes = 0;
+        let is_saved = |parts: &&Vec<Part>| {
+            for shard in shards {
+                match store.write_shard(shard) {
+                    Ok(location) => shard_bytes = u64::from(location.length),
+                    Err(error) => {
+                        assert_eq!(error, DiskError::Reserved);
+                        // The index of an active file is counted before it is written.
+                        assert!(measure_free_bytes() < shard_bytes + QUOTA_BYTES / 10);
+                    }
+                }
+            }
+            store.store.submit(DiskRequest::Write {
+                token: 1,
+                clock_seconds: 5,
+                parts: parts.to_vec(),
+                options: WriteOptions::default(),
+            });
+            let is_answer = |response: &_| !matches!(response, DiskResponse::Evicted { .. });
+            let answer = store.responses.iter().find(is_answer);
+            matches!(answer, Some(DiskResponse::Written { result: Ok(_), .. }))
+        };
+        segments.iter().take_while(is_saved).count()
+    };
+    let expected_count = count_saves(&[]);
+    assert!(expected_count < segments.len());
+    assert_eq!(count_saves(&shards), expected_count);
 }

@@ -28,7 +28,8 @@ const CURRENT_SEGMENT_SECONDS: u64 = 10;
 const WRITE_FAILURE_BACKOFF: Duration = Duration::from_secs(15);
 /// How long a full disk refuses a publisher's segments, which may need this relay's domain to be saved.
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the archive refuses supplementary copies once its store has no space to spare.
+/// How long repair brings no shards or supplementary copies once the store has no space to spare.
+/// It would otherwise keep replacing what the saves evict.
 const SUPPLEMENTARY_BACKOFF: Duration = Duration::from_secs(240);
 /// Segments of one sequence beyond which a vouch admits no further one.
 const MAX_VOUCHED_VARIANTS: usize = 64;
@@ -206,7 +207,19 @@ impl Catalog {
     }
 
     pub fn accepts_supplementary(&self, now: Instant) -> bool {
-        now >= self.supplementary_at && self.accepts_repair(now)
+        !self.has_space_shortage(now) && self.accepts_repair(now)
+    }
+
+    pub fn has_space_shortage(&self, now: Instant) -> bool {
+        now < self.supplementary_at
+    }
+
+    pub fn record_space_shortage(&mut self, now: Instant) {
+        self.supplementary_at = now + SUPPLEMENTARY_BACKOFF;
+    }
+
+    pub fn clear_space_shortage(&mut self) {
+        self.supplementary_at = Instant::default();
     }
 
     /// Returns the entries that an inventory has included for at least `delay`. A shortened segment is
@@ -494,7 +507,10 @@ impl Catalog {
             DiskResponse::Evicted {
                 first_file,
                 last_file,
-            } => self.remove_files(first_file..=last_file, |entry| entry.is_evictable),
+            } => {
+                self.record_space_shortage(now.instant);
+                self.remove_files(first_file..=last_file, |entry| entry.is_evictable);
+            }
             DiskResponse::StatementsLost { file } => self.statements.remove_files(file..=file),
             DiskResponse::Expired { last_file } => {
                 self.remove_files(0..=last_file, |_| true);
@@ -549,7 +565,7 @@ impl Catalog {
         let Ok(location) = result else {
             if result == Err(DiskError::Reserved) {
                 if matches!(origins[0], Origin::Repair { .. }) {
-                    self.supplementary_at = now.instant + SUPPLEMENTARY_BACKOFF;
+                    self.record_space_shortage(now.instant);
                 }
             } else {
                 self.repair_at = now.instant + WRITE_FAILURE_BACKOFF;

@@ -23,8 +23,8 @@ pub enum DiskRequest {
         clock_seconds: u64,
         statement: Statement,
     },
-    /// Stores a shard. Answered by `ShardWritten` once it is durable. It is limited like a
-    /// [`WriteClass::Supplementary`] segment. If it `is_evictable`, a save may take its space.
+    /// Stores a shard. Answered by `ShardWritten` once it is durable. If it `is_evictable`, it is treated
+    /// like a [`WriteClass::Supplementary`] segment. Otherwise [`compute_pinned_quota`] limits it.
     WriteShard {
         token: u64,
         clock_seconds: u64,
@@ -58,8 +58,7 @@ pub enum WriteClass {
     /// A save, or the repair of one of its five copies.
     #[default]
     Required,
-    /// A further copy. It is refused once the store's usage exceeds [`compute_shard_quota`], and a save
-    /// may take its space.
+    /// A further copy. It may use all free space, and a save may take that back.
     Supplementary,
     /// An upload that anyone could have replayed. Together they get [`compute_unproven_quota`].
     Unproven,
@@ -166,8 +165,8 @@ pub(super) fn measure_part(part: &Part) -> u64 {
     (400 + part.payload.len() + part.init.as_ref().map_or(0, |init| init.len())) as u64
 }
 
-/// Returns the total usage up to which a store with `quota_bytes` takes shards and supplementary copies.
-pub fn compute_shard_quota(quota_bytes: u64) -> u64 {
+/// Returns the total usage up to which a store with `quota_bytes` takes shards that it cannot evict.
+pub fn compute_pinned_quota(quota_bytes: u64) -> u64 {
     quota_bytes / 3 * 2
 }
 

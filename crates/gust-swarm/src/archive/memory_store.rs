@@ -7,7 +7,7 @@ use gust_wire::{SegmentId, Shard};
 
 use super::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_shard_quota, compute_unproven_quota, measure_part,
+    WriteOptions, compute_pinned_quota, compute_unproven_quota, measure_part,
 };
 use super::statements::measure_statement;
 
@@ -36,6 +36,10 @@ struct Record {
 }
 
 impl Record {
+    fn is_pinned(&self) -> bool {
+        self.shard.is_some() && !self.is_evictable
+    }
+
     fn measure_unproven(&self) -> u64 {
         u64::from(self.length) * u64::from(self.options.class == WriteClass::Unproven)
     }
@@ -218,8 +222,8 @@ impl MemoryStore {
 
     fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
         let length = u64::from(record.length);
-        if (record.shard.is_some() || record.options.class == WriteClass::Supplementary)
-            && self.used_bytes + length > compute_shard_quota(self.quota_bytes)
+        if record.is_evictable && self.used_bytes + length > self.quota_bytes
+            || record.is_pinned() && self.used_bytes + length > compute_pinned_quota(self.quota_bytes)
             || record.options.class == WriteClass::Unproven
                 && self.unproven_bytes + length > compute_unproven_quota(self.quota_bytes)
         {
@@ -239,11 +243,10 @@ impl MemoryStore {
 
     /// Deletes the oldest evictable records after the last shard that is not, if that frees `byte_count`.
     fn evict_records(&mut self, byte_count: u64) -> Option<DiskResponse> {
-        let is_pinned = |record: &Record| record.shard.is_some() && !record.is_evictable;
         let first_index = self
             .records
             .iter()
-            .rposition(is_pinned)
+            .rposition(Record::is_pinned)
             .map_or(0, |index| index + 1);
         let mut freed_bytes = 0;
         let last_index = (first_index..self.synced_count()).find(|&index| {

@@ -39,7 +39,7 @@ use rustc_hash::FxHashMap;
 use self::catalog::{Catalog, CatalogEvent, Origin};
 pub use self::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_shard_quota, compute_unproven_quota,
+    WriteOptions, compute_pinned_quota, compute_unproven_quota,
 };
 use self::disk_queue::DiskClass;
 use self::environment::Environment;
@@ -154,6 +154,11 @@ impl Archive {
         self.catalog.set_memory_bytes(memory_bytes);
     }
 
+    /// Ends the refusal of shards and supplementary copies, since the quota may have grown.
+    pub fn clear_space_shortage(&mut self) {
+        self.catalog.clear_space_shortage();
+    }
+
     /// Returns whether the heads are loaded, so that [`Self::head`] reflects the disk.
     pub fn is_ready(&self) -> bool {
         self.catalog.is_ready()
@@ -194,6 +199,7 @@ impl Archive {
             shard_bytes,
             missing_count: self.protocols.repairs.status().count_missing(),
             has_stalled_write: self.catalog.has_stalled_write(self.now),
+            has_space_shortage: self.catalog.has_space_shortage(self.now),
             ..self.stats
         })
     }

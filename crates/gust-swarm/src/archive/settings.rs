@@ -86,6 +86,8 @@ pub struct ArchiveStats {
     pub missing_count: u64,
     /// The store has left a save unanswered for longer than a save may take.
     pub has_stalled_write: bool,
+    /// The store recently evicted or refused a shard or a supplementary copy.
+    pub has_space_shortage: bool,
     /// Receipts signed.
     pub receipt_count: u64,
     /// Segments refused, or lost to a failed write.

@@ -29,15 +29,19 @@ pub(super) fn list_targets(
     targets
 }
 
-/// Returns so many eligible relays, the five copies included, that one outlasts a colluding fifth
-/// of the roster and two crashes.
+/// Returns the number of copies of which one outlasts a colluding fifth of the roster and two crashes.
+pub(super) fn compute_copy_count(roster_length: usize) -> usize {
+    (roster_length / 5 + SAVED_DOMAIN_COUNT).min(MAX_COPY_COUNT)
+}
+
+/// Returns [`compute_copy_count`] eligible relays, the five copies included.
 pub(super) fn list_supplementary_targets(
     environment: &mut Environment,
     channel: ChannelId,
     is_eligible: impl Fn(&Advertisement) -> bool,
 ) -> Vec<Advertisement> {
     let roster = environment.control.records().roster();
-    let copy_count = (roster.len() / 5 + SAVED_DOMAIN_COUNT).min(MAX_COPY_COUNT);
+    let copy_count = compute_copy_count(roster.len());
     if copy_count <= HOME_COUNT {
         return Vec::new();
     }

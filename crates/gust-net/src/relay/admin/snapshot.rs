@@ -56,6 +56,7 @@ impl Snapshot {
                 archive.stored_bytes - archive.evictable_bytes,
                 limits.disk_bytes,
             ),
+            has_space_shortage: archive.has_space_shortage,
             missing_segment_count: archive.missing_count,
             is_at_connection_limit: transport.connections.get() >= limits.connection_count as u64,
             cpu_percent: transport.cpu_load_percent.get(),

@@ -116,6 +116,28 @@ fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
 }
 
 #[test]
+fn nearly_full_relay_takes_a_supplementary_copy_and_hands_it_on_after_an_eviction() {
+    let mut network = VirtualNetwork::start_with_capabilities(15);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    let stored_bytes = network.get_relay(order[0]).archive_stats().stored_bytes;
+    for &index in &order[HOME_COUNT..] {
+        network.hosts[index].disk.set_quota(stored_bytes);
+    }
+    network.run_for_seconds(15);
+    assert_eq!(network.find_holders(SEQUENCES), order[..=HOME_COUNT]);
+    let get_stats = |network: &VirtualNetwork| network.get_relay(order[HOME_COUNT]).archive_stats();
+    assert!(!get_stats(&network).has_space_shortage);
+
+    network.store_parts(&[order[HOME_COUNT]], &sign_stream(1, START + 10..=START + 19, 0));
+    let stats = get_stats(&network);
+    assert_eq!((stats.segment_count, stats.evictable_bytes), (10, 0));
+    assert!(stats.has_space_shortage);
+    network.run_for_seconds(15);
+    assert_eq!(network.get_relay(order[HOME_COUNT + 1]).archive_stats().segment_count, 10);
+}
+
+#[test]
 fn substitute_that_follows_a_live_channel_by_repair_counts_as_a_copy() {
     let mut network = VirtualNetwork::start(20);
     let (order, parts) = (network.get_order(), sign_stream(1, START..=START + 119, 0));

@@ -11,6 +11,7 @@ use gust_wire::{Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMes
 use super::network::{
     START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
 };
+use super::repair::withhold_segments;
 use super::scrubbing::damage_files;
 
 const SEQUENCES: RangeInclusive<u64> = START - 19..=START;
@@ -434,4 +435,26 @@ fn holders_above_two_thirds_of_their_quota_restore_plain_copies() {
             .find_holders(SEQUENCES)
             .starts_with(&order[..HOME_COUNT])
     );
+}
+
+#[test]
+fn block_with_too_few_shards_for_lack_of_space_gets_supplementary_copies() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    for &index in &order[15..] {
+        network.hosts[index].disk.set_quota(0);
+    }
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    for &index in &order[..HOME_COUNT] {
+        network.hosts[index].disk.set_quota(0);
+    }
+    spread_block(&mut network, &parts);
+    assert_eq!(count_shards(&network), 10);
+    network.run_for_seconds(600);
+    for &index in &order[2..8] {
+        withhold_segments(&mut network, index);
+        network.hosts[index].disk = MemoryStore::new(0);
+    }
+    order[..2].iter().for_each(|&index| network.cut_power(index));
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }

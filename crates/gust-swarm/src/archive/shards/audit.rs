@@ -20,6 +20,7 @@ use crate::WorkClass;
 use crate::archive::environment::Environment;
 use crate::archive::placement::MAX_ORDER_LENGTH;
 use crate::archive::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
+use crate::archive::targets::compute_copy_count;
 
 /// The shards of a block whose last segment is younger may still be on their way.
 const MIN_AGE: Duration = Duration::from_secs(40);
@@ -139,13 +140,14 @@ impl Auditor {
                     let answers = query.relays.iter().flat_map(|(_, answer)| answer);
                     let plain_masks = answers.flat_map(|answer| answer.plain_masks.iter().copied());
                     restorer.plan_restoration(environment, channel, plain_masks);
+                    let has_degraded = query.mark_degraded(environment, channel);
                     let repairs = query.plan_repairs(
                         environment,
                         channel,
                         SHARD_CANDIDATE_COUNT + audit.extra_rank_count,
                         has_capacity,
                     );
-                    if !repairs.is_empty() && !std::mem::replace(&mut audit.is_exhaustive, true) {
+                    if (has_degraded || !repairs.is_empty()) && !std::mem::replace(&mut audit.is_exhaustive, true) {
                         audit.blocks = list_blocks(environment, channel);
                     }
                     self.repairs.extend(repairs);
@@ -289,6 +291,24 @@ impl Query {
             blocks,
             deadline: now + REPLICA_TIMEOUT / 2,
         })
+    }
+
+    /// Marks the blocks that need supplementary copies, because too few of their shards remain.
+    /// Returns whether any is or was marked.
+    fn mark_degraded(&self, environment: &mut Environment, channel: ChannelId) -> bool {
+        let roster_length = environment.control.records().roster().len();
+        let min_count = DATA_SHARD_COUNT - 1 + compute_copy_count(roster_length);
+        let answers = self.relays.iter().flat_map(|(_, answer)| answer);
+        let mut has_degraded = false;
+        for (position, &(first_sequence, block)) in self.blocks.iter().enumerate() {
+            let Some(own_index) = environment.shards.find_index(channel, first_sequence, block) else {
+                continue;
+            };
+            let claims = answers.clone().filter_map(|answer| answer.indices[position]);
+            let held_count = BTreeSet::from_iter(claims.chain([own_index])).len();
+            has_degraded |= environment.shards.set_degraded(block, held_count < min_count);
+        }
+        has_degraded
     }
 
     fn plan_repairs(

@@ -1,6 +1,6 @@
 //! The shards on the disk, and the segments that the relay can therefore rebuild.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gust_log::{ChannelId, Hash};
 use gust_wire::{SegmentId, ShardSummary};
@@ -11,6 +11,8 @@ use crate::archive::Location;
 pub struct ShardIndex {
     /// Each in ascending order of first sequence.
     channels: BTreeMap<ChannelId, Vec<ShardEntry>>,
+    /// The blocks of which the latest audit found too few shards to outlast the colluders and two crashes.
+    degraded_blocks: BTreeSet<Hash>,
 }
 
 #[derive(Clone, Debug)]
@@ -44,9 +46,18 @@ impl ShardIndex {
 
     pub fn remove_entries(&mut self, predicate: impl Fn(&ShardEntry) -> bool) {
         self.channels.retain(|_, entries| {
-            entries.retain(|entry| !predicate(entry));
+            for entry in entries.extract_if(.., |entry| predicate(entry)) {
+                self.degraded_blocks.remove(&entry.summary.block);
+            }
             !entries.is_empty()
         });
+    }
+
+    /// Records the result of an audit of the indexed `block`. Returns whether it is or was degraded.
+    pub fn set_degraded(&mut self, block: Hash, is_degraded: bool) -> bool {
+        let was_degraded = self.degraded_blocks.remove(&block);
+        self.degraded_blocks.extend(is_degraded.then_some(block));
+        is_degraded || was_degraded
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &ShardEntry> + Clone {
@@ -83,9 +94,12 @@ impl ShardIndex {
         entries.flat_map(|entry| entry.summary.content.segments.iter().copied())
     }
 
-    /// Returns the same in ascending order.
+    /// Returns the segments whose shards make a supplementary copy unnecessary, in ascending order.
     pub fn list_segments(&self, channel: ChannelId) -> Vec<SegmentId> {
-        let mut ids: Vec<_> = self.iter_segments(channel).collect();
+        let mut ids: Vec<_> = (self.get_entries(channel, 0).iter())
+            .filter(|entry| !self.degraded_blocks.contains(&entry.summary.block))
+            .flat_map(|entry| entry.summary.content.segments.iter().copied())
+            .collect();
         ids.sort_unstable();
         ids
     }

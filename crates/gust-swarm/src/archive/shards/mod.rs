@@ -210,6 +210,7 @@ impl Shards {
                 environment.shards.remove_entries(|entry| {
                     (first_file..=last_file).contains(&entry.location.file)
                 });
+                return Some(response);
             }
             DiskResponse::Expired { last_file } => {
                 self.holder.expire_files(0..=last_file);
