@@ -7,4 +7,4 @@
   minutes. Offering all statements was rejected: each of 24 shard holders would cause a listing of every block in every round.
 - **Cost:** Those listings. A shard holder that restarts cannot tell such a vouch from those of its manifests, and stops offering it.
 - **Test:** `vouch_on_a_relay_without_segments_reaches_the_homes`.
-- **Not covered:** Sequences over two hours old, as of a late backlog. Inventories omit them without a segment, so that repair revives nothing.
+- **Later:** bug-vouch-stays-beyond-homes.md covers old sequences and restarted shard holders.

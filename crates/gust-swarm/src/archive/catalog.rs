@@ -241,6 +241,19 @@ impl Catalog {
         (now.unix_ms / 1000).saturating_sub(self.settings.retention.as_secs())
     }
 
+    /// Returns whether one of `sequences` is within retention, by its number or by the save of a stored segment.
+    /// Repair takes no statements about others, which would keep them alive for ever.
+    pub fn is_retained(
+        &self,
+        now: Now,
+        channel: ChannelId,
+        sequences: RangeInclusive<u64>,
+    ) -> bool {
+        *sequences.end() >= self.compute_retained_from(now)
+            || (self.index.get_range(channel, sequences).iter())
+                .any(|entry| entry.measure_age(now) < self.settings.retention)
+    }
+
     pub fn poll_event(&mut self) -> Option<CatalogEvent> {
         self.events.pop_front()
     }
@@ -608,6 +621,9 @@ impl Catalog {
 
     /// `file` is `None` if the write failed.
     fn handle_statement_written(&mut self, now: Now, token: u64, file: Option<u32>) {
+        if file.is_none() {
+            self.repair_at = now.instant + WRITE_FAILURE_BACKOFF;
+        }
         let Some(statements::PendingWrite {
             statement,
             sender: Some(sender),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{ChannelId, Hash, Part, Statement};
+use gust_log::{ChannelId, Hash, MAX_VOUCH_LENGTH, Part, Statement};
 use gust_wire::{INVENTORY_BLOCK_LENGTH, InventoryBlock, MAX_INVENTORY_BLOCKS, SegmentId};
 
 use super::environment::Environment;
@@ -11,12 +11,10 @@ use super::settings::ROUND_INTERVAL;
 /// Bytes that an audit samples from each part: too many to guess.
 const AUDIT_SAMPLE_LENGTH: usize = 32;
 
-/// Summarizes `ids` and `statements`, keeping the newest [`MAX_INVENTORY_BLOCKS`] blocks. A block
-/// without segments is included only from `retained_from_sequence` on, so that repair revives nothing.
+/// Summarizes `ids` and `statements`, keeping the newest [`MAX_INVENTORY_BLOCKS`] blocks.
 pub(super) fn summarize_inventory<'a>(
     ids: impl Iterator<Item = SegmentId>,
     statements: impl Iterator<Item = &'a Statement>,
-    retained_from_sequence: u64,
 ) -> Vec<InventoryBlock> {
     let mut blocks = BTreeMap::new();
     let create_block = |&first_sequence: &u64| InventoryBlock {
@@ -40,9 +38,6 @@ pub(super) fn summarize_inventory<'a>(
         block.statement_digest ^= to_digest(statement.hash());
     }
     let mut blocks: Vec<_> = blocks.into_values().collect();
-    blocks.retain(|block| {
-        block.sequence_mask != 0 || get_last_sequence(block) >= retained_from_sequence
-    });
     blocks.drain(..blocks.len().saturating_sub(MAX_INVENTORY_BLOCKS));
     blocks
 }
@@ -73,7 +68,12 @@ pub(super) fn compare_inventory(
         false => Vec::new(),
     };
     let mut differences = Vec::new();
-    for block in offered {
+    let is_needed = |block: &&InventoryBlock| {
+        let last_named = get_last_sequence(block).saturating_add(MAX_VOUCH_LENGTH as u64 - 1);
+        block.sequence_mask != 0
+            || catalog.is_retained(environment.now, channel, block.first_sequence..=last_named)
+    };
+    for block in offered.iter().filter(is_needed) {
         let sequences = block.first_sequence..=get_last_sequence(block);
         let entries = catalog.index().get_range(channel, sequences.clone()).iter();
         let entries = entries.filter(|entry| is_supplementary || !entry.is_evictable);
@@ -89,7 +89,7 @@ pub(super) fn compare_inventory(
         ids.sort_unstable();
         ids.dedup();
         let statements = catalog.statements().iter_range(channel, sequences, floor);
-        let held = summarize_inventory(ids.into_iter(), statements, block.first_sequence).pop();
+        let held = summarize_inventory(ids.into_iter(), statements).pop();
         let (held_mask, held_digest) =
             held.map_or((0, 0), |held| (held.sequence_mask, held.digest));
         // A recent block gains a vouch every second, which would take a listing in every round.

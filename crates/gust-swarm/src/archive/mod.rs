@@ -122,24 +122,12 @@ impl Archive {
             next_tick_at: now.instant + TICK_INTERVAL,
             catalog,
         };
-        for channel in archive.catalog.index().list_channels() {
-            archive
-                .protocols
-                .replication
-                .add_channel(now.instant, channel, &mut archive.rng);
-        }
-        // The statements of a shard holder came with its manifests.
-        for statement in archive.catalog.statements().iter_durable() {
-            let channel = statement.channel();
-            if archive.catalog.index().get_entries(channel).is_empty()
-                && archive.shard_index.get_entries(channel, 0).is_empty()
-            {
-                (archive.protocols.replication).add_statement(
-                    now.instant,
-                    statement,
-                    &mut archive.rng,
-                );
-            }
+        let channels = [
+            archive.catalog.index().list_channels(),
+            archive.catalog.statements().list_channels(),
+        ];
+        for channel in channels.concat() {
+            (archive.protocols.replication).add_channel(now.instant, channel, &mut archive.rng);
         }
         archive
     }
@@ -518,8 +506,10 @@ impl Protocols {
                 status,
             ),
             ArchiveMessage::Listing(listing) => {
-                self.repairs
-                    .handle_listing(environment, connection, *listing)?
+                let channel = listing.channel;
+                if (self.repairs).handle_listing(environment, connection, *listing)? {
+                    self.replication.offer_statements(environment, channel);
+                }
             }
             ArchiveMessage::Data { request, part } => {
                 self.repairs
@@ -571,13 +561,7 @@ impl Protocols {
                 .send_refusal(environment, channel, sequence, &origins),
             CatalogEvent::StatementStored(statement, sender) => {
                 let (channel, hash) = (statement.channel(), statement.hash());
-                if environment.catalog.index().get_entries(channel).is_empty() {
-                    self.replication.add_statement(
-                        environment.now.instant,
-                        &statement,
-                        environment.rng,
-                    );
-                }
+                self.replication.offer_statements(environment, channel);
                 environment
                     .outbox
                     .send_control(sender, ArchiveMessage::StatementStored { channel, hash });

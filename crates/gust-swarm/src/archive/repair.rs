@@ -22,6 +22,7 @@ use super::repair_job::{Job, ListedSegment, RepairPriority, RepairRequest, updat
 use super::repair_rate::{RepairRate, compute_transfer_time};
 use super::settings::REPLICA_TIMEOUT;
 use crate::WorkClass;
+use crate::recent_set::RecentSet;
 
 /// Downloads in progress: the default rate with typical segments at a round trip of 300 ms.
 const MAX_DOWNLOADS: usize = 16;
@@ -57,6 +58,9 @@ pub(super) struct Repairs {
     urgent_rate: RepairRate,
     /// The incomplete blocks of the offers that await an answer, with its deadline.
     deferred_offers: BTreeMap<(ConnectionId, ChannelId), (Offer, Instant)>,
+    /// The offered blocks without segments whose statements are all held. Their digests still differ if the
+    /// relay has further ones, which would cause a listing for each offer.
+    settled_blocks: RecentSet<(RelayId, u64), 16_384>,
     status: RebuildStatus,
 }
 
@@ -95,6 +99,7 @@ impl Repairs {
             next_request: 0,
             urgent_rate: RepairRate::new(bytes_per_second),
             deferred_offers: BTreeMap::new(),
+            settled_blocks: RecentSet::default(),
             status: RebuildStatus::new(now),
         }
     }
@@ -214,7 +219,10 @@ impl Repairs {
         environment
             .placement
             .insert_pointer(now, roster, channel, source, sequences);
-        let differences = compare_inventory(environment, channel, blocks, is_supplementary);
+        let mut differences = compare_inventory(environment, channel, blocks, is_supplementary);
+        differences.retain(|(block, _)| {
+            block.sequence_mask != 0 || !self.settled_blocks.contains(&(source, block.statement_digest))
+        });
         if !differences.is_empty() {
             let has_capacity = match is_supplementary {
                 true => environment.catalog.accepts_supplementary(now),
@@ -248,12 +256,14 @@ impl Repairs {
         Ok(())
     }
 
+    /// Returns whether `listing` has a new statement that its source offered without segments.
     pub fn handle_listing(
         &mut self,
         environment: &mut Environment,
         connection: ConnectionId,
         listing: Listing,
-    ) -> Result<(), Rejection> {
+    ) -> Result<bool, Rejection> {
+        let mut has_new_statement = false;
         if let Some(job) = self.find_job(connection, listing.channel)
             && let Some((block, _)) = job.listing.take()
         {
@@ -274,12 +284,23 @@ impl Repairs {
                 includes_sequence(&block, id.sequence) && coded.binary_search(id).is_err()
             };
             job.add_segments(listed.filter(is_requested).take(MAX_LISTING_LENGTH));
+            let source = job.source;
             for statement in listing.statements {
+                if block.sequence_mask == 0 {
+                    let (now, catalog) = (environment.now, &*environment.catalog);
+                    has_new_statement |= !catalog.statements().contains(&statement);
+                    if !catalog.is_retained(now, statement.channel(), statement.sequences()) {
+                        continue;
+                    }
+                }
                 environment.store_statement(statement, None)?;
+            }
+            if block.sequence_mask == 0 && !has_new_statement {
+                self.settled_blocks.insert((source, block.statement_digest));
             }
             self.advance_jobs(environment);
         }
-        Ok(())
+        Ok(has_new_statement)
     }
 
     pub fn handle_data(

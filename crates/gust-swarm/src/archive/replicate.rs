@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelId, HOME_COUNT, Hash, Part, RelayId, SAVED_DOMAIN_COUNT, Statement,
+    Advertisement, ChannelId, HOME_COUNT, Hash, IDENTITY_SERIAL, Part, RelayId, SAVED_DOMAIN_COUNT, Statement,
 };
 use gust_wire::{
     ArchiveMessage, Audit, Capabilities, ConnectionId, Contact, Instant, InventoryBlock, Message,
@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use super::disk_queue::DiskClass;
 use super::environment::Environment;
-use super::inventory::{compute_audit_hash, summarize_inventory, to_block_start};
+use super::inventory::{compute_audit_hash, summarize_inventory};
 use super::reads::ReadPurpose;
 use super::repair::{Repairs, SEGMENT_OPERATION_COUNT};
 use super::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
@@ -39,7 +39,6 @@ const SPREAD_TIMEOUT: Duration = Duration::from_secs(55);
 /// A publisher keeps what it has yet to spread, but may be dead once nothing new has been offered for this long.
 const PUBLISHER_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A relay without segments offers a new statement in this many rounds, and then in one of so many.
-/// Its inventory never equals a home's, so each offer costs listings.
 const STATEMENT_ROUND_COUNT: u32 = 12;
 
 #[derive(Debug, Default)]
@@ -57,9 +56,7 @@ struct ChannelReplication {
     is_degraded: bool,
     /// The relays that were behind or failed an audit.
     histories: BTreeMap<RelayId, ReplicaHistory>,
-    /// The inventory block and hash of each statement that the relay acknowledged without a segment.
-    statements: BTreeSet<(u64, Hash)>,
-    /// Rounds that were due since the latest of those.
+    /// Rounds without segments that were due since the latest statement.
     statement_round_count: u32,
 }
 
@@ -124,18 +121,10 @@ impl Replication {
             });
     }
 
-    /// Schedules rounds for `statement`, of whose channel the relay holds no segment. The homes may have refused it.
-    pub fn add_statement(&mut self, now: Instant, statement: &Statement, rng: &mut fastrand::Rng) {
-        self.add_channel(now, statement.channel(), rng);
-        let key = (
-            to_block_start(*statement.sequences().start()),
-            statement.hash(),
-        );
-        if let Some(state) = self.channels.get_mut(&statement.channel())
-            && state.statements.insert(key)
-        {
-            state.statement_round_count = 0;
-        }
+    /// Schedules rounds for a new statement of `channel`, even if the relay holds no segment. The homes may have refused it.
+    pub fn offer_statements(&mut self, environment: &mut Environment, channel: ChannelId) {
+        self.add_channel(environment.now.instant, channel, environment.rng);
+        self.channels.entry(channel).and_modify(|state| state.statement_round_count = 0);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -200,18 +189,15 @@ impl Replication {
         if entries.is_empty()
             && let Some(state) = self.channels.get_mut(&channel)
         {
-            let first_block =
-                to_block_start(environment.catalog.compute_retained_from(environment.now));
-            state.statements.retain(|&(block, _)| block >= first_block);
             state.statement_round_count += 1;
             let round_count = state.statement_round_count;
-            if state.statements.is_empty() {
-                self.channels.remove(&channel);
-            }
             if round_count > STATEMENT_ROUND_COUNT
                 && !round_count.is_multiple_of(STATEMENT_ROUND_COUNT)
             {
                 return;
+            }
+            if summarize_channel(environment, channel, Duration::ZERO).is_empty() {
+                self.channels.remove(&channel);
             }
         }
         let offered: Vec<_> = environment
@@ -250,13 +236,7 @@ impl Replication {
         audit: Option<Audit>,
         parts: &[Part],
     ) {
-        let mut blocks = summarize_channel(environment, channel, Duration::ZERO);
-        if let Some(state) = self.channels.get(&channel)
-            && environment.catalog.index().get_entries(channel).is_empty()
-        {
-            let starts: BTreeSet<_> = state.statements.iter().map(|&(block, _)| block).collect();
-            blocks.retain(|block| starts.contains(&block.first_sequence));
-        }
+        let blocks = summarize_channel(environment, channel, Duration::ZERO);
         if let Some(state) = self.channels.get_mut(&channel)
             && state.round.is_none()
             && !blocks.is_empty()
@@ -471,14 +451,23 @@ fn summarize_channel(
 ) -> Vec<InventoryBlock> {
     let (now, catalog) = (environment.now, &*environment.catalog);
     let floor = environment.control.records().floor(channel);
+    // A block of the identity key carries its own vouch to every holder of a shard.
+    let vouched_sequences = match catalog.index().get_entries(channel) {
+        [] => environment.shards.list_sequences(channel, IDENTITY_SERIAL),
+        _ => BTreeSet::new(),
+    };
+    let is_redundant = |statement: &Statement| {
+        matches!(statement, Statement::Vouch(_))
+            && (statement.sequences()).all(|sequence| vouched_sequences.contains(&sequence))
+    };
     summarize_inventory(
         catalog
             .iter_offered(channel, now, delay)
             .map(|entry| entry.id),
         catalog
             .statements()
-            .iter_range(channel, 0..=u64::MAX, floor),
-        catalog.compute_retained_from(now),
+            .iter_range(channel, 0..=u64::MAX, floor)
+            .filter(|statement| !is_redundant(statement)),
     )
 }
 

@@ -65,8 +65,8 @@ impl Statements {
         self.volatile_hashes.contains(&statement.hash())
     }
 
-    pub fn iter_durable(&self) -> impl Iterator<Item = &Statement> {
-        self.files.iter().map(|(_, statement)| statement)
+    pub fn list_channels(&self) -> Vec<ChannelId> {
+        self.channels.keys().copied().collect()
     }
 
     /// Returns the statements that wait for the disk.

@@ -15,7 +15,7 @@ use super::repair::withhold_segments;
 
 const SEQUENCES: RangeInclusive<u64> = START - 9..=START;
 
-fn request_listing(
+pub fn request_listing(
     network: &mut VirtualNetwork,
     index: usize,
     sequences: RangeInclusive<u64>,
@@ -425,8 +425,7 @@ fn vouch_of_a_lost_file_is_written_again_once_the_disk_has_room() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_vouch_of_a_late_backlog_reaches_the_homes() {
+fn vouch_of_a_late_backlog_reaches_the_homes_and_expires_with_its_segments() {
     let (mut network, sequences) = (VirtualNetwork::start(8), START - 10_809..=START - 10_800);
     let (order, parts) = (network.get_order(), sign_stream(1, sequences.clone(), 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
@@ -438,5 +437,27 @@ fn known_issue_vouch_of_a_late_backlog_reaches_the_homes() {
             .len()
     });
     assert_eq!(other_count, 1);
-    assert_eq!(home_count, 1, "known issue");
+    assert_eq!(home_count, 1);
+    network.run_for_seconds(3600);
+    network.replace_disk(order[0]);
+    network.run_for_seconds(3900);
+    let [repaired_count, expired_count] = [order[0], order[1]].map(|index| {
+        request_listing(&mut network, index, sequences.clone()).statements.len()
+    });
+    assert_eq!((repaired_count, expired_count), (1, 0));
+}
+
+#[test]
+fn vouch_that_full_homes_refused_reaches_them_after_its_acknowledger_is_lost() {
+    let mut network = VirtualNetwork::start(8);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    let homes = &order[..HOME_COUNT];
+    network.store_parts(homes, &parts);
+    (homes.iter()).for_each(|&index| network.hosts[index].disk.set_quota(0));
+    network.send_messages(order[7], sign_vouches(2, &parts));
+    network.run_for_seconds(30);
+    network.replace_disk(order[7]);
+    (homes.iter()).for_each(|&index| network.hosts[index].disk.set_quota(u64::MAX));
+    network.run_for_seconds(30);
+    assert_eq!(request_listing(&mut network, homes[0], SEQUENCES).statements.len(), 1);
 }

@@ -6,11 +6,12 @@ use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{HOME_COUNT, Part};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
 use gust_viewer::fetch::FetchItem;
-use gust_wire::{Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage};
+use gust_wire::{ArchiveMessage, Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage};
 
 use super::network::{
     START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
 };
+use super::redundancy::request_listing;
 use super::repair::withhold_segments;
 use super::scrubbing::damage_files;
 
@@ -457,4 +458,22 @@ fn block_with_too_few_shards_for_lack_of_space_gets_supplementary_copies() {
     }
     order[..2].iter().for_each(|&index| network.cut_power(index));
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+#[test]
+fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_listings() {
+    let mut network = VirtualNetwork::start(30);
+    let (parts, order) = (spread_stream(&mut network), network.get_order());
+    network.send_messages(order[0], sign_vouches(3, &parts));
+    network.send_messages(order[20], sign_vouches(2, &parts));
+    network.restart_relay(order[20]);
+    network.run_for_seconds(40);
+    for &index in &order[..HOME_COUNT] {
+        assert_eq!(request_listing(&mut network, index, SEQUENCES).statements.len(), 2);
+    }
+    network.hosts[order[20]].message_filter = Box::new(|message| {
+        assert!(!matches!(message, ArchiveMessage::Listing(_)));
+        Some(message)
+    });
+    network.run_for_seconds(30);
 }

@@ -104,6 +104,14 @@ impl ShardIndex {
         ids
     }
 
+    /// Returns the sequences in the blocks that the key with `serial` signed.
+    pub fn list_sequences(&self, channel: ChannelId, serial: u64) -> BTreeSet<u64> {
+        (self.get_entries(channel, 0).iter())
+            .filter(|entry| entry.summary.serial == serial)
+            .flat_map(|entry| entry.summary.content.segments.iter().map(|id| id.sequence))
+            .collect()
+    }
+
     /// Returns all the stripes of a run that includes segment `id`, in order and none of them `excluded`.
     /// The newest key's run is preferred, since a stolen key can describe garbage.
     pub fn find_stripes(

@@ -111,7 +111,7 @@ pub fn list_plain_masks(
         return None;
     }
     let entries = environment.catalog.index().get_entries(channel).iter();
-    let blocks = summarize_inventory(entries.map(|entry| entry.id), std::iter::empty(), 0);
+    let blocks = summarize_inventory(entries.map(|entry| entry.id), std::iter::empty());
     Some(
         blocks
             .iter()
