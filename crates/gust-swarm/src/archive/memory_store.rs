@@ -223,7 +223,8 @@ impl MemoryStore {
     fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
         let length = u64::from(record.length);
         if record.is_evictable && self.used_bytes + length > self.quota_bytes
-            || record.is_pinned() && self.used_bytes + length > compute_pinned_quota(self.quota_bytes)
+            || record.is_pinned()
+                && self.used_bytes + length > compute_pinned_quota(self.quota_bytes)
             || record.options.class == WriteClass::Unproven
                 && self.unproven_bytes + length > compute_unproven_quota(self.quota_bytes)
         {

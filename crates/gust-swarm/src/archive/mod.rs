@@ -104,7 +104,7 @@ impl Archive {
         let mut archive = Self {
             shard_index,
             placement: Placement::new(settings.key.public_key().into()),
-            repair_rate: RepairRate::new(settings.repair_bytes_per_second),
+            repair_rate: RepairRate::new(settings.compute_paced_rate()),
             protocols: Protocols {
                 saves: save::Saves::new(settings.key.clone()),
                 listings: Default::default(),

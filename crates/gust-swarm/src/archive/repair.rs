@@ -7,12 +7,13 @@ use std::time::Duration;
 use gust_log::{ChannelId, ChannelVerifier, Part, Rejection, RelayId, VerifiedPart};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Now, Offer,
-    Outbox, ReplicaStatus, SegmentDownload, SegmentId,
+    ReplicaStatus, SegmentDownload, SegmentId,
 };
 
 use super::catalog::Origin;
 use super::disk::{WriteClass, measure_part};
 use super::environment::Environment;
+use super::index::Entry;
 use super::inventory::{
     compare_inventory, compute_audit_hash, get_last_sequence, includes_sequence, is_well_formed,
 };
@@ -69,6 +70,8 @@ pub(super) struct Repairs {
 struct SupplyTest {
     expires_at: Instant,
     has_failed: bool,
+    /// The download, while it waits for the rate limit.
+    download: Option<Download>,
 }
 
 #[derive(Debug)]
@@ -112,6 +115,9 @@ impl Repairs {
         self.deferred_offers
             .retain(|&(other, _), _| other != connection);
         self.jobs.retain(|job| job.connection != connection);
+        self.tests.retain(|_, test| {
+            (test.download.as_ref()).is_none_or(|download| download.connection != connection)
+        });
         self.downloads
             .retain(|_, download| download.connection != connection);
     }
@@ -121,7 +127,10 @@ impl Repairs {
         self.tests.get(&relay).is_some_and(|test| test.has_failed)
     }
 
-    fn start_download(&mut self, outbox: &mut Outbox, download: Download) {
+    fn start_download(&mut self, environment: &mut Environment, download: Download) {
+        let now = environment.now.instant;
+        let (rate, min_bytes_per_second) = self.get_rate(environment, download.priority);
+        rate.charge_bytes(now, download.reserved_bytes, min_bytes_per_second);
         let (request, id) = (self.next_request, download.segment.id());
         self.next_request = request.wrapping_add(1);
         let message = ArchiveMessage::Get {
@@ -131,7 +140,9 @@ impl Repairs {
             last_hash: id.last_hash,
             renditions: gust_log::RenditionSet::ALL,
         };
-        outbox.send_control(download.connection, message);
+        environment
+            .outbox
+            .send_control(download.connection, message);
         self.downloads.insert(request, download);
     }
 
@@ -221,7 +232,10 @@ impl Repairs {
             .insert_pointer(now, roster, channel, source, sequences);
         let mut differences = compare_inventory(environment, channel, blocks, is_supplementary);
         differences.retain(|(block, _)| {
-            block.sequence_mask != 0 || !self.settled_blocks.contains(&(source, block.statement_digest))
+            block.sequence_mask != 0
+                || !self
+                    .settled_blocks
+                    .contains(&(source, block.statement_digest))
         });
         if !differences.is_empty() {
             let has_capacity = match is_supplementary {
@@ -491,17 +505,12 @@ impl Repairs {
         connection: ConnectionId,
         source: RelayId,
         channel: ChannelId,
-        id: SegmentId,
+        Entry { id, location, .. }: Entry,
     ) {
         let now = environment.now.instant;
         if self.downloads.len() >= MAX_DOWNLOADS / 2 || self.tests.contains_key(&source) {
             return;
         }
-        let test = SupplyTest {
-            expires_at: now + SUSPICION_DURATION,
-            has_failed: false,
-        };
-        self.tests.insert(source, test);
         let download = Download {
             connection,
             source,
@@ -513,10 +522,30 @@ impl Repairs {
             is_test: true,
             priority: RepairPriority::Normal,
             saved_at_seconds: id.sequence,
-            reserved_bytes: 0,
+            reserved_bytes: location.length.into(),
             received_bytes: 0,
         };
-        self.start_download(environment.outbox, download);
+        let test = SupplyTest {
+            expires_at: now + SUSPICION_DURATION,
+            has_failed: false,
+            download: Some(download),
+        };
+        self.tests.insert(source, test);
+        self.start_tests(environment);
+    }
+
+    fn start_tests(&mut self, environment: &mut Environment) {
+        let now = environment.now.instant;
+        while self.downloads.len() < MAX_DOWNLOADS / 2
+            && !environment.repair_rate.is_exhausted(now)
+            && let Some(mut download) = self
+                .tests
+                .values_mut()
+                .find_map(|test| test.download.take())
+        {
+            download.deadline = now + REPLICA_TIMEOUT;
+            self.start_download(environment, download);
+        }
     }
 
     fn fail_download(&mut self, now: Instant, download: &Download) {
@@ -538,6 +567,7 @@ impl Repairs {
 
     /// Starts requests, the most urgent first, until the limits are reached or no job can proceed.
     fn advance_jobs(&mut self, environment: &mut Environment) {
+        self.start_tests(environment);
         for priority in RepairPriority::ALL {
             if environment.catalog.accepts_repair(environment.now.instant) {
                 self.rotate_jobs(environment, priority);
@@ -630,13 +660,7 @@ impl Repairs {
                     reserved_bytes: job.segment_bytes.unwrap_or(0),
                     received_bytes: 0,
                 };
-                let (rate, min_bytes_per_second) = self.get_rate(environment, priority);
-                rate.charge_bytes(
-                    download.started_at,
-                    download.reserved_bytes,
-                    min_bytes_per_second,
-                );
-                self.start_download(environment.outbox, download);
+                self.start_download(environment, download);
             }
             Some(RepairRequest::Listing(block)) => {
                 job.listing = Some((block, deadline));

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelId, HOME_COUNT, Hash, IDENTITY_SERIAL, Part, RelayId, SAVED_DOMAIN_COUNT, Statement,
+    Advertisement, ChannelId, HOME_COUNT, Hash, IDENTITY_SERIAL, Part, RelayId, SAVED_DOMAIN_COUNT,
+    Statement,
 };
 use gust_wire::{
     ArchiveMessage, Audit, Capabilities, ConnectionId, Contact, Instant, InventoryBlock, Message,
@@ -124,7 +125,9 @@ impl Replication {
     /// Schedules rounds for a new statement of `channel`, even if the relay holds no segment. The homes may have refused it.
     pub fn offer_statements(&mut self, environment: &mut Environment, channel: ChannelId) {
         self.add_channel(environment.now.instant, channel, environment.rng);
-        self.channels.entry(channel).and_modify(|state| state.statement_round_count = 0);
+        self.channels
+            .entry(channel)
+            .and_modify(|state| state.statement_round_count = 0);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -347,7 +350,7 @@ impl Replication {
                     .index()
                     .find_entry(channel, audit.sequence, audit.last_hash)
         {
-            repairs.test_supply(environment, connection, relay, channel, entry.id);
+            repairs.test_supply(environment, connection, relay, channel, entry);
         }
         self.advance_round(environment, channel);
     }

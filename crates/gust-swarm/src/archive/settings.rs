@@ -54,6 +54,12 @@ impl ArchiveSettings {
         (self.memory_bytes / 4).clamp(MIN_BUFFERED_BYTES, MAX_BUFFERED_BYTES)
     }
 
+    /// Returns the bytes a second at which repair starts downloads. A segment arrives at once, so a tenth of
+    /// the limit is left for it: one of 50 Mbit/s in any five seconds.
+    pub(super) fn compute_paced_rate(&self) -> u64 {
+        self.repair_bytes_per_second - self.repair_bytes_per_second / 10
+    }
+
     /// Returns how long a segment is kept beyond `retention`: 3 minutes by default.
     pub(super) fn expiry_margin(&self) -> Duration {
         (self.retention / 40).max(MIN_EXPIRY_MARGIN)

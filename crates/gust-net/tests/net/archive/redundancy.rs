@@ -1,6 +1,8 @@
 //! How many copies repair keeps, for how long, and how fast it restores them.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use gust_log::HOME_COUNT;
 use gust_swarm::archive::{DiskResponse, MemoryStore};
@@ -129,12 +131,21 @@ fn nearly_full_relay_takes_a_supplementary_copy_and_hands_it_on_after_an_evictio
     let get_stats = |network: &VirtualNetwork| network.get_relay(order[HOME_COUNT]).archive_stats();
     assert!(!get_stats(&network).has_space_shortage);
 
-    network.store_parts(&[order[HOME_COUNT]], &sign_stream(1, START + 10..=START + 19, 0));
+    network.store_parts(
+        &[order[HOME_COUNT]],
+        &sign_stream(1, START + 14..=START + 23, 0),
+    );
     let stats = get_stats(&network);
     assert_eq!((stats.segment_count, stats.evictable_bytes), (10, 0));
     assert!(stats.has_space_shortage);
     network.run_for_seconds(15);
-    assert_eq!(network.get_relay(order[HOME_COUNT + 1]).archive_stats().segment_count, 10);
+    assert_eq!(
+        network
+            .get_relay(order[HOME_COUNT + 1])
+            .archive_stats()
+            .segment_count,
+        10
+    );
 }
 
 #[test]
@@ -215,14 +226,27 @@ fn measure_peak_repair_bytes() -> u64 {
 #[test]
 fn repair_of_large_segments_keeps_to_the_rate_limit_in_any_five_seconds() {
     let peak_bytes = measure_peak_repair_bytes();
-    assert!(peak_bytes <= 5 * 12_500_000 + 4_750_000, "{peak_bytes}");
+    assert!(peak_bytes <= 5 * 12_500_000, "{peak_bytes}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_repair_bursts_above_its_rate_limit() {
-    let peak_bytes = measure_peak_repair_bytes();
-    assert!(peak_bytes <= 5 * 12_500_000, "known issue: {peak_bytes}");
+fn test_downloads_wait_for_the_rate_limit() {
+    let mut network = VirtualNetwork::start(6);
+    let order = network.get_order();
+    network.store_parts(&order, &sign_sized_stream(1, 94));
+    let request_count = Rc::new(Cell::new(0));
+    let counter = request_count.clone();
+    network.hosts[order[1]].message_filter = Box::new(move |message| {
+        counter.set(counter.get() + u32::from(matches!(message, ArchiveMessage::Get { .. })));
+        Some(message)
+    });
+    network.cut_power(order[0]);
+    let counts = Vec::from_iter((0..40).map(|_| {
+        network.run_for_seconds(1);
+        request_count.take()
+    }));
+    assert_eq!(counts.iter().sum::<u32>(), 4);
+    assert!(counts.iter().all(|&count| count <= 3), "{counts:?}");
 }
 
 #[test]
@@ -442,7 +466,9 @@ fn vouch_of_a_late_backlog_reaches_the_homes_and_expires_with_its_segments() {
     network.replace_disk(order[0]);
     network.run_for_seconds(3900);
     let [repaired_count, expired_count] = [order[0], order[1]].map(|index| {
-        request_listing(&mut network, index, sequences.clone()).statements.len()
+        request_listing(&mut network, index, sequences.clone())
+            .statements
+            .len()
     });
     assert_eq!((repaired_count, expired_count), (1, 0));
 }
@@ -459,5 +485,10 @@ fn vouch_that_full_homes_refused_reaches_them_after_its_acknowledger_is_lost() {
     network.replace_disk(order[7]);
     (homes.iter()).for_each(|&index| network.hosts[index].disk.set_quota(u64::MAX));
     network.run_for_seconds(30);
-    assert_eq!(request_listing(&mut network, homes[0], SEQUENCES).statements.len(), 1);
+    assert_eq!(
+        request_listing(&mut network, homes[0], SEQUENCES)
+            .statements
+            .len(),
+        1
+    );
 }

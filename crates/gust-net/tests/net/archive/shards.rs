@@ -6,7 +6,9 @@ use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{HOME_COUNT, Part};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
 use gust_viewer::fetch::FetchItem;
-use gust_wire::{ArchiveMessage, Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage};
+use gust_wire::{
+    ArchiveMessage, Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage,
+};
 
 use super::network::{
     START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
@@ -456,7 +458,9 @@ fn block_with_too_few_shards_for_lack_of_space_gets_supplementary_copies() {
         withhold_segments(&mut network, index);
         network.hosts[index].disk = MemoryStore::new(0);
     }
-    order[..2].iter().for_each(|&index| network.cut_power(index));
+    order[..2]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
@@ -469,7 +473,12 @@ fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_list
     network.restart_relay(order[20]);
     network.run_for_seconds(40);
     for &index in &order[..HOME_COUNT] {
-        assert_eq!(request_listing(&mut network, index, SEQUENCES).statements.len(), 2);
+        assert_eq!(
+            request_listing(&mut network, index, SEQUENCES)
+                .statements
+                .len(),
+            2
+        );
     }
     network.hosts[order[20]].message_filter = Box::new(|message| {
         assert!(!matches!(message, ArchiveMessage::Listing(_)));

@@ -147,7 +147,9 @@ impl Auditor {
                         SHARD_CANDIDATE_COUNT + audit.extra_rank_count,
                         has_capacity,
                     );
-                    if (has_degraded || !repairs.is_empty()) && !std::mem::replace(&mut audit.is_exhaustive, true) {
+                    if (has_degraded || !repairs.is_empty())
+                        && !std::mem::replace(&mut audit.is_exhaustive, true)
+                    {
                         audit.blocks = list_blocks(environment, channel);
                     }
                     self.repairs.extend(repairs);
@@ -301,12 +303,19 @@ impl Query {
         let answers = self.relays.iter().flat_map(|(_, answer)| answer);
         let mut has_degraded = false;
         for (position, &(first_sequence, block)) in self.blocks.iter().enumerate() {
-            let Some(own_index) = environment.shards.find_index(channel, first_sequence, block) else {
+            let Some(own_index) = environment
+                .shards
+                .find_index(channel, first_sequence, block)
+            else {
                 continue;
             };
-            let claims = answers.clone().filter_map(|answer| answer.indices[position]);
+            let claims = answers
+                .clone()
+                .filter_map(|answer| answer.indices[position]);
             let held_count = BTreeSet::from_iter(claims.chain([own_index])).len();
-            has_degraded |= environment.shards.set_degraded(block, held_count < min_count);
+            has_degraded |= environment
+                .shards
+                .set_degraded(block, held_count < min_count);
         }
         has_degraded
     }

@@ -58,7 +58,9 @@ impl Holder {
 
     pub fn has_capacity(&self, environment: &Environment) -> bool {
         environment.now.instant >= self.full_until
-            && environment.catalog.accepts_supplementary(environment.now.instant)
+            && environment
+                .catalog
+                .accepts_supplementary(environment.now.instant)
     }
 
     /// Starts to store `shard`. Returns the receipts if they do not have to wait for the disk.
@@ -165,8 +167,12 @@ impl Holder {
                 location,
                 is_recovered: false,
             });
-        } else if result == Err(DiskError::Reserved) && !may_release_copies(environment, summary.channel) {
-            environment.catalog.record_space_shortage(environment.now.instant);
+        } else if result == Err(DiskError::Reserved)
+            && !may_release_copies(environment, summary.channel)
+        {
+            environment
+                .catalog
+                .record_space_shortage(environment.now.instant);
         } else {
             self.full_until = environment.now.instant + ROUND_INTERVAL * SHARD_COUNT as u32;
         }

@@ -46,6 +46,10 @@ struct Job {
     /// When each awaited holder was asked. `None` is this relay's disk.
     pending: BTreeMap<Option<ConnectionId>, Instant>,
     deadline: Instant,
+    /// What each request is charged to the rate limit of repair, or 0 for a reader.
+    charged_bytes: u64,
+    /// The requests that were charged at the start and are not yet sent.
+    prepaid_count: usize,
 }
 
 /// How far the restoration of something has come.
@@ -82,13 +86,13 @@ impl Rebuilder {
                 .budgets
                 .try_acquire(now, class, measure_operations(MAX_BLOCK_LENGTH))
         {
-            if class == WorkClass::Repair
-                && let Some(entry) = environment.shards.find_entry(channel, block)
-            {
-                let shard_count = (DATA_SHARD_COUNT + EXTRA_REQUEST_COUNT) as u64;
-                let byte_count = shard_count * u64::from(entry.location.length);
-                environment.repair_rate.charge_bytes(now, byte_count, 0);
-            }
+            let charged_bytes = (environment.shards.find_entry(channel, block))
+                .filter(|_| class == WorkClass::Repair)
+                .map_or(0, |entry| u64::from(entry.location.length));
+            let prepaid_count = DATA_SHARD_COUNT + EXTRA_REQUEST_COUNT;
+            environment
+                .repair_rate
+                .charge_bytes(now, charged_bytes * prepaid_count as u64, 0);
             let is_reading = holder.read_shard(environment, channel, block, Reader::Rebuild);
             let candidates = list_candidates(environment, channel, MAX_ORDER_LENGTH);
             let known = candidates.iter().map(|relay| relay.id());
@@ -99,6 +103,8 @@ impl Rebuilder {
                 unasked: candidates.into(),
                 pending: is_reading.then_some((None, now)).into_iter().collect(),
                 deadline: now + REBUILD_TIMEOUT,
+                charged_bytes,
+                prepaid_count,
             };
             self.jobs.insert(block, job);
         }
@@ -195,6 +201,12 @@ impl Rebuilder {
                 .filter(|&&asked_at| now - asked_at < HEDGE_DELAY);
             for _ in recent.count()..needed_count + EXTRA_REQUEST_COUNT {
                 if let Some(relay) = job.unasked.pop_front() {
+                    match job.prepaid_count {
+                        0 => environment
+                            .repair_rate
+                            .charge_bytes(now, job.charged_bytes, 0),
+                        _ => job.prepaid_count -= 1,
+                    }
                     let request = ShardMessage::Get {
                         channel: job.channel,
                         block,
