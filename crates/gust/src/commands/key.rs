@@ -129,10 +129,9 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
         network_floor != u64::MAX,
         "the channel is retired, so no new key can sign for it"
     );
-    let floor = read_serial(channel, FLOOR_FILE_NAME).max(network_floor);
+    let is_online = unix_ms.is_some() && floor.is_some();
     let unix_ms = unix_ms.unwrap_or_else(get_unix_ms);
-    let min_serial = compute_min_serial(unix_ms, floor);
-    let serial = compute_next_serial(channel, min_serial);
+    let serial = choose_key_serial(channel, unix_ms, network_floor, is_online);
     let sequence = unix_ms / 1000;
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
@@ -157,6 +156,28 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
         args.output.display()
     );
     Ok(())
+}
+
+/// Returns the serial of a new key. If `is_online`, the relays have confirmed `unix_ms` and `network_floor`.
+fn choose_key_serial(channel: ChannelId, unix_ms: u64, network_floor: u64, is_online: bool) -> u64 {
+    // The floor of a default revocation on another machine.
+    let default_floor =
+        (unix_ms + CLOCK_TOLERANCE_SECONDS * 1000).max(network_floor.saturating_add(FLOOR_MARGIN));
+    // A stored value above it comes from a fast clock. Offline, the present clock may be the wrong one.
+    let [floor, highest_serial] = [FLOOR_FILE_NAME, SERIAL_FILE_NAME].map(|file_name| {
+        Some(read_serial(channel, file_name))
+            .filter(|&serial| !is_online || serial < default_floor - 1)
+            .unwrap_or(0)
+    });
+    let min_serial = compute_min_serial(unix_ms, floor.max(network_floor));
+    let serial = min_serial.max(highest_serial).saturating_add(1);
+    if serial > default_floor.saturating_add(FLOOR_MARGIN) {
+        eprintln!(
+            "warning: this machine has signed serials that are over {CLOCK_TOLERANCE_SECONDS} s ahead of its clock, so \
+             another machine must name this key to revoke it; repeat the command where it reaches the relays"
+        );
+    }
+    serial
 }
 
 /// Returns the network's time and the floor of `channel`, each if enough relays answer.

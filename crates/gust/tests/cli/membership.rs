@@ -74,7 +74,12 @@ fn a_change_of_authority_drops_no_record_that_the_ledger_lacks_unless_told_to() 
     }
     let replace =
         "network init --replace network.toml --ledger cluster-authority.ledger --directory";
-    run(format!("{replace} first"));
+    assert_failure(
+        run_command(&cluster, &format!("{replace} first")),
+        1,
+        "hold 1 records",
+    );
+    run(format!("{replace} first --unlisted keep"));
     assert_eq!(
         count_entries(&cluster, "--authority first/authority.key"),
         [3, 0, 1]
@@ -527,8 +532,7 @@ fn a_membership_query_skips_the_records_of_an_added_authority() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_network_without_an_id_imports_a_backdated_denial() {
+fn a_network_without_an_id_imports_no_backdated_denial() {
     let cluster = Cluster::start(3, 3);
     let run = |line: String| assert_success(run_command(&cluster, &line));
     let victim = run("key generate --output victim.key".into());
@@ -542,8 +546,36 @@ fn known_issue_a_network_without_an_id_imports_a_backdated_denial() {
     }
     let replace =
         "network init --replace network.toml --ledger cluster-authority.ledger --directory new";
-    assert!(
-        !run_command(&cluster, replace).status.success(),
-        "known issue"
+    let ledger_bytes = fs::read(cluster.path("cluster-authority.ledger")).unwrap();
+    for text in [&victim, "--unlisted keep", "--unlisted drop"] {
+        assert_failure(run_command(&cluster, replace), 1, text);
+    }
+    assert!(!cluster.path("new").exists());
+    assert_eq!(
+        fs::read(cluster.path("cluster-authority.ledger")).unwrap(),
+        ledger_bytes
     );
+}
+
+#[test]
+fn a_serial_from_a_fast_clock_does_not_raise_later_online_keys() {
+    let cluster = Cluster::start(3, 3);
+    let directory = gust_net::client::get_channel_directory(
+        &cluster.path("first/gust"),
+        cluster.channel.parse().unwrap(),
+    );
+    let serial = run_key_command(&cluster, "first", "delegate --output key");
+    let text = fs::read_to_string(directory.join("serial.toml")).unwrap();
+    let text = text.replace(&serial.to_string(), &(serial + 7_200_000).to_string());
+    for name in ["serial.toml", "floor.toml"] {
+        fs::write(directory.join(name), &text).unwrap();
+    }
+    let later_serial = run_key_command(
+        &cluster,
+        "first",
+        &format!("delegate --output key {NETWORK}"),
+    );
+    let revoke = format!("revoke {NETWORK}");
+    assert!(run_key_command(&cluster, "second", &revoke) > later_serial);
+    assert!(run_key_command(&cluster, "first", &revoke) > serial + 7_200_000);
 }

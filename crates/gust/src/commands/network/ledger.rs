@@ -71,7 +71,6 @@ struct Entry<A> {
 #[derive(Default)]
 pub struct Ledger {
     path: PathBuf,
-    first_time_ms: Option<u64>,
     certificates: BTreeMap<RelayId, RelayCertificate>,
     grant_times: BTreeMap<ChannelId, u64>,
     denial_times: BTreeMap<Subject, u64>,
@@ -104,11 +103,6 @@ impl Ledger {
 
     pub fn path(&self) -> &Path {
         &self.path
-    }
-
-    /// Returns the time of the first entry.
-    pub fn first_time_ms(&self) -> Option<u64> {
-        self.first_time_ms
     }
 
     pub fn certificates(&self) -> &BTreeMap<RelayId, RelayCertificate> {
@@ -205,7 +199,6 @@ impl Ledger {
             "its version is {version} and this program reads version {LEDGER_VERSION}"
         );
         let action = serde_json::from_value(action)?;
-        self.first_time_ms.get_or_insert(time_ms);
         let subject = match &action {
             Action::Deny(subject) | Action::UndoDenial(subject) => Some(*subject),
             Action::Certify(certificate) => Some(Subject::Relay(certificate.relay)),

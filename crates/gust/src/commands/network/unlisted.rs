@@ -30,26 +30,20 @@ pub async fn import_unlisted(
     if policy == Some(UnlistedPolicy::Drop) {
         return Ok(Vec::new());
     }
-    // Only 0.4.0 issued records without a ledger, and only its network files have no `id`.
-    let ledger_start_ms = ledger.first_time_ms().filter(|_| network.id.is_none());
     let query = async { anyhow::Ok(query_membership(&add_known_peers(network).await?).await?) };
     let records = query.await.context(
         "cannot compare the ledger with the relays, which must be newer than 0.5.0; \
          if the ledger is complete, pass --unlisted drop",
     )?;
-    let (mut actions, mut undecided_count) = (Vec::new(), 0);
+    let mut actions = Vec::new();
     for record in records.values() {
         if let Some((action, description)) = find_missing_action(record, &records, ledger) {
             eprintln!("Not in the ledger: {description}");
-            // The ledger cannot list what precedes it. A backdated denial admits nobody.
-            let is_old_denial = matches!(action, Action::Deny(_))
-                && ledger_start_ms.is_some_and(|time_ms| record.version() < time_ms);
-            undecided_count += usize::from(policy.is_none() && !is_old_denial);
             actions.push(action);
         }
     }
     ensure!(
-        undecided_count == 0,
+        actions.is_empty() || policy.is_some(),
         "the relays hold {} records that {} lacks. Pass --unlisted keep if they are yours, or --unlisted drop if \
          a thief signed them. To keep only some, first repeat their commands with the old key",
         actions.len(),

@@ -144,7 +144,7 @@ fn key_commands_on_a_wrong_clock_use_the_time_of_the_network() {
                     .unwrap(),
             )
         };
-        // The first key raises the serial of the second above the default floor.
+        // The first key raises the serials of later offline keys above the default floor.
         let delegate = format!("key delegate {IDENTITY} --output leaked.key");
         run_skewed(delegate.clone(), 3600, "issuer");
         run_skewed(
@@ -152,6 +152,9 @@ fn key_commands_on_a_wrong_clock_use_the_time_of_the_network() {
             offset_s,
             "issuer",
         );
+        let mut online = Broadcast::start(&cluster, "online", "--session-key leaked.key", 1);
+        assert_eq!(online.process.wait_for_exit(), Some(0));
+        run_skewed(delegate, 0, "issuer");
         let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 20);
         leaked.process.wait_for_events("saved", 1);
         run_skewed(

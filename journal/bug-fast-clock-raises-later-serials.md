@@ -1,0 +1,12 @@
+# One use of a fast clock put later keys beyond the default revocation
+
+- **Found by:** A model tester, part `operator`.
+- **Symptom:** A machine delegated once with its clock 2 h ahead. A later key, delegated online with a correct clock, still
+  played after `gust key revoke` on another machine had exited 0.
+- **Cause:** Every serial was forced above the highest that the machine had stored.
+- **Fix:** Once the relays have confirmed the time and the floor, a stored serial or floor above the default revocation's floor is
+  ignored for the new key. That machine's own revocations still cover it.
+- **No fix offline:** A clock that was ahead then and one that is behind now leave the same files, and in the second case a
+  lower serial would break the order of the keys. The command keeps the order and warns.
+- **Cost:** Naming the later key with `--session-key` does not revoke the one from the fast clock.
+- **Test:** `membership::a_serial_from_a_fast_clock_does_not_raise_later_online_keys`.
