@@ -9,4 +9,5 @@
   `storage_full`. The submitter reports the last refusal.
 - **Cost:** None.
 - **Test:** `a_full_file_system_is_reported_before_the_first_save` and
-  `membership::relays_that_cannot_open_their_control_store_say_so_until_they_can`. The change to SIGHUP has no test.
+  `membership::relays_that_cannot_open_their_control_store_say_so_until_they_can`. For SIGHUP,
+  `relay::a_reload_keeps_the_report_of_a_failed_disk`.

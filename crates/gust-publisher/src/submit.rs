@@ -157,6 +157,11 @@ impl Submitter {
             .or(self.last_refusal)
     }
 
+    /// Returns whether a relay has refused a connection as busy.
+    pub fn has_busy_relay(&self) -> bool {
+        self.requests.has_busy_relay()
+    }
+
     /// Returns the outcome, once there is one.
     pub fn result(&self) -> Option<Result<SubmitProgress, SubmitError>> {
         self.result

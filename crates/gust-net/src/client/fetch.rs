@@ -60,7 +60,7 @@ pub async fn exchange_statements(
         outgoing,
         generate_short_seed()?,
     );
-    let mut driver = Driver::new(exchange, options);
+    let mut driver = Driver::new(exchange, options).with_priority();
     while !driver.node().is_finished() {
         if is_enough(driver.node()) {
             return Ok(driver);

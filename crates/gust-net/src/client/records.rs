@@ -49,7 +49,7 @@ pub async fn query_membership(
 pub async fn wait_for_running_relay(network: &Network) {
     let scope = Scope::Subjects(vec![PublicKey(network.id().0)]);
     let query = RecordQuery::new(network, scope, PROBE_WIDTH);
-    let mut driver = Driver::new(query, DriverOptions::default());
+    let mut driver = Driver::new(query, DriverOptions::default()).with_priority();
     while driver.node().requests.count_answers() == 0 && !driver.node().requests.has_busy_relay() {
         driver.step().await;
     }

@@ -103,9 +103,16 @@ async fn run_submitter(
             return (driver.node().is_finished().then_some(progress))
                 .ok_or(DeliveryError::Unconfirmed(progress));
         }
-        if progress.relay_count == 0 && elapsed >= CONNECT_TIMEOUT {
+        let is_busy = driver.node().has_busy_relay();
+        let connect_timeout = if is_busy {
+            SUBMIT_TIMEOUT
+        } else {
+            CONNECT_TIMEOUT
+        };
+        if progress.relay_count == 0 && elapsed >= connect_timeout {
             return Err(match driver.node().find_refusal() {
                 Some(refusal) => SubmitError::Refused(refusal).into(),
+                None if is_busy => DeliveryError::Busy,
                 None => explain_unreachable(&driver),
             });
         }

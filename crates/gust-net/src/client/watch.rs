@@ -265,7 +265,7 @@ async fn run_status_query(
         records,
         generate_seed()?,
     );
-    let mut driver = Driver::new(query, options);
+    let mut driver = Driver::new(query, options).with_priority();
     loop {
         driver.step().await;
         match (driver.node_mut().poll_result(), driver.last_failure()) {

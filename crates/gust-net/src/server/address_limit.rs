@@ -72,7 +72,7 @@ impl AddressLimiter {
     }
 }
 
-fn derive_key(address: IpAddr) -> Option<IpAddr> {
+pub(super) fn derive_key(address: IpAddr) -> Option<IpAddr> {
     match address.to_canonical() {
         address if address.is_loopback() => None,
         IpAddr::V6(address) => Some((address & IPV6_PREFIX_MASK).into()),

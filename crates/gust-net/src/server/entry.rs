@@ -24,6 +24,8 @@ pub(super) struct Entry {
     pub media_check_at: Option<Instant>,
     pub read_state: ReadState,
     pub peer_kind: PeerKind,
+    /// The server was at its connection limit when it accepted the connection.
+    pub requires_priority: bool,
     /// Whether the latest read was a newcomer's.
     pub is_newcomer: bool,
     last_read_time: Instant,
@@ -80,6 +82,7 @@ impl Entry {
             media_check_at: None,
             read_state,
             peer_kind,
+            requires_priority: false,
             is_newcomer: !is_dialled,
             last_read_time: now,
             media_times: None,
@@ -89,6 +92,13 @@ impl Entry {
             is_writable: false,
             write_queue: None,
         }
+    }
+
+    /// Returns whether the first bytes have arrived without the claim that the connection requires.
+    pub fn lacks_required_priority(&self) -> bool {
+        self.requires_priority
+            && self.peer_kind == PeerKind::Client
+            && self.read_state != ReadState::Accepted
     }
 
     /// Decides whether the input that is waiting at `now` is a newcomer's.

@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::acceptor::{Acceptor, Incoming, send_busy_response};
 use super::address_limit::AddressLimiter;
+use super::excess::{ExcessConnections, MAX_EXCESS_CONNECTION_COUNT};
 use super::pool::{WorkerIndex, WorkerPool};
 use super::worker::{POLL_INTERVAL, TIME_SLICE, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
 use super::{
@@ -25,8 +26,6 @@ use crate::transport::{Connection, OutgoingFrame, TransportError, tls};
 
 /// Shortest interval between samples of the CPU load.
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-/// Connections beyond `max_connections` that wait for their handshake, in order to displace another.
-const MAX_EXCESS_CONNECTION_COUNT: usize = 32;
 
 /// What other threads ask of the main loop.
 pub(super) enum Request<N> {
@@ -48,8 +47,8 @@ pub(super) struct MainLoop<N> {
     routes: FxHashMap<ConnectionId, Route>,
     /// The connections whose IDs the node holds, and for which it expects inputs.
     node_connections: FxHashSet<ConnectionId>,
-    /// The connections that must displace another once their handshake has finished.
-    excess_connections: FxHashSet<ConnectionId>,
+    /// Each claims priority, or must displace another once its handshake has finished.
+    excess_connections: ExcessConnections,
     inputs: InputQueue,
     address_limiter: AddressLimiter,
     pool: WorkerPool,
@@ -103,7 +102,7 @@ impl<N: ServedNode> MainLoop<N> {
             load_sampled_at: Instant::now(),
             routes: FxHashMap::default(),
             node_connections: FxHashSet::default(),
-            excess_connections: FxHashSet::default(),
+            excess_connections: ExcessConnections::default(),
             inputs: InputQueue::default(),
             address_limiter: AddressLimiter::default(),
             pool: WorkerPool::new(worker, waker, &options),
@@ -282,11 +281,14 @@ impl<N: ServedNode> MainLoop<N> {
         // The address of a proxy's client is known only after the handshake.
         let max_count = self.options.limits.max_connections;
         let is_full = self.routes.len() >= max_count;
-        let is_excess =
-            is_full && incoming.address.is_loopback() && self.address_limiter.has_surplus();
-        if self.routes.len() >= max_count.saturating_add(MAX_EXCESS_CONNECTION_COUNT)
-            || is_full && !is_excess && !self.displace_connection(incoming.address)
-        {
+        let may_displace_later =
+            incoming.address.is_loopback() && self.address_limiter.has_surplus();
+        let ordinary_count = self.routes.len() - self.excess_connections.len();
+        let is_excess = is_full
+            && (may_displace_later
+                || ordinary_count >= max_count.saturating_add(MAX_EXCESS_CONNECTION_COUNT)
+                || !self.displace_connection(incoming.address));
+        if is_excess && !(self.excess_connections).has_capacity(Instant::now(), incoming.address) {
             return Err("max_connections");
         }
         let connection = incoming
@@ -303,7 +305,16 @@ impl<N: ServedNode> MainLoop<N> {
         self.accepted_count += 1;
         let worker = self.pool.assign_connection();
         self.add_route(id, worker, Origin::Accepted(incoming.address), connection);
-        self.excess_connections.extend(is_excess.then_some(id));
+        if is_excess {
+            if let Some(oldest) =
+                (self.excess_connections).insert(Instant::now(), incoming.address, id)
+            {
+                self.route_to_worker(oldest, WorkerCommand::Displace(oldest));
+            }
+            if !may_displace_later {
+                self.route_to_worker(id, WorkerCommand::RequirePriority(id));
+            }
+        }
         Ok(id)
     }
 
@@ -349,7 +360,8 @@ impl<N: ServedNode> MainLoop<N> {
                 WorkerEvent::Established {
                     peer,
                     forwarded_for,
-                } => self.establish_route(connection, peer, forwarded_for),
+                    has_priority,
+                } => self.establish_route(connection, peer, forwarded_for, has_priority),
                 WorkerEvent::Message {
                     message,
                     is_newcomer,
@@ -419,10 +431,14 @@ impl<N: ServedNode> MainLoop<N> {
         connection: ConnectionId,
         peer: Option<RelayId>,
         forwarded_for: Option<IpAddr>,
+        has_priority: bool,
     ) {
         self.metrics.handshakes.add(1);
         let address = forwarded_for.unwrap_or(Ipv4Addr::LOCALHOST.into());
-        if self.excess_connections.remove(&connection) && !self.displace_connection(address) {
+        if !has_priority
+            && self.excess_connections.remove(connection)
+            && !self.displace_connection(address)
+        {
             self.record_refusal(address, "max_connections");
             return self.route_to_worker(connection, WorkerCommand::Displace(connection));
         }
@@ -463,7 +479,15 @@ impl<N: ServedNode> MainLoop<N> {
         match route.origin {
             Origin::Accepted(address) => {
                 self.address_limiter.release(address, id);
-                self.excess_connections.remove(&id);
+                if !self.excess_connections.remove(id)
+                    && self.routes.len() - self.excess_connections.len()
+                        < self.options.limits.max_connections
+                {
+                    self.excess_connections.promote_oldest(Instant::now());
+                }
+                if matches!(error, TransportError::ConnectionLimit) {
+                    self.record_refusal(address, error.as_label());
+                }
                 error.log_closure(&address);
             }
             Origin::Dialled { address, .. } => error.log_closure(&address),

@@ -15,6 +15,7 @@ mod acceptor;
 mod address_limit;
 mod cpu_load;
 mod entry;
+mod excess;
 mod handshake_queue;
 mod listen_backlog;
 mod main_loop;

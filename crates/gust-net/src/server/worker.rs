@@ -59,6 +59,8 @@ pub(super) enum WorkerCommand {
     Adopt(Box<Entry>),
     Send(ConnectionId, OutgoingFrame, Priority),
     Broadcast(Vec<ConnectionId>, OutgoingFrame, Priority),
+    /// Refuses the connection unless its first bytes claim priority. It precedes `Attach`.
+    RequirePriority(ConnectionId),
     /// Records that the peer is a certified relay.
     Promote(ConnectionId),
     /// Delivers what is queued, then closes.
@@ -72,6 +74,7 @@ pub(super) enum WorkerEvent {
     Established {
         peer: Option<RelayId>,
         forwarded_for: Option<IpAddr>,
+        has_priority: bool,
     },
     Message {
         message: Message,
@@ -178,7 +181,7 @@ impl Worker {
         }
         let mut is_listener_readable = false;
         // A set, because kqueue reports a slot once for reading and once for writing.
-        let mut abandoned_slots = BTreeSet::new();
+        let mut closing_slots = BTreeSet::new();
         for event in &self.poll_events {
             let Token(slot) = event.token();
             is_listener_readable |= event.token() == LISTENER_TOKEN;
@@ -189,9 +192,14 @@ impl Worker {
             if event.is_readable() || entry.has_hangup {
                 match entry.read_state {
                     ReadState::Accepted | ReadState::AwaitingHandshake(_) if entry.has_hangup => {
-                        abandoned_slots.insert(slot);
+                        closing_slots.insert(slot);
                     }
-                    ReadState::Accepted => self.run_queues.schedule_handshake(slot, entry, now),
+                    ReadState::Accepted => {
+                        self.run_queues.schedule_handshake(slot, entry, now);
+                        if entry.lacks_required_priority() {
+                            closing_slots.insert(slot);
+                        }
+                    }
                     _ => self.run_queues.schedule_read(slot, entry, now),
                 }
             }
@@ -200,9 +208,15 @@ impl Worker {
                 self.run_queues.schedule_write(slot, entry);
             }
         }
-        if !abandoned_slots.is_empty() {
-            for slot in abandoned_slots {
-                self.remove_entry(slot, TransportError::Abandoned);
+        if !closing_slots.is_empty() {
+            for slot in closing_slots {
+                let entry = &mut self.entries[slot];
+                if entry.has_hangup {
+                    self.remove_entry(slot, TransportError::Abandoned);
+                } else {
+                    entry.stream.iter_mut().for_each(send_busy_response);
+                    self.remove_entry(slot, TransportError::ConnectionLimit);
+                }
             }
             self.busy_timer.record_turn(CpuClass::Join, now.elapsed());
         }
@@ -278,6 +292,10 @@ impl Worker {
                     });
                 }
             }
+            WorkerCommand::RequirePriority(id) => self.update_entry(id, |worker, slot| {
+                worker.entries[slot].requires_priority = true;
+                Ok(())
+            }),
             WorkerCommand::Promote(id) => self.update_entry(id, |worker, slot| {
                 worker.entries[slot].peer_kind = PeerKind::Relay;
                 Ok(())
@@ -532,6 +550,7 @@ impl Worker {
                 WorkerEvent::Established {
                     peer,
                     forwarded_for,
+                    has_priority: entry.peer_kind != PeerKind::Client,
                 },
             ));
         }

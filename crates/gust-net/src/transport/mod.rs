@@ -48,6 +48,9 @@ pub enum TransportError {
     /// The server refused a client that had waited too long for its handshake.
     #[error("no CPU time for the handshake")]
     HandshakeBacklog,
+    /// The server was at its connection limit, and the client claimed no priority.
+    #[error("the server is at its connection limit")]
+    ConnectionLimit,
     /// Name resolution or the socket failed.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -111,6 +114,7 @@ impl TransportError {
             | Self::Io(_)
             | Self::Timeout
             | Self::Busy { .. }
+            | Self::ConnectionLimit
             | Self::HandshakeBacklog => {
                 tracing::debug!(?peer, error = %self, "connection ended");
             }
@@ -144,6 +148,7 @@ impl TransportError {
             Self::ControlQueueFull => "control_queue_full",
             Self::MemoryBudgetExceeded => "queue_budget_exceeded",
             Self::Displaced => "displaced",
+            Self::ConnectionLimit => "max_connections",
             Self::Busy { .. } => "peer_busy",
             Self::HandshakeBacklog => "handshake_backlog",
         }

@@ -1,12 +1,13 @@
 //! `gust relay`.
 
 use std::fs;
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 
 use tempfile::TempDir;
 
 use crate::harness::{
-    Cluster, Process, Signal, TIMEOUT, assert_failure, assert_success, create_command_in,
+    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, create_command_in,
     generate_bytes, send_signal, wait_until,
 };
 
@@ -223,4 +224,57 @@ fn full_relay_stays_ready_and_reloads_its_configuration_under_a_viewer() {
         &format!("block = [{:?}]", cluster.channel),
     );
     viewer.wait_for_state("stalled", TIMEOUT);
+}
+
+#[test]
+fn a_revocation_reaches_relays_that_are_at_their_connection_limit() {
+    let mut cluster = Cluster::start(3, 3);
+    let mut streams = Vec::new();
+    for index in 0..3 {
+        let path = cluster.relays[index].config.clone();
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["limits"]["connections"] = 16.into();
+        fs::write(path, config.to_string()).unwrap();
+        cluster.kill_relay(index);
+        cluster.restart_relay(index);
+    }
+    (0..3).for_each(|index| wait_until_healthy(&cluster, index));
+    for relay in &cluster.relays {
+        streams.extend((0..16).map(|_| TcpStream::connect(&relay.address).unwrap()));
+        let (mut stream, mut status) = (TcpStream::connect(&relay.address).unwrap(), [0; 12]);
+        stream.write_all(b"no priority").unwrap();
+        stream.read_exact(&mut status).unwrap();
+        assert_eq!(&status, b"HTTP/1.1 503");
+    }
+    assert_success(cluster.run(REVOKE));
+    for index in 0..3 {
+        let metrics = cluster.request_admin(index, "/metrics").unwrap();
+        assert!(
+            metrics.contains("refused_connections_total{reason=\"max_connections\"} 1\n"),
+            "{metrics}"
+        );
+    }
+}
+
+#[test]
+fn a_reload_keeps_the_report_of_a_failed_disk() {
+    let cluster = Cluster::start(4, 4);
+    let path = cluster.relays[0].data_directory.join("segments");
+    fs::remove_dir_all(&path).unwrap();
+    fs::write(&path, "").unwrap();
+    let publish =
+        "publish --identity identity.key --network network.toml --synthetic --duration 2s";
+    assert_success(cluster.run(&Vec::from_iter(publish.split(' '))));
+    let is_reported = || {
+        cluster
+            .request_admin(0, "/readyz")
+            .unwrap()
+            .contains("storage_failed")
+    };
+    wait_until("storage_failed", TIMEOUT, is_reported);
+    // Repair would make another write fail.
+    (1..4).for_each(|index| cluster.kill_relay(index));
+    cluster.signal_relay(0, Signal::HUP);
+    wait_for_log(&cluster, 0, "reloaded the configuration");
+    assert!(is_reported());
 }
