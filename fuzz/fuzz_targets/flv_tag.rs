@@ -20,7 +20,7 @@ fn check_input(input: &[u8]) -> bool {
         .try_for_each(|tag| transmuxer.push_tag(tag, Instant::now()));
     transmuxer.flush();
     let mut assemblers: Vec<FragmentAssembler> = Vec::new();
-    let (mut init, mut is_first_group) = (None, true);
+    let (mut init, mut group_count) = (None, 0);
     while let Some(chunk) = transmuxer.poll_chunk() {
         let has_new_init = init.replace(chunk.init.clone()) != init;
         // Each rendition must reassemble, although one may have nothing in a chunk.
@@ -44,10 +44,11 @@ fn check_input(input: &[u8]) -> bool {
             fragments = assembler.push_part(part).unwrap();
             assert!(fragments.len() <= 1);
         }
-        let is_next_group = chunk.is_keyframe && fragments.iter().all(Fragment::has_video);
-        is_first_group = has_new_init || is_first_group && !is_next_group;
+        // A format can start with audio alone, before its first group of pictures.
+        let is_group_start = chunk.is_keyframe && fragments.iter().all(Fragment::has_video);
+        group_count = if has_new_init { 0 } else { group_count } + usize::from(is_group_start);
         // Only pictures that are presented before the first keyframe of a format are undecodable.
-        if chunk.renditions.is_empty() && (!is_first_group || has_audio_run(&chunk.data)) {
+        if chunk.renditions.is_empty() && (group_count > 1 || has_audio_run(&chunk.data)) {
             assert_eq!(fragments.len(), 1);
         }
     }

@@ -43,7 +43,8 @@ impl<'a> BitReader<'a> {
 
     /// Reads an unsigned Exp-Golomb code (H.264 section 9.1).
     pub fn read_golomb(&mut self) -> Option<u32> {
-        let zero_count = (0..32).find(|_| self.read_flag() != Some(false))?;
+        let mut flags = std::iter::from_fn(|| self.read_flag()).take(32);
+        let zero_count = flags.position(|is_set| is_set)? as u32;
         Some((1 << zero_count) - 1 + self.read_bits(zero_count)?)
     }
 
@@ -66,4 +67,16 @@ pub(crate) fn pack_bits(fields: impl IntoIterator<Item = (u32, u32)>) -> Vec<u8>
         .and_then(|()| writer.byte_align())
         .expect("each value fits its bit count");
     writer.into_writer()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golomb_code_at_the_end_of_the_input_is_absent() {
+        let mut bits = BitReader::new(&[0b0001_0011]);
+        let codes = [(); 3].map(|()| bits.read_golomb());
+        assert_eq!(codes, [Some(8), Some(0), None]);
+    }
 }

@@ -92,9 +92,7 @@ impl ControlStore {
     pub fn open_with_backend(
         backend: impl ControlStorageBackend,
     ) -> Result<Self, ControlStoreError> {
-        let database = Database::builder()
-            .set_cache_size(CACHE_SIZE)
-            .create_with_backend(backend)?;
+        let database = create_builder().create_with_backend(backend)?;
         Ok(Self {
             database: Some(initialize_database(database)?),
             path: None,
@@ -190,7 +188,7 @@ fn open_memory_copy(path: &Path) -> Result<Database, ControlStoreError> {
     let (bytes, backend) = (std::fs::read(path)?, InMemoryBackend::new());
     backend.set_len(bytes.len() as u64)?;
     backend.write(0, &bytes)?;
-    initialize_database(Database::builder().create_with_backend(backend)?)
+    initialize_database(create_builder().create_with_backend(backend)?)
 }
 
 fn open_or_replace_file(path: &Path) -> Result<Database, ControlStoreError> {
@@ -211,15 +209,19 @@ fn open_or_replace_file(path: &Path) -> Result<Database, ControlStoreError> {
 }
 
 fn open_file(path: &Path) -> Result<Database, ControlStoreError> {
-    initialize_database(
-        Database::builder()
-            .set_cache_size(CACHE_SIZE)
-            .create(path)?,
-    )
+    initialize_database(create_builder().create(path)?)
 }
 
-fn initialize_database(mut database: Database) -> Result<Database, ControlStoreError> {
-    database.check_integrity()?;
+/// Without the check on open, redb follows unverified page numbers and allocates up to 4 GiB for one.
+fn create_builder() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder
+        .set_cache_size(CACHE_SIZE)
+        .set_check_integrity_on_open(true);
+    builder
+}
+
+fn initialize_database(database: Database) -> Result<Database, ControlStoreError> {
     let transaction = database.begin_write()?;
     transaction.open_table(RECORDS)?;
     let previous_version = transaction
@@ -298,6 +300,54 @@ mod tests {
         drop(store);
         let store = ControlStore::open(directory.path()).unwrap();
         assert_eq!(store.load_records().unwrap().len(), 2);
+    }
+
+    /// Fails a read that is longer than the database, for which redb has already allocated a buffer.
+    #[derive(Debug)]
+    struct BoundedBackend(InMemoryBackend);
+
+    impl ControlStorageBackend for BoundedBackend {
+        fn len(&self) -> Result<u64, redb::BackendError> {
+            self.0.len()
+        }
+
+        fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), redb::BackendError> {
+            assert!(buffer.len() as u64 <= self.len()?, "{}", buffer.len());
+            self.0.read(offset, buffer)
+        }
+
+        fn set_len(&self, length: u64) -> Result<(), redb::BackendError> {
+            self.0.set_len(length)
+        }
+
+        fn sync_data(&self) -> Result<(), redb::BackendError> {
+            Ok(())
+        }
+
+        fn write(&self, offset: u64, data: &[u8]) -> Result<(), redb::BackendError> {
+            self.0.write(offset, data)
+        }
+    }
+
+    #[test]
+    fn damaged_page_number_is_detected_before_its_page_is_allocated() {
+        let directory = tempfile::TempDir::new().unwrap();
+        drop(ControlStore::open(directory.path()).unwrap());
+        let bytes = std::fs::read(directory.path().join(CONTROL_FILE_NAME)).unwrap();
+        // The definition of this table, which has the page number of its root, follows its name.
+        let table_name = b"allocator_state";
+        let name_offsets =
+            (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(table_name));
+        let mut detected_count = 0;
+        for offset in name_offsets.flat_map(|offset| offset..offset + 200) {
+            let backend = BoundedBackend(InMemoryBackend::new());
+            backend.set_len(bytes.len() as u64).unwrap();
+            backend.write(0, &bytes).unwrap();
+            backend.write(offset as u64, &[0x60]).unwrap();
+            let result = ControlStore::open_with_backend(backend);
+            detected_count += usize::from(result.is_err_and(|error| is_corruption(&error)));
+        }
+        assert!(detected_count > 0);
     }
 
     #[test]
