@@ -21,6 +21,7 @@ pub use revocations::RevocationCache;
 pub use roster_sample::sample_roster;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{
-    DeliveryError, query_network_time, send_raid_notice, submit_batch, submit_record,
+    DeliveryError, query_network_time, query_network_time_within, send_raid_notice, submit_batch,
+    submit_record,
 };
 pub use watch::{StatusError, Watcher, query_status, query_status_with_options};

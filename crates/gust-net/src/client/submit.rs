@@ -150,6 +150,15 @@ pub async fn send_raid_notice(
 
 /// Returns the Unix time in milliseconds as checked against relays, or `None` if too few agree.
 pub async fn query_network_time(network: &Network, channel: ChannelId) -> io::Result<Option<u64>> {
+    query_network_time_within(network, channel, CLOCK_TIMEOUT).await
+}
+
+/// Like [`query_network_time`], and waits up to `timeout` for the relays.
+pub async fn query_network_time_within(
+    network: &Network,
+    channel: ChannelId,
+    timeout: Duration,
+) -> io::Result<Option<u64>> {
     let options = DriverOptions::default();
     let start = options.clock.now();
     let mut driver = Driver::new(
@@ -161,7 +170,7 @@ pub async fn query_network_time(network: &Network, channel: ChannelId) -> io::Re
         driver.step().await;
         let now = driver.now();
         let unix_ms = driver.node().find_unix_ms(now);
-        if unix_ms.is_some() || now.instant - start.instant >= CLOCK_TIMEOUT {
+        if unix_ms.is_some() || now.instant - start.instant >= timeout {
             return Ok(unix_ms);
         }
     }

@@ -6,19 +6,19 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, RecordKind, Revocation, SecretKey,
     SessionKey, Signed, compute_min_serial, delegate_key, restrict_key,
 };
 use gust_net::client::{
-    get_channel_directory, query_network_time, query_records, query_status_with_options,
-    wait_for_running_relay,
+    StatusError, get_channel_directory, query_network_time, query_network_time_within,
+    query_records, query_status_with_options, wait_for_running_relay,
 };
 use gust_net::files::{TomlFile, generate_secret_key};
 use gust_net::{Clock, DriverOptions, SystemClock};
-use gust_viewer::{ChannelStatus, ViewerConfig};
+use gust_viewer::{ChannelStatus, ViewerConfig, ViewerWarning};
 use gust_wire::{Network, Now};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ use crate::options::{
 
 /// A delegation proceeds offline if no relay answers within this time.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a revocation that has been sent waits for the relays' time.
+const LATE_CLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keys that are issued under a floor far ahead of the clock have serials within this distance of it.
 const FLOOR_MARGIN: u64 = 1000;
 const SERIAL_FILE_NAME: &str = "serial.toml";
@@ -185,16 +187,26 @@ async fn query_time_and_floor(network: Network, channel: ChannelId) -> (Option<u
     let Ok(network) = add_known_peers(network).await else {
         return (None, None);
     };
-    let query_floor = async {
+    let floor = async {
         (tokio::time::timeout(OFFLINE_TIMEOUT, wait_for_running_relay(&network)).await).ok()?;
-        let records = query_records(&network, &[channel.into()]).await.ok()?;
-        let floor = records
-            .iter()
-            .find(|(key, _)| key.kind == RecordKind::Floor);
-        Some(floor.map_or(0, |(_, record)| record.version()))
+        query_floor(&network, channel).await.ok()
     };
-    let (clock, floor) = tokio::join!(query_network_clock(&network, channel), query_floor);
-    (clock.ok().flatten().map(|clock| clock.now().unix_ms), floor)
+    let clock = async {
+        query_network_time(&network, channel)
+            .await
+            .ok()?
+            .map(create_network_clock)
+    };
+    let (clock, floor) = tokio::join!(clock, floor);
+    (clock.map(|clock| clock.now().unix_ms), floor)
+}
+
+async fn query_floor(network: &Network, channel: ChannelId) -> anyhow::Result<u64> {
+    let records = query_records(network, &[channel.into()]).await?;
+    let floor = records
+        .iter()
+        .find(|(key, _)| key.kind == RecordKind::Floor);
+    Ok(floor.map_or(0, |(_, record)| record.version()))
 }
 
 /// Continues from one reading of the relays' time.
@@ -206,25 +218,23 @@ impl Clock for NetworkClock {
     }
 }
 
-async fn query_network_clock(
-    network: &Network,
-    channel: ChannelId,
-) -> std::io::Result<Option<Arc<dyn Clock>>> {
-    let unix_ms = query_network_time(network, channel).await?;
-    Ok(unix_ms.map(|unix_ms| {
-        Arc::new(NetworkClock(Now {
-            unix_ms,
-            ..SystemClock.now()
-        })) as _
+fn create_network_clock(unix_ms: u64) -> Arc<dyn Clock> {
+    Arc::new(NetworkClock(Now {
+        unix_ms,
+        ..SystemClock.now()
     }))
 }
 
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
     let network = args.network.discover_network().await?;
-    let floor = match args.retire_channel {
-        true => submit_revocation(&identity, &network, u64::MAX).await?,
-        false => revoke_keys(&identity, &network, args.session_key.as_deref()).await?,
+    let (floor, check_result) = match &args.session_key {
+        _ if args.retire_channel => (
+            submit_revocation(&identity, &network, u64::MAX).await?,
+            Ok(()),
+        ),
+        Some(path) => (revoke_named_key(&identity, &network, path).await?, Ok(())),
+        None => revoke_all_keys(&identity, &network).await?,
     };
     if floor == u64::MAX {
         eprintln!("The channel is retired: none of its video plays or verifies any more");
@@ -232,74 +242,116 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     }
     let key = SessionKey::from_identity(&identity);
     restore_history(&key, &network, &args.state_directory, floor).await;
-    Ok(())
+    check_result.context(
+        "the revocation is in force, but may have missed newer keys; repeat the command, or pass --session-key",
+    )
 }
 
-/// Revokes the key in the file `session_key` and all older ones, or else every key. Returns the floor.
-async fn revoke_keys(
+/// Revokes the key in the file at `path` and all older ones. Returns the floor.
+async fn revoke_named_key(
     identity: &SecretKey,
     network: &Network,
-    session_key: Option<&Path>,
+    path: &Path,
 ) -> anyhow::Result<u64> {
     let channel = ChannelId::from(identity.public_key());
-    if let Some(path) = session_key {
-        let delegation = read_session_key(path)?.delegation;
-        ensure!(
-            delegation.channel == channel,
-            "{} belongs to channel {}, but the identity key is for {channel}",
-            path.display(),
-            delegation.channel
-        );
-        return submit_revocation(identity, network, delegation.serial + 1).await;
-    }
+    let delegation = read_session_key(path)?.delegation;
+    ensure!(
+        delegation.channel == channel,
+        "{} belongs to channel {}, but the identity key is for {channel}",
+        path.display(),
+        delegation.channel
+    );
+    submit_revocation(identity, network, delegation.serial + 1).await
+}
+
+/// Returns the floor that is in force, and the result of checking that it covers every key.
+async fn revoke_all_keys(
+    identity: &SecretKey,
+    network: &Network,
+) -> anyhow::Result<(u64, anyhow::Result<()>)> {
+    let channel = ChannelId::from(identity.public_key());
     // A slow clock would miss keys, and a fast one would revoke keys that are not yet issued.
-    let clock = query_network_clock(network, channel)
+    let clock = query_network_time(network, channel)
         .await?
-        .unwrap_or_else(|| {
-            tracing::warn!("too few relays answered to check this machine's clock");
-            Arc::new(SystemClock)
-        });
-    let unix_ms = clock.now().unix_ms;
+        .map(create_network_clock);
+    let start = clock.as_deref().unwrap_or(&SystemClock).now();
     let min_floor = read_serial(channel, FLOOR_FILE_NAME).saturating_add(FLOOR_MARGIN);
     // An offline issuer's clock may be ahead. The status shows afterwards whether the floor was high enough.
     let floor = compute_next_serial(
         channel,
-        min_floor.max(unix_ms + CLOCK_TOLERANCE_SECONDS * 1000),
+        min_floor.max(start.unix_ms + CLOCK_TOLERANCE_SECONDS * 1000),
     );
     record_floor(channel, floor);
+    let check_floor = || query_higher_floor(network, channel, floor, start, clock.clone());
     let mut submission = pin!(submit_revocation(identity, network, floor));
+    let mut check = pin!(check_floor());
+    // A higher floor must not wait for the first submission, or depend on its success.
+    let (result, check_result) = tokio::select! {
+        result = &mut submission => (Some(result), check.await),
+        check_result = &mut check => (None, check_result),
+    };
+    let (result, check_result) = match (result, check_result) {
+        // The relays may have returned during the submission.
+        (None, Err(_)) => (Some(Ok((&mut submission).await?)), check_floor().await),
+        (result @ Some(Ok(_)), Err(_)) => (result, check_floor().await),
+        results => results,
+    };
+    let Ok(Some(floor)) = check_result else {
+        let result = match result {
+            Some(result) => result,
+            None => submission.await,
+        };
+        return Ok((result?, check_result.map(drop)));
+    };
+    if floor != u64::MAX {
+        eprintln!(
+            "The channel may have a key that is newer than this machine's clock; revoking it too"
+        );
+        record_floor(channel, floor);
+    }
+    Ok((submit_revocation(identity, network, floor).await?, Ok(())))
+}
+
+/// Returns the floor that a revocation at `start` needed, if `floor` was too low. Without the network's
+/// `clock`, `start` has the local time.
+async fn query_higher_floor(
+    network: &Network,
+    channel: ChannelId,
+    floor: u64,
+    start: Now,
+    clock: Option<Arc<dyn Clock>>,
+) -> anyhow::Result<Option<u64>> {
+    let clock = match clock {
+        Some(clock) => clock,
+        None => (query_network_time_within(network, channel, LATE_CLOCK_TIMEOUT).await?)
+            .map(create_network_clock)
+            .context("too few relays answered to check this machine's clock")?,
+    };
+    let now = clock.now();
+    let start_ms = now
+        .unix_ms
+        .saturating_sub((now.instant - start.instant).as_millis() as u64);
+    let clock_floor = Some(start_ms + CLOCK_TOLERANCE_SECONDS * 1000)
+        .filter(|&other| other > floor.saturating_add(FLOOR_MARGIN));
     let options = DriverOptions {
         clock,
         ..DriverOptions::default()
     };
-    let mut query = pin!(query_status_with_options(
-        ViewerConfig::new(network),
-        channel,
-        options
-    ));
-    // A higher floor must not wait for the first submission, or depend on its success.
-    let (result, status) = tokio::select! {
-        result = &mut submission => (Some(result), query.await),
-        status = &mut query => (None, status),
-    };
-    let status = status.inspect_err(|error| {
-        tracing::warn!("cannot check for keys that are newer than this machine's clock: {error}")
-    });
-    if (status.as_ref()).is_ok_and(|status| status.revocation_floor == u64::MAX) {
-        return submit_revocation(identity, network, u64::MAX).await;
-    }
-    let Some(floor) = status
-        .ok()
-        .and_then(|status| find_higher_floor(&status, floor))
-    else {
-        return match result {
-            Some(result) => result,
-            None => submission.await,
+    let status_floor =
+        match query_status_with_options(ViewerConfig::new(network), channel, options).await {
+            Ok(status) => find_higher_floor(&status, floor),
+            // Such a channel has no head.
+            Err(StatusError::Failed(ViewerWarning::NotAdmitted)) => {
+                find_floor_above(query_floor(network, channel).await?, floor)
+            }
+            Err(error) => return Err(error.into()),
         };
-    };
-    eprintln!("The channel has a key that is newer than this machine's clock; revoking it too");
-    record_floor(channel, floor);
-    submit_revocation(identity, network, floor).await
+    Ok(clock_floor.max(status_floor))
+}
+
+/// Returns the floor that revokes the keys that were issued under `network_floor`, if `floor` does not.
+fn find_floor_above(network_floor: u64, floor: u64) -> Option<u64> {
+    (network_floor > floor).then(|| network_floor.saturating_add(FLOOR_MARGIN))
 }
 
 /// Returns the floor that revokes the keys in `status` that `floor` missed. A key that carries
@@ -313,10 +365,7 @@ fn find_higher_floor(status: &ChannelStatus, floor: u64) -> Option<u64> {
         .chain(status.head.as_deref())
         .filter(|header| header.serial() >= floor && header.delegation.revocation_floor != floor)
         .map(|header| header.serial() + 1)
-        .chain(
-            (status.revocation_floor.checked_add(FLOOR_MARGIN))
-                .filter(|_| status.revocation_floor > floor),
-        )
+        .chain(find_floor_above(status.revocation_floor, floor))
         .max()
 }
 

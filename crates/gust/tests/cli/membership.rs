@@ -579,3 +579,30 @@ fn a_serial_from_a_fast_clock_does_not_raise_later_online_keys() {
     assert!(run_key_command(&cluster, "second", &revoke) > later_serial);
     assert!(run_key_command(&cluster, "first", &revoke) > serial + 7_200_000);
 }
+
+#[test]
+fn a_renewal_from_a_restored_ledger_overrides_no_later_decision() {
+    let cluster = Cluster::start(3, 3);
+    let run = |line: String| assert_success(run_command(&cluster, &line));
+    let id = &cluster.relays[0].id;
+    let certify = format!("network certify {id} {AUTHORITY} --output certificate.toml --domain");
+    let deny = format!("network deny {} {AUTHORITY} {NETWORK}", cluster.channel);
+    run(format!("{certify} wrong"));
+    run(deny.clone());
+    fs::copy(
+        cluster.path("cluster-authority.ledger"),
+        cluster.path("backup.ledger"),
+    )
+    .unwrap();
+    run(format!("{certify} corrected"));
+    run(format!("{deny} --undo"));
+    run(format!(
+        "network reissue {AUTHORITY} --ledger backup.ledger --output renewed"
+    ));
+    let submit = format!("network submit renewed/records.toml {NETWORK}");
+    assert_failure(run_command(&cluster, &submit), 1, "has no effect");
+    let [corrected, renewed] = ["certificate.toml", &format!("renewed/{id}.toml")].map(|name| {
+        gust_log::Signed::<gust_log::RelayCertificate>::read_file(&cluster.path(name)).unwrap()
+    });
+    assert!(corrected.supersedes(&renewed));
+}

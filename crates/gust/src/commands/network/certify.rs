@@ -108,9 +108,9 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         ledger.path().display()
     );
     // Denials come first, so that a denied channel is never admitted in between.
-    let denials = ledger.denial_times().keys().map(|subject| {
-        authority.sign_denial(subject.to_key(), true, ledger.compute_next_serial(*subject))
-    });
+    // They and the certificates keep their serials, so that a restored ledger overrides no later decision.
+    let denials = (ledger.denial_times().iter())
+        .map(|(subject, &serial)| authority.sign_denial(subject.to_key(), true, serial));
     let grants = ledger
         .grant_times()
         .keys()
@@ -122,15 +122,13 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
     create_record_file(records, &args.output.join("records.toml"))
         .context("choose a new --output")?;
     let mut actions = Vec::new();
-    let serial = (ledger.certificates().keys())
-        .map(|&relay| ledger.compute_next_serial(Subject::Relay(relay)))
-        .fold(0, u64::max);
     for (&relay, previous) in ledger.certificates() {
         if !ledger.denial_times().contains_key(&Subject::Relay(relay)) {
+            let serial = ledger.get_serial(Subject::Relay(relay));
             let certificate =
                 authority.sign_certificate(relay, previous.into(), args.signing.valid_for, serial);
             write_certificate(&certificate, &args.output.join(format!("{relay}.toml")))?;
-            actions.push(Action::Certify(certificate.content().clone()));
+            actions.push((serial, Action::Certify(certificate.content().clone())));
         }
     }
     eprintln!(
@@ -138,7 +136,7 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         actions.len(),
         args.output.display()
     );
-    ledger.record_actions_at(serial, actions);
+    ledger.record_entries(actions);
     Ok(())
 }
 

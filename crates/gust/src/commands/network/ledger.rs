@@ -147,13 +147,18 @@ impl Ledger {
 
     /// Like [`Self::record_actions`], for records with the serial `time_ms`.
     pub fn record_actions_at(&self, time_ms: u64, actions: impl IntoIterator<Item = Action>) {
+        self.record_entries(actions.into_iter().map(|action| (time_ms, action)));
+    }
+
+    /// Like [`Self::record_actions_at`], with a serial for each action.
+    pub fn record_entries(&self, entries: impl IntoIterator<Item = (u64, Action)>) {
         if !self.path.exists() {
             let path = self.path.display();
             eprintln!(
                 "warning: starting the new ledger {path}; if this key has one elsewhere, pass --ledger FILE"
             );
         }
-        if let Err(error) = self.append_entries(time_ms, actions) {
+        if let Err(error) = self.append_entries(entries) {
             let path = self.path.display();
             eprintln!("warning: cannot write the ledger {path}: {error}; pass --ledger FILE");
         }
@@ -161,12 +166,11 @@ impl Ledger {
 
     pub fn append_entries(
         &self,
-        time_ms: u64,
-        actions: impl IntoIterator<Item = Action>,
+        entries: impl IntoIterator<Item = (u64, Action)>,
     ) -> io::Result<()> {
         let (version, mut bytes) = (LEDGER_VERSION, Vec::new());
         // Each entry starts its own line, so one that a crash cut short does not damage the next.
-        for action in actions {
+        for (time_ms, action) in entries {
             bytes.push(b'\n');
             serde_json::to_writer(
                 &mut bytes,

@@ -155,7 +155,7 @@ async fn create_network(args: InitArgs) -> anyhow::Result<()> {
     authority.create_file(&key_path)?;
     write_atomically(&ledger_path, &ledger_bytes, 0o644, Overwrite::Refuse)
         .with_context(|| format!("cannot create {}", ledger_path.display()))?;
-    (Ledger::open(&ledger_path)?.append_entries(get_unix_ms(), imported))
+    (Ledger::open(&ledger_path)?.append_entries(std::iter::repeat(get_unix_ms()).zip(imported)))
         .with_context(|| format!("cannot write {}", ledger_path.display()))?;
     network.create_file(&network_path)?;
     eprintln!(

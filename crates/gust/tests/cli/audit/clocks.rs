@@ -165,3 +165,22 @@ fn key_commands_on_a_wrong_clock_use_the_time_of_the_network() {
         assert_eq!(leaked.process.wait_for_exit(), Some(1));
     }
 }
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn a_revocation_on_a_slow_clock_waits_for_the_time_of_paused_relays() {
+    let cluster = Cluster::start(3, 3);
+    let delegate = format!("key delegate {IDENTITY} --output leaked.key");
+    assert_success(cluster.run(&split_arguments(&delegate)));
+    let revoke = format!("key revoke {IDENTITY} --network network.toml");
+    let mut command = create_skewed_command(&cluster, &revoke, -3600);
+    command.env("XDG_STATE_HOME", cluster.path("revoker"));
+    (0..3).for_each(|index| cluster.signal_relay(index, Signal::STOP));
+    let revocation = std::thread::spawn(move || command.output().unwrap());
+    std::thread::sleep(std::time::Duration::from_millis(2500));
+    (0..3).for_each(|index| cluster.signal_relay(index, Signal::CONT));
+    assert_success(revocation.join().unwrap());
+    let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 2);
+    assert_eq!(leaked.process.wait_for_exit(), Some(1));
+    assert!(leaked.process.read_stderr().contains("revoked"));
+}
