@@ -1,12 +1,14 @@
 //! A publisher's files: `CHANNEL/state.toml` and `CHANNEL/spool-NETWORK/SEQUENCE.segment`.
 
+use std::collections::VecDeque;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use gust_log::{ChannelId, ChannelVerifier, NetworkId, Part, Position};
 use gust_publisher::{
-    DiskRequest, DiskResponse, Journal, MemoryDisk, PublisherState, SpooledSegment, StoredState,
+    DiskRequest, DiskResponse, Journal, JournalEntry, MemoryDisk, PublisherState, SpooledSegment,
+    StoredState,
 };
 use gust_store::{FileSystem, OsFileSystem};
 use gust_wire::Network;
@@ -20,6 +22,8 @@ use crate::files::TomlFile;
 const SEGMENT_MAGIC: &[u8; 8] = b"GUSTSPOL";
 const SEGMENT_VERSION: u8 = 1;
 const SEGMENT_SUFFIX: &str = ".segment";
+/// Journal entries that wait for space: about as many as the journal keeps.
+const MAX_UNWRITTEN_ENTRY_COUNT: usize = 200_000;
 
 impl TomlFile for PublisherState {
     const FORMAT: &'static str = "gust-publisher-state";
@@ -64,6 +68,8 @@ pub(super) struct StateDirectory {
     sync_thread: SyncThread,
     /// Holds the parts that could not be written, so that a full disk loses nothing.
     unwritten: MemoryDisk,
+    /// The same for the journal, oldest first.
+    unwritten_entries: VecDeque<JournalEntry>,
     /// The segment whose write failed. Its later parts must not follow a torn record.
     failed_sequence: Option<u64>,
     has_reported_failure: bool,
@@ -106,6 +112,7 @@ impl StateDirectory {
             spool_directory,
             journal: JournalWriter::new(root, channel, network.id()),
             unwritten: MemoryDisk::default(),
+            unwritten_entries: VecDeque::new(),
             failed_sequence: None,
             has_reported_failure: false,
             has_reported_read_failure: false,
@@ -120,7 +127,10 @@ impl StateDirectory {
     }
 
     /// Waits until every request is durable, and unlocks the directory.
-    pub fn close(self) {
+    pub fn close(mut self) {
+        if let Err(error) = self.write_journal() {
+            tracing::warn!(%error, "the journal lacks {} entries; after a revocation, their segments can be vouched for only from a recording", self.unwritten_entries.len());
+        }
         self.sync_thread.finish_requests();
     }
 
@@ -129,10 +139,13 @@ impl StateDirectory {
         let sync_request = match request {
             DiskRequest::WriteState(state) => Ok(Some(SyncRequest::WriteState(state))),
             DiskRequest::AppendPart(part) => self.append_part(part).map(|()| None),
-            DiskRequest::AppendJournal(entry) => self
-                .journal
-                .append_entry(entry)
-                .map(|paths| Some(SyncRequest::SyncPaths(paths))),
+            DiskRequest::AppendJournal(entry) => {
+                if self.unwritten_entries.len() == MAX_UNWRITTEN_ENTRY_COUNT {
+                    self.unwritten_entries.pop_front();
+                }
+                self.unwritten_entries.push_back(entry);
+                self.write_journal().map(|()| None)
+            }
             DiskRequest::SyncSegment(sequence) => {
                 let paths = vec![
                     self.get_segment_path(sequence),
@@ -156,6 +169,16 @@ impl StateDirectory {
             tracing::warn!(%error, "cannot write {}; unsaved segments stay in memory and will not survive a restart", self.spool_directory.display());
         }
         None
+    }
+
+    fn write_journal(&mut self) -> io::Result<()> {
+        while let Some(&entry) = self.unwritten_entries.front() {
+            let paths = self.journal.append_entry(entry)?;
+            self.sync_thread
+                .submit_request(SyncRequest::SyncPaths(paths));
+            self.unwritten_entries.pop_front();
+        }
+        Ok(())
     }
 
     fn create_response(&mut self, sequence: u64) -> Option<DiskResponse> {

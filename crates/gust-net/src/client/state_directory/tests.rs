@@ -150,3 +150,23 @@ fn a_high_water_mark_that_contradicts_the_rest_of_the_state_is_discarded() {
         assert_eq!(directory.read_state().high_water_sequence, expected);
     }
 }
+
+#[test]
+fn a_journal_entry_that_cannot_be_written_is_repeated_by_the_next_one_or_at_the_close() {
+    for is_closed in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let (mut directory, _) = open_directory(root.path(), 0);
+        let (channel, network) = (directory.channel, NetworkId([0; 32]));
+        let path = (directory.state_path).with_file_name(format!("journal-{network:.16}"));
+        fs::write(&path, "a file in place of the directory").unwrap();
+        directory.execute_request(create_journal_request());
+        fs::remove_file(path).unwrap();
+        if is_closed {
+            directory.close();
+        } else {
+            directory.execute_request(DiskRequest::AppendJournal(JournalEntry::VouchedThrough(0)));
+        }
+        let journal = read_journal(root.path(), channel, network).unwrap();
+        assert_eq!(journal.segments().len(), 1);
+    }
+}
