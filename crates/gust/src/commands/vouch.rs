@@ -19,9 +19,6 @@ use crate::options::{NetworkOption, add_known_peers, get_state_home, get_unix_ms
 use crate::output_file::is_same_file;
 use crate::staged_output::StagedOutput;
 
-/// No relay holds older segments, so their vouches are not sent.
-const MAX_RETENTION_SECONDS: u64 = 72 * 3600;
-
 #[derive(Args)]
 pub struct VouchArgs {
     #[command(flatten)]
@@ -205,9 +202,7 @@ fn vouch_for_recording(
     Ok(statements)
 }
 
-async fn store_statements(network: &Network, mut statements: Vec<Statement>) -> anyhow::Result<()> {
-    let oldest_sequence = (get_unix_ms() / 1000).saturating_sub(MAX_RETENTION_SECONDS);
-    statements.retain(|statement| *statement.sequences().end() >= oldest_sequence);
+async fn store_statements(network: &Network, statements: Vec<Statement>) -> anyhow::Result<()> {
     let Some(last) = statements.last() else {
         return Ok(());
     };

@@ -5,7 +5,8 @@ use std::io::Write;
 use std::process::Output;
 
 use gust_log::Part;
-use gust_viewer::fetch::RecordingReader;
+use gust_log::fixtures::{create_session_key, create_stream};
+use gust_viewer::fetch::{RecordingReader, RecordingWriter};
 
 use crate::harness::*;
 
@@ -126,4 +127,29 @@ fn a_vouch_by_a_key_that_expired_during_the_recording_leaves_it_valid() {
     assert_eq!(publisher.wait_for_exit(), Some(0));
     assert_success(run_vouch(&cluster, &["--session-key", "short.key"]));
     assert_success(run_verify(&cluster, &cluster.channel, &[]));
+}
+
+#[test]
+fn a_vouch_reaches_the_relays_however_old_the_local_clock_makes_its_segments() {
+    let cluster = Cluster::start(3, 3);
+    let text = fs::read_to_string(cluster.path("identity.key")).unwrap();
+    let file: toml::Table = toml::from_str(&text).unwrap();
+    let identity = file["secret_key"].clone().try_into().unwrap();
+    let sequence = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 30 * 86_400;
+    let key = create_session_key(&identity, 1, sequence..=sequence);
+    let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+    for part in create_stream(&key, sequence..=sequence, 0) {
+        writer.write_part(&part).unwrap();
+    }
+    fs::write(
+        cluster.path("recording"),
+        writer.finish(Vec::new()).unwrap(),
+    )
+    .unwrap();
+    let output = run_vouch(
+        &cluster,
+        &["--identity", "identity.key", "--network", "network.toml"],
+    );
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains("Relays hold the vouches"), "{stderr}");
 }
