@@ -185,6 +185,10 @@ impl FragmentAssembler {
     }
 
     fn append_part(&mut self, part: PlayedPart) -> Result<Vec<Fragment>, Mp4Error> {
+        // An encoder has taken the channel back from another, possibly between keyframes.
+        if part.is_discontinuity && part.payload.is_empty() {
+            self.restart_at_keyframe();
+        }
         self.is_discontinuity_pending |= part.is_discontinuity;
         if part.is_keyframe && (!part.payload.is_empty() || part.init.is_some()) {
             self.start_keyframe(part.init)?;
@@ -238,7 +242,7 @@ impl FragmentAssembler {
         let offset = self.pushed_size - self.buffer.len() as u64;
         let source = self.buffer.split_to(length).freeze();
         let (sequence_number, mut runs) = decode_fragment(&source)?;
-        // A publisher that was paused flags a new broadcast, which continues the encoder's fragments.
+        // Consecutive fragments share a timeline, whatever the flag says.
         let previous = std::mem::replace(&mut self.last_sequence_number, sequence_number);
         if std::mem::take(&mut self.is_discontinuity_pending)
             && sequence_number != previous.wrapping_add(1)

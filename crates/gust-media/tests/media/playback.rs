@@ -142,3 +142,30 @@ fn an_encoder_restart_with_later_timestamps_leaves_no_hole() {
     let end_time = fragments.map(|fragment| fragment.time.end).max().unwrap();
     assert!((2000..2400).contains(&end_time.as_millis()), "{end_time:?}");
 }
+
+#[test]
+fn an_encoder_that_takes_the_channel_back_resumes_at_its_next_keyframe() {
+    let (primary, _) = create_stream();
+    let standby = split_into_parts(&transmux_tags(read_tags(&encode_clip("-t 1"))));
+    let marker = PlayedPart {
+        is_discontinuity: true,
+        needs_init: true,
+        ..PlayedPart::default()
+    };
+    let keyframe_index = list_keyframe_indexes(&primary)[1];
+    let write_from = |index: usize| {
+        let parts = [
+            &standby[..],
+            std::slice::from_ref(&marker),
+            &primary[index..],
+        ]
+        .concat();
+        write_parts(&mut OutputAssembler::default(), &parts)
+    };
+    for index in 1..keyframe_index {
+        assert!(
+            write_from(index) == write_from(keyframe_index),
+            "part {index}"
+        );
+    }
+}

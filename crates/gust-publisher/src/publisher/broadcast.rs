@@ -165,6 +165,8 @@ impl Publisher {
             .chain(own_head)
             .chain(self.recovered_head)
             .max_by_key(|link: &Link| link.position);
+        self.segmenter
+            .start_broadcast(own_head.is_some() && previous != own_head);
         self.phase = Phase::Live(Broadcast {
             clock: plan.clock,
             writer: LogWriter::new(broadcast, previous),

@@ -50,6 +50,8 @@ pub(super) struct Segmenter {
     is_finishing: bool,
     /// Whether every chunk so far was a keyframe without a codec init. `None` before the first.
     is_byte_stream: Option<bool>,
+    /// The next part follows that of another encoder.
+    is_discontinuity_pending: bool,
 }
 
 impl Segmenter {
@@ -63,6 +65,7 @@ impl Segmenter {
             last_payload_at: now,
             is_finishing: false,
             is_byte_stream: None,
+            is_discontinuity_pending: false,
         }
     }
 
@@ -112,6 +115,12 @@ impl Segmenter {
         }
     }
 
+    /// Starts the next broadcast with an empty discontinuity if it `follows_other_encoder`. Readers then
+    /// wait for a keyframe, since the queued media depends on frames before the other encoder's.
+    pub fn start_broadcast(&mut self, follows_other_encoder: bool) {
+        self.is_discontinuity_pending = follows_other_encoder;
+    }
+
     /// Makes the end marker follow the queued chunks.
     pub fn finish_input(&mut self) {
         self.is_finishing = true;
@@ -132,8 +141,12 @@ impl Segmenter {
             return Step::WaitUntil(opens_at);
         }
         let idle_at = self.last_part_at + self.compute_idle_interval();
+        let is_discontinuity = std::mem::take(&mut self.is_discontinuity_pending)
+            && self.is_byte_stream == Some(false)
+            && (self.chunks.front()).is_none_or(|chunk| !chunk.is_discontinuity);
         // When an empty part is due, and when the next payload is.
         let (empty_at, payload_at) = match self.chunks.front() {
+            _ if is_discontinuity => (now, None),
             None if self.is_finishing => (now, None),
             Some(chunk) if chunk.is_discontinuity && position.part > 0 => {
                 (idle_at.min(closable_at), None)
@@ -157,6 +170,7 @@ impl Segmenter {
         } else {
             closable_at
         };
+        draft.flags.is_discontinuity |= is_discontinuity;
         draft.flags.is_end = self.is_finishing && self.chunks.is_empty();
         draft.flags.is_last =
             draft.flags.is_end || now >= ends_at || position.part == MAX_PARTS_PER_SEGMENT - 1;

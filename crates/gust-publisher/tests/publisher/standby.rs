@@ -174,3 +174,38 @@ fn an_encoder_waits_its_turn_although_the_older_claim_expires_before_a_head_appe
         assert_eq!(encoder.publisher.status().phase, expected);
     }
 }
+
+#[test]
+fn a_paused_encoder_marks_a_discontinuity_only_if_another_took_over_meanwhile() {
+    for has_standby in [false, true] {
+        let mut encoder = Encoder::start();
+        let push_video = |encoder: &mut Encoder| {
+            let chunk = Chunk {
+                is_keyframe: encoder.parts.is_empty(),
+                init: Some("init".into()),
+                ..encoder.create_chunk(100)
+            };
+            encoder.push_chunk(chunk);
+        };
+        push_video(&mut encoder);
+        encoder.run_for(Duration::from_secs(3));
+        let resumed_at = encoder.network.now.instant + Duration::from_secs(20);
+        encoder.network.advance_to(resumed_at);
+        push_video(&mut encoder);
+        if has_standby {
+            run_primary(&mut encoder, 4);
+        }
+        assert_eq!(encoder.finish_stream(), Some(Ok(())));
+        let mut parts = encoder.parts.iter();
+        let first = parts
+            .rfind(|part| part.header.is_broadcast_start())
+            .unwrap();
+        assert_ne!(first.header, encoder.parts[0].header);
+        assert_eq!(
+            first.header.flags.is_discontinuity && first.payload.is_empty(),
+            has_standby
+        );
+        let lengths = encoder.parts.iter().map(|part| part.payload.len());
+        assert_eq!(lengths.sum::<usize>(), encoder.input.len());
+    }
+}
