@@ -405,7 +405,7 @@ impl Publisher {
                 .len()
                 .clamp(1, MAX_DENIAL_COUNT)
         };
-        if denial_count >= denial_limit {
+        if denial_count >= denial_limit && (is_expired || self.homes.is_denial_conclusive()) {
             return Err(PublishError::NotAdmitted);
         }
         if is_expired {

@@ -255,3 +255,30 @@ fn answers_to_the_challenges_of_a_raid_displace_headers() {
     );
     encoder.assert_lossless_finish();
 }
+
+#[test]
+fn relays_that_block_the_channel_end_it_only_once_its_carriers_refuse_too() {
+    let mut encoder = Encoder::start();
+    encoder
+        .network
+        .set_behaviour(0..15, Behaviour::NotAdmitting);
+    encoder.stream_for(10);
+    encoder.network.set_behaviour(15..20, Behaviour::Silent);
+    encoder.stream_for(20);
+    encoder.network.set_behaviour(15..20, Behaviour::Honest);
+    encoder.stream_for(20);
+    assert_eq!(encoder.publisher.status().phase, PublisherPhase::Live);
+    encoder
+        .network
+        .set_behaviour(15..20, Behaviour::NotAdmitting);
+    for index in 15..20 {
+        let refusal = gust_wire::IngestMessage::Refused {
+            channel: crate::network::get_channel(),
+            reason: gust_wire::ReferralReason::NotAdmitted,
+            retry_after_ms: 0,
+        };
+        encoder.network.send_to_publisher(index, refusal);
+    }
+    encoder.stream_for(2);
+    assert_eq!(encoder.get_result(), Some(Err(PublishError::NotAdmitted)));
+}

@@ -151,9 +151,12 @@ impl Dialer {
         }
     }
 
+    pub fn get_failure(&self, relay: RelayId) -> Option<LinkFailure> {
+        Some(self.retries.get(&relay)?.failure)
+    }
+
     pub fn is_busy(&self, relay: RelayId) -> bool {
-        let retry = self.retries.get(&relay);
-        retry.is_some_and(|retry| matches!(retry.failure, LinkFailure::Busy(_)))
+        matches!(self.get_failure(relay), Some(LinkFailure::Busy(_)))
     }
 
     /// Forgets the failures of the relays for which `predicate` does not hold.

@@ -9,7 +9,7 @@ mod reputation;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,6 +57,8 @@ pub(super) struct Homes {
     needed: Vec<RelayId>,
     /// Those of relays without a link.
     reputations: BTreeMap<RelayId, Reputation>,
+    /// The relays of `order` that have ever accepted the channel.
+    acceptors: BTreeSet<RelayId>,
     extra_count: usize,
     extra_until: Instant,
     /// When the network was last in reach, unless it has never been.
@@ -74,6 +76,7 @@ impl Homes {
             order: Vec::new(),
             needed: Vec::new(),
             reputations: BTreeMap::new(),
+            acceptors: BTreeSet::new(),
             extra_count: 0,
             extra_until: Instant::default(),
             reachable_at: None,
@@ -108,6 +111,20 @@ impl Homes {
     /// Returns the latest failure of each relay that has stored nothing since.
     pub fn iter_failures(&self) -> impl Iterator<Item = LinkFailure> {
         self.dialer.iter_failures()
+    }
+
+    /// Returns whether refusals show more than that some operators block the channel: most relays that had
+    /// accepted it now refuse too, or none has and all were tried.
+    pub fn is_denial_conclusive(&self) -> bool {
+        let get_failure = |&relay: &RelayId| self.dialer.get_failure(relay);
+        if self.acceptors.is_empty() {
+            return self.order.iter().all(|relay| get_failure(relay).is_some());
+        }
+        let failures = self.acceptors.iter().filter_map(get_failure);
+        let denial_count = failures
+            .filter(|&failure| failure == LinkFailure::NotAdmitted)
+            .count();
+        2 * denial_count > self.acceptors.len()
     }
 
     /// Returns whether most of the five homes are out of reach, or one of them and every third
@@ -173,6 +190,8 @@ impl Homes {
         }
         if let Some(home) = self.get_mut(connection) {
             home.accept(now);
+            let relay = home.relay.id();
+            self.acceptors.insert(relay);
         }
     }
 
@@ -274,6 +293,7 @@ impl Homes {
         self.remove_links(now, is_surplus, &mut output.outbox);
         self.dialer.retain_failures(|id| self.order.contains(&id));
         self.reputations.retain(|id, _| self.order.contains(id));
+        self.acceptors.retain(|id| self.order.contains(id));
         is_sufficient
     }
 
