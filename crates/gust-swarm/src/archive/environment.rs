@@ -66,6 +66,12 @@ impl Environment<'_> {
     pub fn is_storage_candidate(&mut self, channel: ChannelId) -> bool {
         self.placement.is_permitted(self.control, channel)
             && self.control.is_channel_synchronized(self.now, channel)
+            && self.is_responsible(channel)
+    }
+
+    /// Returns whether a client may ask this relay for the holders of `channel`, even if its operator blocks it.
+    pub fn is_responsible(&mut self, channel: ChannelId) -> bool {
+        self.control.is_admitted(channel)
             && (!self.catalog.index().get_entries(channel).is_empty()
                 || self
                     .placement

@@ -220,7 +220,7 @@ impl Repairs {
         }
         let (now, channel, blocks) = (environment.now.instant, offer.channel, &offer.blocks);
         let Some(source) = source.filter(|&source| {
-            environment.is_repair_source(source) && environment.is_storage_candidate(channel)
+            environment.is_repair_source(source) && environment.is_responsible(channel)
         }) else {
             send_status(environment, connection, channel, ReplicaStatus::Refused);
             return Ok(());
@@ -230,6 +230,10 @@ impl Repairs {
         environment
             .placement
             .insert_pointer(now, roster, channel, source, sequences);
+        if !environment.is_storage_candidate(channel) {
+            send_status(environment, connection, channel, ReplicaStatus::Refused);
+            return Ok(());
+        }
         let mut differences = compare_inventory(environment, channel, blocks, is_supplementary);
         differences.retain(|(block, _)| {
             block.sequence_mask != 0

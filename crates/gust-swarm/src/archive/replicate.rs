@@ -101,6 +101,8 @@ struct Links {
 #[derive(Debug)]
 struct Link {
     connection: ConnectionId,
+    /// The serial of the advertisement that was dialled.
+    serial: u64,
     /// When the link was dialled or last carried a reply.
     active_at: Instant,
     /// An offer timed out. Until the relay replies, it gets offers but no round waits for it.
@@ -538,6 +540,15 @@ impl Links {
         relay: &Advertisement,
     ) -> Option<ConnectionId> {
         let now = environment.now.instant;
+        // A relay that has moved may have left this connection open.
+        let is_outdated = |_: &RelayId, link: &mut Link| link.serial < relay.serial;
+        for (_, link) in self
+            .by_relay
+            .extract_if(relay.id()..=relay.id(), is_outdated)
+        {
+            self.relays.remove(&link.connection);
+            environment.outbox.close(link.connection);
+        }
         if !self.by_relay.contains_key(&relay.id())
             && !environment.budgets.try_speculative_retry(now)
         {
@@ -552,6 +563,7 @@ impl Links {
             self.relays.insert(connection, relay.id());
             Link {
                 connection,
+                serial: relay.serial,
                 active_at: now,
                 is_silent: false,
             }

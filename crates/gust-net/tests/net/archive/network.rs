@@ -10,7 +10,7 @@ use gust_log::{
 };
 use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
-use gust_swarm::{Relay, RelayEvent, RelaySettings};
+use gust_swarm::{ChannelPolicy, Relay, RelayEvent, RelaySettings};
 use gust_testnet::{Dial, Endpoint, NetworkModel, Packet};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
@@ -36,6 +36,7 @@ pub struct Host {
     pub message_filter: MessageFilter,
     /// Answers disk requests in place of the disk.
     pub disk_filter: DiskFilter,
+    pub channel_policy: ChannelPolicy,
     pub advertisement: Advertisement,
     key: SecretKey,
 }
@@ -51,6 +52,8 @@ pub struct VirtualNetwork {
     /// When the certificates of those relays expire.
     pub expires_at_seconds: u64,
     records: RecordSet,
+    /// The packets that these send are lost.
+    unanswered_endpoints: Vec<Endpoint>,
     network: gust_testnet::VirtualNetwork,
 }
 
@@ -164,6 +167,7 @@ impl VirtualNetwork {
             added_fields: AddedFields::default(),
             expires_at_seconds: gust_log::MAX_SEQUENCE,
             records: RecordSet::default(),
+            unanswered_endpoints: Vec::new(),
             network: Default::default(),
         };
         network.add_relays(relay_count, u64::MAX);
@@ -211,6 +215,7 @@ impl VirtualNetwork {
                 is_sync_blocked: false,
                 message_filter: Box::new(Some),
                 disk_filter: Box::new(|_| None),
+                channel_policy: ChannelPolicy::default(),
                 advertisement,
                 key,
             });
@@ -221,12 +226,13 @@ impl VirtualNetwork {
 
     pub fn start_relay(&mut self, index: usize) {
         let host = &self.hosts[index];
-        let settings = RelaySettings::new(
+        let mut settings = RelaySettings::new(
             host.key.clone(),
             host.advertisement.clone(),
             self.describe_network(),
             index as u64,
         );
+        settings.channel_policy = host.channel_policy.clone();
         self.hosts[index].relay = Some(Relay::new(
             settings,
             self.records.clone(),
@@ -250,6 +256,24 @@ impl VirtualNetwork {
     pub fn replace_disk(&mut self, index: usize) {
         self.hosts[index].disk = MemoryStore::new(u64::MAX);
         self.restart_relay(index);
+    }
+
+    /// Starts a relay with an empty disk and a newer advertisement. Those that dialled its old host notice nothing.
+    pub fn replace_host(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        let mut content = host.advertisement.content().clone();
+        content.browser_url = Some("wss://moved.example".into());
+        host.advertisement =
+            Signed::sign_with_fields(content, self.added_fields.clone(), &host.key);
+        host.disk = MemoryStore::new(u64::MAX);
+        host.relay = None;
+        for (own, peer) in self.network.list_connections(index) {
+            match own.1.0 % 2 {
+                0 => self.close_link(own),
+                _ => self.unanswered_endpoints.push(peer),
+            }
+        }
+        self.start_relay(index);
     }
 
     pub fn get_relay(&self, index: usize) -> &Relay {
@@ -518,6 +542,6 @@ impl NetworkModel for VirtualNetwork {
         {
             *message = (host.message_filter)(message.clone())?;
         }
-        Some(self.now.instant)
+        (!self.unanswered_endpoints.contains(&packet.sender)).then_some(self.now.instant)
     }
 }

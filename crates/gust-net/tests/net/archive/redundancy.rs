@@ -492,3 +492,30 @@ fn vouch_that_full_homes_refused_reaches_them_after_its_acknowledger_is_lost() {
         1
     );
 }
+
+#[test]
+fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() {
+    let mut network = VirtualNetwork::start(30);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    for &index in order[2..24].iter().chain(&order[27..]) {
+        network.hosts[index].channel_policy.blocked = [get_channel()].into();
+        network.restart_relay(index);
+    }
+    network.run_for_seconds(15);
+    network.store_parts(&[&order[..2], &order[24..27]].concat(), &parts);
+    network.run_for_seconds(15);
+    order[..2]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+#[test]
+fn relay_on_a_new_host_is_refilled_although_its_old_connections_stay_open() {
+    let mut network = VirtualNetwork::start(3);
+    network.store_parts(&[0, 1, 2], &sign_stream(1, SEQUENCES, 0));
+    network.run_for_seconds(15);
+    network.replace_host(0);
+    network.run_for_seconds(15);
+    assert_eq!(network.find_holders(SEQUENCES).len(), 3);
+}
