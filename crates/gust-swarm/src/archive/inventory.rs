@@ -17,12 +17,6 @@ pub(super) fn summarize_inventory<'a>(
     statements: impl Iterator<Item = &'a Statement>,
 ) -> Vec<InventoryBlock> {
     let mut blocks = BTreeMap::new();
-    let create_block = |&first_sequence: &u64| InventoryBlock {
-        first_sequence,
-        sequence_mask: 0,
-        digest: 0,
-        statement_digest: 0,
-    };
     for id in ids {
         let block = blocks
             .entry(to_block_start(id.sequence))
@@ -51,14 +45,42 @@ pub(super) fn is_well_formed(blocks: &[InventoryBlock]) -> bool {
             .all(|block| block.first_sequence.is_multiple_of(INVENTORY_BLOCK_LENGTH))
 }
 
-/// Returns the `offered` blocks that differ, each with the mask of the sequences of which no segment
-/// is held. Only the offered sequences count, so holders whose ranges differ at the ends still match.
+/// Returns the `offered` blocks that differ, each with the mask of the sequences of which no segment is held.
 pub(super) fn compare_inventory(
     environment: &Environment,
     channel: ChannelId,
     offered: &[InventoryBlock],
     is_supplementary: bool,
 ) -> Vec<(InventoryBlock, u64)> {
+    let (now, catalog) = (environment.now, &*environment.catalog);
+    let is_different = |(block, held): &(&InventoryBlock, InventoryBlock)| {
+        let last_sequence = get_last_sequence(block);
+        let named =
+            block.first_sequence..=last_sequence.saturating_add(MAX_VOUCH_LENGTH as u64 - 1);
+        // A recent block gains a vouch every second, which would take a listing in every round.
+        let is_recent =
+            now.unix_ms / 1000 <= last_sequence.saturating_add(ROUND_INTERVAL.as_secs());
+        held != *block
+            && !(is_supplementary && is_recent && held.digest == block.digest)
+            && (block.sequence_mask != 0 || catalog.is_retained(now, channel, named))
+    };
+    std::iter::zip(
+        offered,
+        summarize_held(environment, channel, offered, is_supplementary),
+    )
+    .filter(is_different)
+    .map(|(block, held)| (*block, block.sequence_mask ^ held.sequence_mask))
+    .collect()
+}
+
+/// Returns this relay's summary of each `offered` block. Only the offered sequences count, so holders
+/// whose ranges differ at the ends still match.
+pub(super) fn summarize_held(
+    environment: &Environment,
+    channel: ChannelId,
+    offered: &[InventoryBlock],
+    is_supplementary: bool,
+) -> Vec<InventoryBlock> {
     let (catalog, floor) = (
         &*environment.catalog,
         environment.control.records().floor(channel),
@@ -67,13 +89,7 @@ pub(super) fn compare_inventory(
         true => environment.shards.list_segments(channel),
         false => Vec::new(),
     };
-    let mut differences = Vec::new();
-    let is_needed = |block: &&InventoryBlock| {
-        let last_named = get_last_sequence(block).saturating_add(MAX_VOUCH_LENGTH as u64 - 1);
-        block.sequence_mask != 0
-            || catalog.is_retained(environment.now, channel, block.first_sequence..=last_named)
-    };
-    for block in offered.iter().filter(is_needed) {
+    let summarize_block = |block: &InventoryBlock| {
         let sequences = block.first_sequence..=get_last_sequence(block);
         let entries = catalog.index().get_range(channel, sequences.clone()).iter();
         let entries = entries.filter(|entry| is_supplementary || !entry.is_evictable);
@@ -89,17 +105,20 @@ pub(super) fn compare_inventory(
         ids.sort_unstable();
         ids.dedup();
         let statements = catalog.statements().iter_range(channel, sequences, floor);
-        let held = summarize_inventory(ids.into_iter(), statements).pop();
-        let (held_mask, held_digest) =
-            held.map_or((0, 0), |held| (held.sequence_mask, held.digest));
-        // A recent block gains a vouch every second, which would take a listing in every round.
-        let is_recent = environment.now.unix_ms / 1000
-            <= get_last_sequence(block).saturating_add(ROUND_INTERVAL.as_secs());
-        if held != Some(*block) && !(is_supplementary && is_recent && held_digest == block.digest) {
-            differences.push((*block, block.sequence_mask ^ held_mask));
-        }
+        (summarize_inventory(ids.into_iter(), statements).pop())
+            .filter(|held| held.first_sequence == block.first_sequence)
+            .unwrap_or_else(|| create_block(&block.first_sequence))
+    };
+    offered.iter().map(summarize_block).collect()
+}
+
+fn create_block(&first_sequence: &u64) -> InventoryBlock {
+    InventoryBlock {
+        first_sequence,
+        sequence_mask: 0,
+        digest: 0,
+        statement_digest: 0,
     }
-    differences
 }
 
 pub(super) fn get_last_sequence(block: &InventoryBlock) -> u64 {
@@ -126,7 +145,7 @@ pub(super) fn to_block_start(sequence: u64) -> u64 {
     sequence - sequence % INVENTORY_BLOCK_LENGTH
 }
 
-fn to_digest(hash: Hash) -> u64 {
+pub(super) fn to_digest(hash: Hash) -> u64 {
     u64::from_le_bytes(hash.0.as_chunks::<8>().0[0])
 }
 

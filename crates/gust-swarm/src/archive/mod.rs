@@ -6,6 +6,7 @@
 
 mod assembly;
 mod catalog;
+mod coverage;
 mod disk;
 mod disk_queue;
 mod environment;
@@ -498,12 +499,17 @@ impl Protocols {
                     is_supplementary,
                 )?
             }
-            ArchiveMessage::OfferReply { channel, status } => self.replication.handle_offer_reply(
+            ArchiveMessage::OfferReply {
+                channel,
+                status,
+                partial,
+            } => self.replication.handle_offer_reply(
                 environment,
                 &mut self.repairs,
                 connection,
                 channel,
                 status,
+                partial,
             ),
             ArchiveMessage::Listing(listing) => {
                 let channel = listing.channel;
@@ -582,8 +588,14 @@ impl Protocols {
                     self.replication
                         .start_round(environment, channel, Some(audit), &parts)
                 }
-                ReadPurpose::AnswerAudit { connection, nonce } => {
-                    repair::answer_audit(environment, connection, channel, nonce, &parts)
+                ReadPurpose::AnswerAudit {
+                    connection,
+                    nonce,
+                    held_blocks,
+                } => {
+                    let audit_hash =
+                        (!parts.is_empty()).then(|| inventory::compute_audit_hash(nonce, &parts));
+                    repair::answer_audit(environment, connection, channel, audit_hash, held_blocks)
                 }
                 ReadPurpose::EncodeBlock(token) => {
                     self.shards.handle_segment(environment, token, parts)

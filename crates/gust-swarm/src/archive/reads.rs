@@ -42,6 +42,8 @@ pub enum ReadPurpose {
     AnswerAudit {
         connection: ConnectionId,
         nonce: u64,
+        /// What the relay holds of the offer, unless that is all of it.
+        held_blocks: Option<Vec<gust_wire::InventoryBlock>>,
     },
     /// For a `BlockReader`, with its token.
     EncodeBlock(u64),

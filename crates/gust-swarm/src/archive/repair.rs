@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gust_log::{ChannelId, ChannelVerifier, Part, Rejection, RelayId, VerifiedPart};
+use gust_log::{ChannelId, ChannelVerifier, Hash, Part, Rejection, RelayId, VerifiedPart};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Now, Offer,
-    ReplicaStatus, SegmentDownload, SegmentId,
+    PartialReplica, ReplicaStatus, SegmentDownload, SegmentId,
 };
 
 use super::catalog::Origin;
@@ -15,7 +15,7 @@ use super::disk::{WriteClass, measure_part};
 use super::environment::Environment;
 use super::index::Entry;
 use super::inventory::{
-    compare_inventory, compute_audit_hash, get_last_sequence, includes_sequence, is_well_formed,
+    compare_inventory, get_last_sequence, includes_sequence, is_well_formed, summarize_held,
 };
 use super::reads::ReadPurpose;
 use super::rebuild_status::RebuildStatus;
@@ -247,7 +247,8 @@ impl Repairs {
                 false => environment.catalog.accepts_repair(now),
             };
             if !has_capacity {
-                send_status(environment, connection, channel, ReplicaStatus::Refused);
+                let held_blocks = summarize_held(environment, channel, blocks, is_supplementary);
+                start_audit(environment, connection, &offer, Some(held_blocks));
                 return Ok(());
             }
             if let Some(job) =
@@ -694,43 +695,72 @@ fn answer_offer(
     offer: &Offer,
     missing_count: u32,
 ) {
+    match missing_count {
+        0 => start_audit(environment, connection, offer, None),
+        _ => send_status(
+            environment,
+            connection,
+            offer.channel,
+            ReplicaStatus::Repairing { missing_count },
+        ),
+    }
+}
+
+/// Answers `offer` once its audited segment is read. `held_blocks` is `None` if no sequence is missing.
+fn start_audit(
+    environment: &mut Environment,
+    connection: ConnectionId,
+    offer: &Offer,
+    held_blocks: Option<Vec<InventoryBlock>>,
+) {
     let (channel, catalog) = (offer.channel, &mut *environment.catalog);
-    let status = match (missing_count, offer.audit) {
-        (0, None) => ReplicaStatus::Complete { audit_hash: None },
-        (0, Some(audit)) => {
+    let Some(audit) = offer.audit else {
+        return answer_audit(environment, connection, channel, None, held_blocks);
+    };
+    let status = match catalog
+        .index()
+        .find_entry(channel, audit.sequence, audit.last_hash)
+    {
+        Some(entry) => {
             let purpose = ReadPurpose::AnswerAudit {
                 connection,
                 nonce: audit.nonce,
+                held_blocks,
             };
-            match catalog
-                .index()
-                .find_entry(channel, audit.sequence, audit.last_hash)
-            {
-                Some(entry) if catalog.try_read_segment(channel, entry, purpose) => return,
-                Some(_) => ReplicaStatus::Refused,
-                // The relay holds another variant of the audited sequence.
-                None => ReplicaStatus::Repairing { missing_count: 1 },
+            if catalog.try_read_segment(channel, entry, purpose) {
+                return;
             }
+            ReplicaStatus::Refused
         }
-        _ => ReplicaStatus::Repairing { missing_count },
+        None if held_blocks.is_some() => {
+            return answer_audit(environment, connection, channel, None, held_blocks);
+        }
+        // The relay holds another variant of the audited sequence.
+        None => ReplicaStatus::Repairing { missing_count: 1 },
     };
     send_status(environment, connection, channel, status);
 }
 
-/// Answers an offer's audit with the hash of `parts`, which is empty if the read failed.
+/// Answers an offer of which the relay holds `held_blocks`, or everything if that is `None`.
 pub(super) fn answer_audit(
     environment: &mut Environment,
     connection: ConnectionId,
     channel: ChannelId,
-    nonce: u64,
-    parts: &[Part],
+    audit_hash: Option<Hash>,
+    held_blocks: Option<Vec<InventoryBlock>>,
 ) {
-    let audit_hash = (!parts.is_empty()).then(|| compute_audit_hash(nonce, parts));
-    send_status(
-        environment,
+    let status = match held_blocks {
+        Some(_) => ReplicaStatus::Refused,
+        None => ReplicaStatus::Complete { audit_hash },
+    };
+    let partial = held_blocks.map(|blocks| Box::new(PartialReplica { blocks, audit_hash }));
+    (environment.outbox).send_control(
         connection,
-        channel,
-        ReplicaStatus::Complete { audit_hash },
+        ArchiveMessage::OfferReply {
+            channel,
+            status,
+            partial,
+        },
     );
 }
 
@@ -740,7 +770,12 @@ fn send_status(
     channel: ChannelId,
     status: ReplicaStatus,
 ) {
-    environment
-        .outbox
-        .send_control(connection, ArchiveMessage::OfferReply { channel, status });
+    environment.outbox.send_control(
+        connection,
+        ArchiveMessage::OfferReply {
+            channel,
+            status,
+            partial: None,
+        },
+    );
 }

@@ -13,10 +13,11 @@ use gust_log::{
 };
 use gust_wire::{
     ArchiveMessage, Audit, Capabilities, ConnectionId, Contact, Instant, InventoryBlock, Message,
-    Offer, ReplicaStatus, SHARD_COUNT, SessionMessage,
+    Offer, PartialReplica, ReplicaStatus, SHARD_COUNT, SessionMessage,
 };
 use rustc_hash::FxHashMap;
 
+use super::coverage::{Coverage, assign_copies};
 use super::disk_queue::DiskClass;
 use super::environment::Environment;
 use super::inventory::{compute_audit_hash, summarize_inventory};
@@ -66,6 +67,10 @@ struct Round {
     offer: Offer,
     expected_audit_hash: Option<Hash>,
     outcomes: Vec<(RelayId, Outcome)>,
+    /// What each relay was offered, unless it is still repairing that.
+    offered: BTreeMap<RelayId, Coverage>,
+    /// What the relays hold that are offered no more in this round.
+    limits: BTreeMap<RelayId, Coverage>,
     withholding_count: usize,
     lagging_count: usize,
     /// The five copies are settled, and `offer` goes to the relays beyond them.
@@ -89,6 +94,8 @@ struct ReplicaHistory {
     /// The lowest count that the relay reported since it was last complete.
     missing_count: Option<u32>,
     remaining_probation: u8,
+    /// What it claimed when it was last full, before it knew the next audit.
+    claimed: Coverage,
 }
 
 /// The connections that the archive dialled, one per relay.
@@ -255,6 +262,8 @@ impl Replication {
                     audit,
                 },
                 expected_audit_hash,
+                offered: BTreeMap::new(),
+                limits: BTreeMap::new(),
                 withholding_count: 0,
                 lagging_count: 0,
                 is_supplementary: false,
@@ -272,6 +281,7 @@ impl Replication {
         connection: ConnectionId,
         channel: ChannelId,
         status: ReplicaStatus,
+        partial: Option<Box<PartialReplica>>,
     ) {
         let Some(relay) = self.links.record_reply(environment.now.instant, connection) else {
             return;
@@ -290,10 +300,30 @@ impl Replication {
         else {
             return;
         };
+        // An offer of other sequences had no audit.
+        let audit = round.offer.audit.filter(|audit| {
+            (round.offered.get(&relay))
+                .is_some_and(|offered| offered.includes_sequence(audit.sequence))
+        });
+        let partial = partial.filter(|_| status == ReplicaStatus::Refused);
+        let claimed = partial.as_ref().map_or_else(Coverage::default, |partial| {
+            Coverage::from_reply(
+                environment.catalog.index(),
+                channel,
+                &round.offer.blocks,
+                &partial.blocks,
+            )
+        });
+        if !claimed.is_empty() {
+            round.limits.insert(relay, claimed.clone());
+        }
+        if !matches!(status, ReplicaStatus::Complete { .. }) {
+            round.offered.remove(&relay);
+        }
         if round.is_supplementary {
             // No audit is needed, since the number of copies allows for every colluder.
             *outcome = match status {
-                ReplicaStatus::Refused => Outcome::Skipped,
+                ReplicaStatus::Refused if claimed.is_empty() => Outcome::Skipped,
                 _ => Outcome::Counted,
             };
             return self.advance_round(environment, channel);
@@ -301,8 +331,7 @@ impl Replication {
         let mut history = histories.remove(&relay).unwrap_or_default();
         let is_copy = match status {
             ReplicaStatus::Complete { audit_hash }
-                if round.expected_audit_hash.is_some()
-                    && audit_hash != round.expected_audit_hash =>
+                if audit.is_some() && audit_hash != round.expected_audit_hash =>
             {
                 environment.stats.failed_audit_count += 1;
                 history.remaining_probation = PROBATION_AUDIT_COUNT;
@@ -310,8 +339,8 @@ impl Replication {
             }
             ReplicaStatus::Complete { .. } => {
                 history = ReplicaHistory {
-                    missing_count: None,
                     remaining_probation: history.remaining_probation.saturating_sub(1),
+                    ..ReplicaHistory::default()
                 };
                 true
             }
@@ -327,7 +356,20 @@ impl Replication {
                 missing_count <= offered_count
                     && (!is_lagging || round.lagging_count > MAX_LAGGING_COUNT)
             }
-            ReplicaStatus::Refused => false,
+            ReplicaStatus::Refused if claimed.is_empty() => false,
+            ReplicaStatus::Refused => {
+                let is_audited = |coverage: &Coverage| {
+                    audit.is_some_and(|audit| coverage.includes_sequence(audit.sequence))
+                };
+                if partial.and_then(|partial| partial.audit_hash) == round.expected_audit_hash {
+                    history.remaining_probation = history.remaining_probation.saturating_sub(1);
+                } else if is_audited(&claimed) || is_audited(&history.claimed) {
+                    environment.stats.failed_audit_count += 1;
+                    history.remaining_probation = PROBATION_AUDIT_COUNT;
+                }
+                (history.missing_count, history.claimed) = (None, claimed);
+                true
+            }
         };
         let is_copy = is_copy && history.remaining_probation == 0;
         let is_withholding = is_copy && repairs.has_failed_test(relay);
@@ -345,7 +387,7 @@ impl Replication {
         if is_copy
             && matches!(status, ReplicaStatus::Complete { .. })
             && (*is_degraded || round.has_skipped())
-            && let Some(audit) = round.offer.audit
+            && let Some(audit) = audit
             && let Some(entry) =
                 environment
                     .catalog
@@ -365,48 +407,8 @@ impl Replication {
         let Some(round) = &mut state.round else {
             return;
         };
-        let offer = Box::new(round.offer.clone());
-        let is_available =
-            |relay: &Advertisement| round.get_outcome(relay.id()) != Some(Outcome::Skipped);
-        let (targets, message) = if round.is_supplementary {
-            let message = Message::from(ArchiveMessage::SupplementaryOffer(offer));
-            let is_capable = |relay: &Advertisement| {
-                round.get_outcome(relay.id()).is_some()
-                    || Capabilities::from_relay(relay).contains(message.message_type())
-            };
-            let is_eligible = |relay: &Advertisement| is_available(relay) && is_capable(relay);
-            (
-                list_supplementary_targets(environment, channel, is_eligible),
-                message,
-            )
-        } else {
-            (
-                list_targets(environment, channel, is_available),
-                ArchiveMessage::Offer(offer).into(),
-            )
-        };
-        round.awaits_dial = false;
-        for relay in targets {
-            if round.get_outcome(relay.id()).is_some() {
-                continue;
-            }
-            let Some(connection) = self.links.get_or_dial(environment, &relay) else {
-                round.awaits_dial = true;
-                continue;
-            };
-            environment.outbox.send_control(connection, message.clone());
-            let deadline = environment.now.instant + REPLICA_TIMEOUT;
-            round.outcomes.push((
-                relay.id(),
-                Outcome::Pending {
-                    connection,
-                    deadline,
-                },
-            ));
-        }
-        let is_pending =
-            |(_, outcome): &(RelayId, Outcome)| matches!(outcome, Outcome::Pending { .. });
-        if round.awaits_dial || round.outcomes.iter().any(is_pending) {
+        round.send_offers(environment, &mut self.links);
+        if round.awaits_dial || round.has_pending() {
             return;
         }
         if !std::mem::replace(&mut round.is_supplementary, true) {
@@ -414,12 +416,23 @@ impl Replication {
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
+            let settled = Coverage::from_blocks(&round.offer.blocks);
             round.offer.blocks = summarize_channel(
                 environment,
                 channel,
                 compute_supplementary_delay(environment, channel),
             );
             round.offer.audit = None;
+            // A supplementary offer would replace the one that a relay has just taken.
+            let mut offered = std::mem::take(&mut round.offered);
+            if !round.limits.is_empty() {
+                round.limits.append(&mut offered);
+                round.offer.blocks = settled.restrict_blocks(
+                    environment.catalog.index(),
+                    channel,
+                    &round.offer.blocks,
+                );
+            }
             if round
                 .offer
                 .blocks
@@ -487,6 +500,85 @@ impl ChannelReplication {
 }
 
 impl Round {
+    /// Offers each relay the part of the inventory that it should hold, unless it has been offered that.
+    fn send_offers(&mut self, environment: &mut Environment, links: &mut Links) {
+        // The parts change with each answer of a full relay.
+        if !self.limits.is_empty() && self.has_pending() {
+            return;
+        }
+        let channel = self.offer.channel;
+        let assignments = assign_copies(&self.offer.blocks, &self.limits, |lacking| {
+            self.list_targets(environment, lacking)
+        });
+        self.awaits_dial = false;
+        for (relay, assigned) in assignments {
+            let (id, offered) = (relay.id(), self.offered.get(&relay.id()));
+            let mut coverage = offered.cloned().unwrap_or_default();
+            if self.get_outcome(id).is_some() && offered.is_none()
+                || !coverage.merge_coverage(&assigned)
+            {
+                continue;
+            }
+            let Some(connection) = links.get_or_dial(environment, &relay) else {
+                self.awaits_dial = true;
+                continue;
+            };
+            let blocks =
+                coverage.restrict_blocks(environment.catalog.index(), channel, &self.offer.blocks);
+            let audit =
+                (self.offer.audit).filter(|audit| coverage.includes_sequence(audit.sequence));
+            environment
+                .outbox
+                .send_control(connection, self.create_offer(blocks, audit));
+            let deadline = environment.now.instant + REPLICA_TIMEOUT;
+            self.offered.insert(id, coverage);
+            self.outcomes.retain(|&(other, _)| other != id);
+            self.outcomes.push((
+                id,
+                Outcome::Pending {
+                    connection,
+                    deadline,
+                },
+            ));
+        }
+    }
+
+    fn create_offer(&self, blocks: Vec<InventoryBlock>, audit: Option<Audit>) -> Message {
+        let offer = Box::new(Offer {
+            channel: self.offer.channel,
+            blocks,
+            audit,
+        });
+        match self.is_supplementary {
+            true => ArchiveMessage::SupplementaryOffer(offer).into(),
+            false => ArchiveMessage::Offer(offer).into(),
+        }
+    }
+
+    /// Returns the relays that should hold a segment for which those in `lacking` have no room.
+    fn list_targets(
+        &self,
+        environment: &mut Environment,
+        lacking: &[RelayId],
+    ) -> Vec<Advertisement> {
+        let is_available = |relay: &Advertisement| {
+            self.get_outcome(relay.id()) != Some(Outcome::Skipped) && !lacking.contains(&relay.id())
+        };
+        if !self.is_supplementary {
+            return list_targets(environment, self.offer.channel, is_available);
+        }
+        let message_type = self.create_offer(Vec::new(), None).message_type();
+        list_supplementary_targets(environment, self.offer.channel, |relay| {
+            is_available(relay)
+                && (self.get_outcome(relay.id()).is_some()
+                    || Capabilities::from_relay(relay).contains(message_type))
+        })
+    }
+
+    fn has_pending(&self) -> bool {
+        (self.outcomes.iter()).any(|(_, outcome)| matches!(outcome, Outcome::Pending { .. }))
+    }
+
     fn has_skipped(&self) -> bool {
         self.outcomes
             .iter()

@@ -64,6 +64,9 @@ define_messages! {
         OfferReply {
             channel: ChannelId,
             status: ReplicaStatus,
+            /// With `Refused`: what a relay that has no room for the rest holds of the offer.
+            #[serde(default, deserialize_with = "crate::decode_appended")]
+            partial: Option<Box<PartialReplica>>,
         } = 11,
         /// From a client: a request to forward to `relay`. From the proxy: an answer of `relay`.
         Proxied {
@@ -173,6 +176,15 @@ pub enum ReplicaStatus {
     Repairing { missing_count: u32 },
     /// It is full, failing or unsynchronized, or does not store the channel.
     Refused,
+}
+
+/// The part of an [`Offer`] for which its receiver counts as a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartialReplica {
+    /// The receiver's own summary of the offered sequences.
+    pub blocks: Vec<InventoryBlock>,
+    /// Answers the audit, if it holds that segment.
+    pub audit_hash: Option<Hash>,
 }
 
 /// The [`ArchiveMessage`]s that a proxy forwards. It is a separate type so that messages cannot nest.

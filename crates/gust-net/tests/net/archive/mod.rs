@@ -1,6 +1,7 @@
 //! Relays and fetchers together in virtual time: saving, repair, expiry and fetching.
 
 mod fetching;
+mod full_relays;
 mod late_end;
 mod network;
 mod recording;

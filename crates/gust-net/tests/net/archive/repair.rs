@@ -82,6 +82,7 @@ fn liars_do_not_count_as_copies() {
             ArchiveMessage::OfferReply { channel, .. } => Some(ArchiveMessage::OfferReply {
                 channel,
                 status: status?,
+                partial: None,
             }),
             message => Some(message),
         });
@@ -106,6 +107,7 @@ fn claimed_progress_is_bounded_by_the_offer() {
         Some(ArchiveMessage::OfferReply {
             channel,
             status: ReplicaStatus::Repairing { missing_count },
+            partial: None,
         })
     });
     network.run_for_seconds(30);

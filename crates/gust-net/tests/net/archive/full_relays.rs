@@ -1,0 +1,83 @@
+//! A full relay counts as a copy of the segments that it holds.
+
+use std::ops::RangeInclusive;
+
+use gust_log::HOME_COUNT;
+use gust_wire::ArchiveMessage;
+
+use super::network::{START, VirtualNetwork, collect_parts, sign_large_stream};
+
+const SEGMENT_COUNT: u64 = 100;
+const SEQUENCES: RangeInclusive<u64> = START + 1 - SEGMENT_COUNT..=START;
+
+/// Returns a network in which the first home holds every segment, and the others are full after 90 to 60.
+fn start_with_full_homes(relay_count: usize) -> VirtualNetwork {
+    let mut network = VirtualNetwork::start_with_capabilities(relay_count);
+    let parts = sign_large_stream(SEGMENT_COUNT);
+    for (rank, &index) in network.get_order()[..HOME_COUNT].iter().enumerate() {
+        network.store_parts(&[index], &parts[..parts.len() - 50 * rank]);
+        let stored_bytes = network.get_relay(index).archive_stats().stored_bytes;
+        network.hosts[index].disk.set_quota(stored_bytes);
+    }
+    network
+}
+
+#[track_caller]
+fn assert_copy_count(network: &VirtualNetwork, expected_count: usize) {
+    for sequence in SEQUENCES {
+        let holders = network.find_holders(sequence..=sequence);
+        assert_eq!(holders.len(), expected_count, "{sequence}: {holders:?}");
+    }
+}
+
+#[test]
+fn next_ranks_get_only_the_segments_that_full_homes_lack() {
+    let mut network = start_with_full_homes(14);
+    network.run_for_seconds(120);
+    assert_copy_count(&network, HOME_COUNT);
+    for indices in network.get_order()[..6].chunks(2) {
+        indices.iter().for_each(|&index| network.cut_power(index));
+        network.run_for_seconds(30);
+        assert_copy_count(&network, HOME_COUNT);
+    }
+    assert!(collect_parts(&network.fetch_range(SEQUENCES)) == sign_large_stream(SEGMENT_COUNT));
+}
+
+#[test]
+fn segments_of_full_homes_get_their_supplementary_copies() {
+    let mut network = start_with_full_homes(20);
+    network.run_for_seconds(120);
+    assert!(
+        SEQUENCES
+            .clone()
+            .all(|sequence| network.find_holders(sequence..=sequence).len() >= 7)
+    );
+    let stats = (0..20).map(|index| network.get_relay(index).archive_stats());
+    let required_bytes: u64 = stats
+        .map(|stats| stats.stored_bytes - stats.evictable_bytes)
+        .sum();
+    let stream_bytes = network
+        .get_relay(network.get_order()[0])
+        .archive_stats()
+        .stored_bytes;
+    assert_eq!(required_bytes, HOME_COUNT as u64 * stream_bytes);
+}
+
+#[test]
+fn full_relay_that_answers_no_audit_counts_as_no_copy() {
+    let mut network = start_with_full_homes(14);
+    let liar = network.get_order()[1];
+    network.hosts[liar].message_filter = Box::new(|mut message| {
+        if let ArchiveMessage::OfferReply {
+            partial: Some(partial),
+            ..
+        } = &mut message
+        {
+            partial.audit_hash = None;
+        }
+        Some(message)
+    });
+    network.run_for_seconds(120);
+    network.hosts[liar].relay = None;
+    assert_copy_count(&network, HOME_COUNT);
+}
