@@ -219,6 +219,10 @@ pub enum ViewerWarning {
         "the network's time differs from this machine's clock by {offset_seconds} s; check the clock"
     )]
     ClockOffset { offset_seconds: i64 },
+    #[error(
+        "the show has ended, but the rewind cannot tell whether a later one is saved: too many of the channel's relays are unreachable or busy"
+    )]
+    UnconfirmedEnd,
 }
 
 impl Gap {

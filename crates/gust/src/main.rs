@@ -14,6 +14,7 @@ mod options;
 mod output_file;
 mod process;
 mod shutdown;
+mod silent_relays;
 mod staged_output;
 mod submit;
 

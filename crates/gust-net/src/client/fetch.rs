@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
 
-use gust_log::{ChannelControl, ChannelVerifier, Statement};
+use gust_log::{Advertisement, ChannelControl, ChannelVerifier, Statement};
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher, StatementExchange};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now};
 use tokio::task::JoinHandle;
@@ -137,6 +137,11 @@ impl Fetch {
     /// See [`Fetcher::is_outdated`].
     pub fn is_outdated(&self) -> bool {
         self.driver.node().fetcher.is_outdated()
+    }
+
+    /// See [`Fetcher::silent_relays`].
+    pub fn silent_relays(&self) -> &[Advertisement] {
+        self.driver.node().fetcher.silent_relays()
     }
 
     /// Returns the latest connection failure, which may explain an unreachable range.

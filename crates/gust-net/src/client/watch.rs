@@ -6,7 +6,9 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ConflictProof, ControlRecord, Manifest, RecordKind, Rejection};
+use gust_log::{
+    Advertisement, ChannelId, ConflictProof, ControlRecord, Manifest, RecordKind, Rejection,
+};
 use gust_viewer::{
     AvailableRange, ChannelStatus, RenditionChoice, StallReason, StartAt, StatusQuery, Viewer,
     ViewerConfig, ViewerEvent, ViewerState, ViewerWarning,
@@ -177,6 +179,11 @@ impl Watcher {
     /// See [`Viewer::has_silent_relay`].
     pub fn has_silent_relay(&self) -> bool {
         self.driver.node().has_silent_relay(self.driver.now())
+    }
+
+    /// See [`Viewer::silent_holders`].
+    pub fn silent_holders(&self) -> &[Advertisement] {
+        self.driver.node().silent_holders()
     }
 
     /// Returns the age of the media on display.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gust_log::{Hash, SAVED_DOMAIN_COUNT, Statement, StatementSet, count_domains};
+use gust_log::{Advertisement, Hash, SAVED_DOMAIN_COUNT, Statement, StatementSet, count_domains};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Node, Now, Outbox};
 
 use super::download::BUSY_TIMEOUT;
@@ -95,6 +95,11 @@ impl StatementExchange {
         let answers = self.search.answers();
         answers.has_home_quorum()
             && answers.has_quorum(self.search.config().sequences.clone(), |_| false)
+    }
+
+    /// Returns the relays that may hold a part of the range and have not answered.
+    pub fn list_silent_relays(&self) -> Vec<Advertisement> {
+        (self.search.answers()).list_silent(self.search.config().sequences.clone())
     }
 
     /// Returns in how many domains a relay claims a segment from `sequence` on, below the range.

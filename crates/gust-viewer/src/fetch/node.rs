@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use gust_log::{ChannelControl, Rejection, RelayId};
+use gust_log::{Advertisement, ChannelControl, Rejection, RelayId};
 use gust_wire::{Command, Input, Instant, Node, Now, Outbox};
 
 use super::range::RangeFetcher;
@@ -62,6 +62,11 @@ impl Fetcher {
     /// See [`RangeFetcher::is_outdated`].
     pub fn is_outdated(&self) -> bool {
         self.range.is_outdated()
+    }
+
+    /// See [`RangeFetcher::silent_relays`].
+    pub fn silent_relays(&self) -> &[Advertisement] {
+        self.range.silent_relays()
     }
 
     /// See [`RangeFetcher::control`].

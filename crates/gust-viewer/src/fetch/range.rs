@@ -37,6 +37,7 @@ pub struct RangeFetcher {
     /// The item that precedes those of the range.
     earlier_run: Option<MissingRange>,
     history: ReleaseHistory,
+    silent_relays: Vec<Advertisement>,
     /// The cursor at which the relays were last asked again for records and vouches.
     refreshed_sequence: Option<u64>,
     /// The locator has used up the time for retries.
@@ -72,6 +73,7 @@ impl RangeFetcher {
             sequences,
             earlier_run: None,
             history: ReleaseHistory::default(),
+            silent_relays: Vec::new(),
             refreshed_sequence: None,
             is_retry_exhausted: false,
             search: Search::new(now.instant, config, seed),
@@ -123,6 +125,11 @@ impl RangeFetcher {
     /// Returns the revocation floor and conflict proof that the relays reported.
     pub fn control(&self) -> &ChannelControl {
         self.search.control()
+    }
+
+    /// Returns the relays that had not answered for the latest item that was missing or unconfirmed.
+    pub fn silent_relays(&self) -> &[Advertisement] {
+        &self.silent_relays
     }
 
     /// Returns the roster entry of a relay that has answered.
@@ -482,6 +489,9 @@ impl RangeFetcher {
         self.is_retrying = needs_retry && now < self.compute_retry_deadline(now);
         if self.is_retrying {
             return None;
+        }
+        if missing.is_some() || needs_retry {
+            self.silent_relays = self.search.answers().list_silent(cursor..=last_sequence);
         }
         if let Some(segment) = segment.as_ref().filter(|segment| !segment.is_revoked) {
             self.window

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::{ChannelControl, ControlRecord, Position, RelayId, VerifiedHeader, VerifiedPart};
+use gust_log::{
+    Advertisement, ChannelControl, ControlRecord, Position, RelayId, VerifiedHeader, VerifiedPart,
+};
 use gust_wire::schedule::Want;
 use gust_wire::{Contact, Input, Instant, Now};
 
@@ -16,7 +18,7 @@ use super::timeline::{HOLE_TIMEOUT, Timeline};
 use crate::fetch::{
     FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason, RangeFetcher,
 };
-use crate::{GapReason, StallReason, StartAt};
+use crate::{GapReason, StallReason, StartAt, ViewerEvent, ViewerWarning};
 
 /// A segment this many sequences behind the edge is complete, and normally saved.
 const SAVED_SEQUENCES: u64 = 2;
@@ -53,6 +55,8 @@ pub(super) struct Backfill {
     is_restarting: bool,
     /// A relay that has caught up with the network has sent the channel's records.
     has_records: bool,
+    /// The cause of the latest [`ViewerWarning::UnconfirmedEnd`].
+    silent_holders: Vec<Advertisement>,
 }
 
 #[derive(Debug)]
@@ -96,7 +100,12 @@ impl Backfill {
             revoked_range: RevokedRange::default(),
             is_restarting: false,
             has_records: false,
+            silent_holders: Vec::new(),
         }
+    }
+
+    pub fn silent_holders(&self) -> &[Advertisement] {
+        &self.silent_holders
     }
 
     pub fn is_running(&self) -> bool {
@@ -377,8 +386,14 @@ impl Backfill {
                     && timeline.has_released()
                     && !is_quick_restart(&hole, timeline);
                 let is_final = if may_hide_broadcast && is_tail && timeline.has_reached_end() {
-                    fetch.is_inconclusive =
-                        !(self.timer).record_inconclusive_end(now.instant, timeline);
+                    fetch.is_inconclusive = true;
+                    if self.timer.record_inconclusive_end(now.instant, timeline) {
+                        self.silent_holders = fetch.fetcher.silent_relays().to_vec();
+                        events.push(ViewerEvent::Warning(ViewerWarning::UnconfirmedEnd));
+                        // Only a new fetch drops denied relays from its storage order.
+                        self.restart_fetch(pool);
+                        return None;
+                    }
                     false
                 } else if is_rest_absent
                     && !(may_hide_broadcast && hole.reason == MissingReason::NeverPublished)

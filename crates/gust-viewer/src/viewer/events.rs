@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use gust_log::{ControlRecord, Rejection, RelayId, VerifiedHeader};
 use gust_wire::Instant;
 
-use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState};
+use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState, ViewerWarning};
 
 /// Capacity kept after a burst. Steady playback queues one event at a time.
 const IDLE_CAPACITY: usize = 4;
@@ -120,6 +120,9 @@ impl EventQueue {
 fn is_media_event(event: &ViewerEvent) -> bool {
     matches!(
         event,
-        ViewerEvent::Play(_) | ViewerEvent::Gap(_) | ViewerEvent::State(ViewerState::Ended)
+        ViewerEvent::Play(_)
+            | ViewerEvent::Gap(_)
+            | ViewerEvent::State(ViewerState::Ended)
+            | ViewerEvent::Warning(ViewerWarning::UnconfirmedEnd)
     )
 }

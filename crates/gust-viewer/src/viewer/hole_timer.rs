@@ -22,8 +22,8 @@ pub(super) const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(60);
 /// How long relays that neither supply nor deny a segment can hold up later video that is available.
 /// Malicious ones could otherwise do so without limit.
 const MAX_INCONCLUSIVE_DURATION: Duration = Duration::from_secs(300);
-/// The same after a signed end that no known video follows. Relays that are lost for good delay every rewind by this.
-const MAX_END_DELAY: Duration = Duration::from_secs(40);
+/// After a signed end that no known video follows, such relays are reported at this interval.
+const END_WARNING_INTERVAL: Duration = Duration::from_secs(40);
 
 #[derive(Debug, Default)]
 pub(super) struct HoleTimer {
@@ -72,11 +72,12 @@ impl HoleTimer {
         has_later_video && now - since >= MAX_INCONCLUSIVE_DURATION
     }
 
-    /// The same for a search beyond a signed end. Returns whether they have lasted for `MAX_END_DELAY`.
+    /// The same for a search beyond a signed end. Returns true once in each `END_WARNING_INTERVAL`.
     pub fn record_inconclusive_end(&mut self, now: Instant, timeline: &Timeline) -> bool {
         self.record_inconclusive_search(now, timeline, true);
         self.inconclusive_since
-            .is_some_and(|since| now - since >= MAX_END_DELAY)
+            .take_if(|since| now - *since >= END_WARNING_INTERVAL)
+            .is_some()
     }
 
     /// Returns until when the publisher is expected to upload the next segment, and when that is given up.

@@ -45,7 +45,8 @@ mod witness;
 use std::collections::BTreeMap;
 
 use gust_log::{
-    ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash, Manifest, Rejection,
+    Advertisement, ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash, Manifest,
+    Rejection,
 };
 use gust_wire::{
     CloseReason, Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
@@ -227,6 +228,13 @@ impl Viewer {
     /// Returns the sequences that a rewind can play, once a relay has shown a header.
     pub fn available_range(&self) -> Option<AvailableRange> {
         self.session.as_ref()?.diagnosis().get_available_range()
+    }
+
+    /// Returns the relays whose silence caused the latest [`crate::ViewerWarning::UnconfirmedEnd`].
+    pub fn silent_holders(&self) -> &[Advertisement] {
+        self.session
+            .as_ref()
+            .map_or(&[], |session| session.silent_holders())
     }
 
     /// Returns whether some relay has neither answered nor refused a dial. It may only be overloaded.

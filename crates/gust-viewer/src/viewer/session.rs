@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gust_log::{
-    ChannelControl, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep, Rejection,
-    SignedHeader, VerifiedHeader,
+    Advertisement, ChannelControl, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep,
+    Rejection, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
     ControlMessage, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
@@ -128,6 +128,10 @@ impl Session {
 
     pub fn diagnosis_mut(&mut self) -> &mut Diagnosis {
         &mut self.diagnosis
+    }
+
+    pub fn silent_holders(&self) -> &[Advertisement] {
+        self.backfill.silent_holders()
     }
 
     pub fn diagnosis(&self) -> &Diagnosis {

@@ -756,8 +756,7 @@ fn rewind_waits_for_silent_relays_that_may_hold_a_further_show() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rewind_ends_before_a_show_whose_holders_stay_silent() {
+fn rewind_does_not_end_before_a_show_whose_holders_stay_silent() {
     let visible = create_broadcast(&create_key(1), 0..=2);
     let mut parts = visible.clone();
     append_broadcast(&mut parts, &create_key(1), 4..=6, true);
@@ -766,26 +765,32 @@ fn known_issue_rewind_ends_before_a_show_whose_holders_stay_silent() {
         relay.parts = visible.clone();
         relay.archive = (index < 2).then(|| visible.clone());
     }
-    show.harness.run_for(50_000);
+    show.harness.run_for(400_000);
     assert_eq!(show.harness.list_plays().len(), visible.len());
-    assert_ne!(
-        show.harness.viewer.state(),
-        gust_viewer::ViewerState::Ended,
-        "known issue"
-    );
+    assert!(!show.harness.has_state(ViewerState::Ended));
+    show.assert_complete(440_000);
 }
 
 #[test]
-fn rewind_ends_within_a_minute_although_three_domains_are_lost_for_good() {
+fn rewind_names_three_lost_domains_within_a_minute_and_ends_once_one_is_denied() {
     let parts = create_broadcast(&create_key(1), 0..=2);
     let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
-    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+    let harness = &mut show.harness;
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
         relay.parts = parts.clone();
         relay.archive = (index < 2).then(|| parts.clone());
     }
-    show.harness.run_for(50_000);
-    assert_eq!(show.harness.list_plays().len(), parts.len());
-    assert_eq!(show.harness.viewer.state(), gust_viewer::ViewerState::Ended);
+    harness.run_for(50_000);
+    assert_eq!(harness.list_plays().len(), parts.len());
+    let warning = ViewerEvent::Warning(gust_viewer::ViewerWarning::UnconfirmedEnd);
+    assert!(harness.find_event(&warning).is_some());
+    let silent = harness.viewer.silent_holders().to_vec();
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        assert_eq!(silent.contains(&relay.advertisement), index >= 2);
+        relay.sample.retain(|entry| *entry != silent[0]);
+    }
+    harness.run_for(50_000);
+    assert_eq!(harness.viewer.state(), ViewerState::Ended);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use serde_json::json;
 
 use crate::options::{ViewerOptions, get_unix_ms};
 use crate::output_file::{OutputKind, check_replaceable};
+use crate::silent_relays::append_silent_relays;
 
 /// Each query that says offline takes 2 s, and relays resume a stream within 5 s.
 const MAX_QUERY_COUNT: usize = 3;
@@ -117,7 +118,10 @@ async fn query_confirmed_status(
         let driver = exchange_statements(config, Vec::new(), StatementExchange::has_quorum).await?;
         ensure!(
             driver.node().has_quorum(),
-            "cannot tell whether the channel is live: no relay that answered has live video, but too many of its relays are unreachable"
+            append_silent_relays(
+                "cannot tell whether the channel is live: no relay that answered has live video, but too many of its relays are unreachable",
+                &driver.node().list_silent_relays()
+            )
         );
         Ok(driver.node().count_domains_holding(sequence))
     };

@@ -45,8 +45,9 @@ fn destroy_copies(cluster: &Cluster, holder_count: usize) {
     }
 }
 
+/// Returns the rewinding viewer once it has written `expected`.
 #[track_caller]
-fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: &[u8]) {
+fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: &[u8]) -> Process {
     let started_at = Instant::now();
     assert_success(run_fetch(cluster, &cluster.channel, sequences, &[]));
     let fetch_duration = started_at.elapsed();
@@ -65,11 +66,33 @@ fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: 
     let mut viewer = cluster.spawn_viewer("rewind", &["--from", &sequences.start().to_string()]);
     viewer.wait_for_events("play", 1);
     let rewind_delay = started_at.elapsed();
-    assert_eq!(viewer.wait_for_exit(), Some(0));
+    wait_until("the end of the rewind", TIMEOUT, || {
+        let is_over = |event: &serde_json::Value| {
+            event["state"] == "ended" || event["reason"] == "holders_unreachable"
+        };
+        let events = viewer.read_all_events();
+        (events
+            .iter()
+            .rev()
+            .take_while(|event| event["event"] != "play"))
+        .any(is_over)
+            && viewer.read_stdout().len() >= expected.len()
+    });
     assert!(viewer.read_stdout() == expected, "the rewind differs");
     println!("fetch: {fetch_duration:?}, start of the rewind: {rewind_delay:?}");
     assert!(fetch_duration < Duration::from_secs(10));
     assert!(rewind_delay < Duration::from_secs(2));
+    viewer
+}
+
+/// Destroyed relays cannot be told from those that hold a later show beyond a partition.
+#[track_caller]
+fn assert_unconfirmed_end(mut viewer: Process, expected: &[u8]) {
+    wait_until("the error of the rewind", 2 * TIMEOUT, || {
+        viewer.read_stderr().contains("`gust network deny ID`")
+    });
+    assert_eq!(viewer.wait_for_exit(), Some(1));
+    assert!(viewer.read_stdout() == expected, "the rewind differs");
 }
 
 /// Returns the disk space that the segment stores of all relays take.
@@ -93,18 +116,21 @@ fn segments_take_eight_times_their_size_and_outlive_all_homes_and_a_revocation()
     let ratio = measure_disk_usage(&cluster) as f64 / payload.len() as f64;
     assert!((7.5..10.0).contains(&ratio), "{ratio:.2} times the stream");
     let homes = select_relays(&cluster, "stored_segments");
-    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    let mut viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
+    assert_eq!(viewer.wait_for_exit(), Some(0));
     for &index in &homes {
         cluster.kill_relay(index);
         cluster.restart_relay(index);
         cluster.wait_until_ready(index);
     }
-    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    let mut viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
+    assert_eq!(viewer.wait_for_exit(), Some(0));
 
     destroy_copies(&cluster, 3);
     assert_history(&cluster, &get_sequences(&publisher), &payload);
     assert_success(cluster.run(REVOKE));
-    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
+    assert_unconfirmed_end(viewer, &payload);
 }
 
 #[test]
@@ -144,7 +170,8 @@ fn eight_shards_suffice_after_every_holder_crashed() {
     survivors
         .iter()
         .for_each(|&index| cluster.wait_until_ready(index));
-    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
+    assert_unconfirmed_end(viewer, &payload);
 }
 
 #[test]
@@ -172,5 +199,6 @@ fn publisher_uploads_the_shards_itself_when_every_copy_is_lost_first() {
     });
     drop(stdin);
     assert_eq!(publisher.wait_for_exit(), Some(0));
-    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
+    assert_unconfirmed_end(viewer, &payload);
 }

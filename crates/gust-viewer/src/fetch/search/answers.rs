@@ -201,27 +201,48 @@ impl<'a> Answers<'a> {
         sequences: RangeInclusive<u64>,
         is_needed: impl Fn(SegmentId) -> bool,
     ) -> bool {
-        let find_answer = |holder: &'a Holder| holder.find_full_answer(&sequences, &is_needed);
+        let is_synchronized = |holder: &Holder| {
+            (holder.find_full_answer(&sequences, &is_needed))
+                .is_some_and(|listing| listing.is_synchronized)
+        };
+        let possible = self.list_possible_holders(&sequences, &is_needed);
+        let domains = possible.iter().map(|(relay, _)| relay.domain());
+        self.holders.iter().any(is_synchronized)
+            && (self.is_single_disk
+                || possible.iter().all(|&(_, is_silent)| !is_silent)
+                || count_domains(domains) < SAVED_DOMAIN_COUNT)
+    }
+
+    /// Returns the first ranks that have not answered for `sequences`.
+    pub fn list_silent(self, sequences: RangeInclusive<u64>) -> Vec<Advertisement> {
+        let possible = self.list_possible_holders(&sequences, |_| false);
+        let silent = possible
+            .into_iter()
+            .filter(|&(_, is_silent)| is_silent && !self.is_single_disk);
+        silent.map(|(relay, _)| relay.clone()).collect()
+    }
+
+    /// Returns the first ranks that may have acknowledged a segment of `sequences` that `is_needed` and
+    /// that they do not offer, and whether each is silent or only rebuilding.
+    fn list_possible_holders(
+        self,
+        sequences: &RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> Vec<(&'a Advertisement, bool)> {
         // A relay that has kept running rebuilds only what it never acknowledged.
         let shows_absence = |listing: &Listing| {
             listing.shows_absence_of(*sequences.start())
                 || listing.started_at_sequence <= Some(*sequences.start())
         };
-        let (mut domains, mut has_silent_relay) = (Vec::new(), false);
-        for relay in self.order.iter().take(WIDE_SEARCH_DEPTH) {
+        let relays = self.order.iter().take(WIDE_SEARCH_DEPTH);
+        Vec::from_iter(relays.filter_map(|relay| {
             let holder = self.find_holder(relay);
-            match holder.and_then(find_answer) {
-                Some(listing) if shows_absence(listing) => continue,
-                None if holder.is_some_and(Holder::is_banned) => continue,
-                answer => has_silent_relay |= answer.is_none(),
+            match holder.and_then(|holder| holder.find_full_answer(sequences, &is_needed)) {
+                Some(listing) if shows_absence(listing) => None,
+                None if holder.is_some_and(Holder::is_banned) => None,
+                answer => Some((relay, answer.is_none())),
             }
-            domains.push(relay.domain());
-        }
-        let mut listings = self.holders.iter().filter_map(find_answer);
-        listings.any(|listing| listing.is_synchronized)
-            && (self.is_single_disk
-                || !has_silent_relay
-                || count_domains(domains.into_iter()) < SAVED_DOMAIN_COUNT)
+        }))
     }
 
     /// Returns false if two homes are silent, and at most one other was running at `sequence`. Those three

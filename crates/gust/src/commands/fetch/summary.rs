@@ -15,6 +15,7 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
 use super::range::check_range;
 use crate::exit::VerificationError;
+use crate::silent_relays::append_silent_relays;
 
 const BRANCH_ADVICE: &str = "--all-branches saves every segment as evidence, and the streamer can restore its own with `gust key vouch`";
 
@@ -216,7 +217,6 @@ impl Summary {
             causes.push("the relays are busy, so try again later".into());
         } else if let Some(failure) = fetch.last_failure() {
             causes.push(format!("the last connection failure was {failure}"));
-            causes.push("a relay that has left counts until `gust network deny` removes it".into());
         }
         if let Some((sequences, last)) = fetch.sequences().zip(self.last_header.as_ref()) {
             causes.push(format!(
@@ -225,7 +225,12 @@ impl Summary {
                 last.position.sequence
             ));
         }
-        bail!(causes.join("; "))
+        let silent_relays = if fetch.is_busy() {
+            &[]
+        } else {
+            fetch.silent_relays()
+        };
+        bail!(append_silent_relays(&causes.join("; "), silent_relays))
     }
 
     /// Fails if the finished `fetch` may have missed a revocation.

@@ -62,7 +62,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     }
     let (link, mut config) = args.viewer.resolve_playback_config().await?;
     let mut shutdown = ShutdownSignal::new()?;
-    let mut reporter = Reporter::new(args.events.as_deref(), config.is_pinned)?;
+    let mut reporter = Reporter::new(args.events.as_deref(), config.is_pinned, args.hls.is_some())?;
     let mut output = match (&args.output, &args.hls) {
         (None, Some(_)) => Output::default(),
         (path, _) => Output::open(path.as_deref())?,

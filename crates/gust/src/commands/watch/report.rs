@@ -10,6 +10,7 @@ use indicatif::{DecimalBytes, ProgressBar};
 use serde_json::json;
 
 use crate::events::EventWriter;
+use crate::silent_relays::append_silent_relays;
 
 /// It is an error if `--only-relay` refuses the connection within this time of the start. Later it is an
 /// outage, and so are silence and the refusal of a whole network, which may be restarting.
@@ -22,16 +23,23 @@ pub struct Reporter {
     started_at: Instant,
     /// `--only-relay` was given.
     is_pinned: bool,
+    /// `--hls` was given, so players may still need the process after the last part.
+    serves_hls: bool,
     played_bytes: Option<u64>,
 }
 
 impl Reporter {
-    pub fn new(events_path: Option<&Path>, is_pinned: bool) -> anyhow::Result<Self> {
+    pub fn new(
+        events_path: Option<&Path>,
+        is_pinned: bool,
+        serves_hls: bool,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             events: EventWriter::create(events_path)?,
             status_line: crate::diagnostics::create_progress_bar(None),
             started_at: Instant::now(),
             is_pinned,
+            serves_hls,
             played_bytes: None,
         })
     }
@@ -157,6 +165,9 @@ impl Reporter {
                     .collect();
                 format!("{warning}; it has {}", names.join(", "))
             }
+            (ViewerWarning::UnconfirmedEnd, _) => {
+                append_silent_relays(&warning.to_string(), watcher.silent_holders())
+            }
             _ => warning.to_string(),
         };
         let is_startup =
@@ -167,7 +178,7 @@ impl Reporter {
             }
             warning => warning == ViewerWarning::NotAdmitted,
         };
-        if is_startup && is_final {
+        if is_startup && is_final || warning == ViewerWarning::UnconfirmedEnd && !self.serves_hls {
             anyhow::bail!(message);
         }
         self.status_line.suspend(|| tracing::warn!("{message}"));
