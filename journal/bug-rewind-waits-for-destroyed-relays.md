@@ -7,3 +7,4 @@
   may have been saved while they were down, or not be spread yet.
 - **Cost:** A rewind omits a later show whose holders all stay silent for longer. It reports `holders_unreachable` first.
 - **Test:** Those three, unchanged, and `rewind_ends_within_a_minute_although_three_domains_are_lost_for_good`.
+- **Replaced by:** [an exit 1 instead of that guess](bug-rewind-ends-before-silent-show.md).
