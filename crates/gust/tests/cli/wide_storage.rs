@@ -63,7 +63,7 @@ fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: 
 
     let _ = fs::remove_file(cluster.path("rewind.jsonl"));
     let started_at = Instant::now();
-    let mut viewer = cluster.spawn_viewer("rewind", &["--from", &sequences.start().to_string()]);
+    let viewer = cluster.spawn_viewer("rewind", &["--from", &sequences.start().to_string()]);
     viewer.wait_for_events("play", 1);
     let rewind_delay = started_at.elapsed();
     wait_until("the end of the rewind", TIMEOUT, || {
