@@ -123,6 +123,7 @@ fn build_vectors() -> Value {
             describe_record(&restrict_key(restrict_key(key.clone(), &identity, &NetworkId::from(authority.public_key())), &identity, &IdentityFreshness).delegation),
             describe_record(&ChannelGrant::sign(&authority, channel, sequence * 1000)),
             describe_record(&Signed::sign_with_fields(relay.content().clone(), AddedFields::default().with_field(&SoftwareVersion { numbers: [0, 5, 0] }), relay_key)),
+            describe_record(&key.sign_record(BacklogNotice { channel, delegation_hash, delegated_sequence: sequence, unix_seconds: sequence + 9, ranges: vec![(sequence, sequence + 2)] })),
         ],
         "parts": parts,
         "invalid_revocation_with_small_order_key": encode_hex(&crate::verification::create_small_order_revocation()),

@@ -1,5 +1,6 @@
 //! The publisher's state machine.
 
+mod backlog;
 mod broadcast;
 mod claims;
 mod confirmation;
@@ -26,6 +27,7 @@ use gust_wire::{
     Transport,
 };
 
+use self::backlog::BacklogSender;
 use self::broadcast::Broadcast;
 use self::confirmation::HeldAcknowledgements;
 use self::homes::{Homes, LinkFailure};
@@ -101,6 +103,7 @@ pub struct Publisher {
     uses_wide_storage: bool,
     prober: Prober,
     profile: ProfileSender,
+    backlog: BacklogSender,
     retries: RetryBudget,
     health: LocalHealth,
     output: Output,
@@ -150,6 +153,7 @@ impl Publisher {
             control: ChannelControl::new(channel).with_network(network.id()),
             spreading: Spreading::new(statement_key.clone()),
             uses_wide_storage: config.uses_wide_storage,
+            backlog: BacklogSender::new(config.credentials.to_statement_key()),
             keys: KeyRing::new(
                 config.credentials,
                 network.id(),
@@ -347,6 +351,7 @@ impl Publisher {
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool
             .handle_tick(now, is_in_handover, &mut self.homes, &mut self.output);
+        self.announce_backlog(now, false);
         self.start_offers(now);
         self.spread_blocks(now);
         self.spool

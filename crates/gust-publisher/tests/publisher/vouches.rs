@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use gust_publisher::*;
-use gust_wire::{ArchiveMessage, Message};
+use gust_wire::{ArchiveMessage, LiveMessage, Message};
 
 use crate::encoder::Encoder;
+use crate::network::get_channel;
 use crate::relay::Behaviour;
 
 /// Returns the number of saved segments.
@@ -88,4 +89,45 @@ fn every_statement_that_a_restart_sends_is_reported() {
                 }),
         );
     assert!(expected.len() > 4 && expected.iter().all(|event| encoder.events.contains(event)));
+}
+
+/// Returns the ranges of each backlog notice in `messages`.
+fn list_backlog_notices(messages: &[Message]) -> Vec<&[(u64, u64)]> {
+    let notices = messages.iter().filter_map(|message| match message {
+        Message::Live(LiveMessage::Backlog(notice)) => Some(notice),
+        _ => None,
+    });
+    notices
+        .inspect(|notice| notice.verify(get_channel()).unwrap())
+        .map(|notice| &notice.ranges[..])
+        .collect()
+}
+
+#[test]
+fn backlog_is_announced_before_a_new_broadcast_and_only_until_it_is_uploaded() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(5);
+    assert!(list_backlog_notices(&encoder.network.sent_messages).is_empty());
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(60);
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.network.sent_messages.clear();
+    encoder.restart_publisher();
+    encoder.stream_for(30);
+    let messages = std::mem::take(&mut encoder.network.sent_messages);
+    let is_part = |message: &Message| matches!(message, Message::Live(LiveMessage::Part(_)));
+    let notices = list_backlog_notices(&messages[..messages.iter().position(is_part).unwrap()]);
+    assert!(notices[0].iter().any(|(first, last)| last - first > 10));
+    encoder.stream_for(10);
+    assert!(list_backlog_notices(&encoder.network.sent_messages).is_empty());
+}
+
+#[test]
+fn backlog_that_every_relay_refuses_is_not_announced() {
+    let mut encoder = Encoder::start();
+    encoder.network.set_behaviour(0..20, Behaviour::DiskFull);
+    encoder.stream_for(30);
+    encoder.network.sent_messages.clear();
+    encoder.stream_for(10);
+    assert!(list_backlog_notices(&encoder.network.sent_messages).is_empty());
 }

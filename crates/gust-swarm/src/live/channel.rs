@@ -128,6 +128,9 @@ impl Channel {
             scope
                 .context
                 .send_channel_records(connection, scope.channel);
+            if let Some(feed) = self.feed() {
+                feed.send_notices(scope, connection);
+            }
             scope.subscribers.insert(
                 now,
                 connection,

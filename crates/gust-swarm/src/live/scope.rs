@@ -1,7 +1,7 @@
 //! What a channel borrows from the rest of the relay during a call.
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, TierShape};
-use gust_wire::{ConnectionId, Instant, Message};
+use gust_wire::{ConnectionId, Instant, LiveMessage, Message, Priority};
 
 use super::header_batch::HeaderBatch;
 use super::load::Load;
@@ -48,6 +48,17 @@ impl Scope<'_> {
 
     pub fn is_home(&self, relay: RelayId) -> bool {
         self.is_within(relay, HOME_COUNT)
+    }
+
+    /// Returns the channel's revocation floor.
+    pub fn get_floor(&self) -> u64 {
+        self.context.control.records().floor(self.channel)
+    }
+
+    /// Sends `message` to every subscriber.
+    pub fn broadcast_control(&mut self, message: LiveMessage) {
+        let connections = self.subscribers.iter().map(|(connection, _)| connection);
+        (self.context.outbox).broadcast(connections.collect(), message, Priority::Control);
     }
 
     pub fn send_control(&mut self, connection: ConnectionId, message: impl Into<Message>) {

@@ -66,6 +66,7 @@ struct Fetch {
     searched_at: Instant,
     /// It stays open until then, since a source that lost one part often loses more.
     idle_deadline: Instant,
+    first_sequence: u64,
     last_sequence: u64,
     /// The unreleased parts of the current segment.
     parts: VecDeque<SavedPart>,
@@ -73,6 +74,8 @@ struct Fetch {
     needs_retry: bool,
     /// Too few relays answered the last search to tell whether the next segment is saved.
     is_inconclusive: bool,
+    /// The publisher says that it has yet to upload the next segment, or its vouch.
+    is_in_backlog: bool,
     /// The key of the next segment may be revoked, since no relay that answers has caught up.
     is_unconfirmed: bool,
     /// The search that found only the start of the last segment. It decides whether the rest is lost.
@@ -155,7 +158,9 @@ impl Backfill {
         // A relay also says that it is busy while its parts queue on the viewer's own link.
         let is_receiving =
             (fetch.fetcher.received_at()).is_some_and(|time| now - time < REPLY_TIMEOUT);
-        if is_receiving && !fetch.needs_retry {
+        if fetch.is_in_backlog && !fetch.fetcher.is_busy(now) {
+            Some(StallReason::Delayed)
+        } else if is_receiving && !fetch.needs_retry {
             Some(StallReason::SlowConnection)
         } else if fetch.is_unconfirmed {
             Some(StallReason::Unconfirmed)
@@ -201,6 +206,14 @@ impl Backfill {
         self.has_records |= (pool.links.iter()).any(|link| link.subscription.has_answered());
         let has_resumed =
             (self.timer).detect_outage(now.instant, timeline, pool.is_isolated(now.instant));
+        // The publisher's notices could not arrive. A fetch may reconnect before the links that bring them.
+        if self.timer.is_interrupted() {
+            self.vouch_deadline = now.instant + VOUCH_TIMEOUT;
+        }
+        timeline.publisher_backlog.expire_notices(
+            now.instant,
+            self.timer.is_interrupted() || self.timer.is_outage(),
+        );
         let Some(missing) = timeline
             .get_first_missing()
             .filter(|_| timeline.is_lossless())
@@ -213,7 +226,7 @@ impl Backfill {
         let is_needed = if is_tail_unknown {
             now.instant >= self.next_search_at
         } else {
-            needs_archive(now, timeline)
+            needs_archive(now, timeline, pool)
         };
         let can_start = !timeline.is_paused(now.instant) && !pool.is_isolated(now.instant);
         self.is_restarting &= !can_start;
@@ -237,10 +250,12 @@ impl Backfill {
                 searched_at: now.instant,
                 idle_deadline: now.instant,
                 started_at: now.instant,
+                first_sequence: missing.sequence,
                 last_sequence,
                 parts: VecDeque::new(),
                 needs_retry: false,
                 is_inconclusive: false,
+                is_in_backlog: false,
                 is_unconfirmed: false,
                 fragment_search: None,
             }));
@@ -266,6 +281,7 @@ impl Backfill {
             && (fetch.needs_retry || fetch.fetcher.is_finished())
             && !fetch.is_inconclusive
             && !fetch.is_unconfirmed
+            && !fetch.is_in_backlog
             && timeline.has_reached_end()
         {
             timeline.finish_rewind();
@@ -333,6 +349,13 @@ impl Backfill {
         events: &mut EventQueue,
     ) -> Option<SavedPart> {
         let fetch = self.fetch.as_mut()?;
+        // A recording has moved its start back.
+        if (timeline.get_first_missing())
+            .is_some_and(|missing| missing.sequence < fetch.first_sequence)
+        {
+            self.restart_fetch(pool);
+            return None;
+        }
         while fetch.parts.is_empty() && !fetch.needs_retry && !fetch.fetcher.is_finished() {
             let (_, give_up_at) = self.timer.get_deadlines(now, timeline);
             let is_overdue = give_up_at.is_some_and(|deadline| now.instant >= deadline);
@@ -362,7 +385,13 @@ impl Backfill {
             self.has_records |= fetch.fetcher.has_records();
             fetch.is_unconfirmed = !self.has_records
                 && matches!(&item, FetchItem::Segment(segment) if !segment.is_from_identity());
-            if fetch.is_unconfirmed || is_revoked(&item) && now.instant < self.vouch_deadline {
+            let is_announced = is_in_backlog(&item, timeline);
+            fetch.is_in_backlog = is_announced
+                && !(self.timer).record_inconclusive_search(now.instant, timeline, true);
+            if fetch.is_unconfirmed
+                || fetch.is_in_backlog
+                || is_revoked(&item) && now.instant < self.vouch_deadline
+            {
                 fetch.needs_retry = true;
                 break;
             }
@@ -370,6 +399,7 @@ impl Backfill {
                 review_revoked(now.instant, &item, fetch, timeline, &mut self.revoked_range)
                 && timeline.return_to(position)
             {
+                fetch.first_sequence = fetch.first_sequence.min(position.sequence);
                 fetch
                     .fetcher
                     .retry_from(now, &mut pool.outbox, position.sequence);
@@ -414,7 +444,8 @@ impl Backfill {
                     let has_later_video = has_successor || is_edge_fresh && !is_tail;
                     (self.timer).record_inconclusive_search(now.instant, timeline, has_later_video)
                 };
-                if is_final {
+                // An announced hole gets here only when the wait for it has timed out.
+                if is_final || is_announced {
                     skip_hole(&hole, has_successor, timeline, events);
                 }
                 if is_tail {
@@ -490,6 +521,18 @@ fn is_revoked(item: &FetchItem) -> bool {
     }
 }
 
+/// Returns whether `item` is missing or revoked only until the publisher has uploaded its backlog.
+fn is_in_backlog(item: &FetchItem, timeline: &Timeline) -> bool {
+    let last_sequence = match (item, find_hole(item, timeline)) {
+        (_, Some(hole)) if hole.reason != MissingReason::Expired => hole.last_sequence,
+        (FetchItem::Segment(segment), _) if segment.is_revoked => segment.id.sequence,
+        _ => return false,
+    };
+    timeline.get_first_missing().is_some_and(|missing| {
+        (timeline.publisher_backlog).overlaps_range(missing.sequence..=last_sequence)
+    })
+}
+
 /// Returns where the session searches again for a vouch, before it acts on `item`.
 fn review_revoked(
     now: Instant,
@@ -516,8 +559,12 @@ fn review_revoked(
         }
         FetchItem::Missing(_) => has_successor && !timeline.is_rewinding(),
     };
+    let is_segment = matches!(item, FetchItem::Segment(_));
+    if is_segment {
+        revoked_range.record_segment();
+    }
     let position = revoked_range.poll_return(now, sequence, has_successor, needs_recheck);
-    if matches!(item, FetchItem::Segment(_)) {
+    if is_segment {
         revoked_range.record_play();
     }
     position
@@ -625,14 +672,15 @@ fn is_tail_unknown(now: Now, timeline: &Timeline) -> bool {
         && timeline.find_awaited(now).is_none()
 }
 
-fn needs_archive(now: Now, timeline: &Timeline) -> bool {
+fn needs_archive(now: Now, timeline: &Timeline, pool: &Pool) -> bool {
     // A relay that has just attached lacks the start of the broadcast.
-    let timeout = HOLE_TIMEOUT
-        / if timeline.last_header().is_some() {
-            1
-        } else {
-            8
-        };
+    let timeout = match (timeline.last_header(), pool.find_source()) {
+        (Some(_), _) => HOLE_TIMEOUT,
+        (None, Some(index)) => {
+            HOLE_TIMEOUT.min(HOLE_TIMEOUT / 8 + pool.links[index].round_trip() * 2)
+        }
+        (None, None) => HOLE_TIMEOUT / 8,
+    };
     timeline.is_far_behind(now)
         || timeline
             .find_awaited(now)

@@ -29,6 +29,8 @@ const END_WARNING_INTERVAL: Duration = Duration::from_secs(40);
 pub(super) struct HoleTimer {
     /// No header of a running broadcast arrives.
     is_outage: bool,
+    /// The viewer has just been stopped, or is cut off.
+    is_interrupted: bool,
     updated_at: Option<Instant>,
     /// When the part last could not have been found.
     restarted_at: Option<Instant>,
@@ -37,6 +39,14 @@ pub(super) struct HoleTimer {
 }
 
 impl HoleTimer {
+    pub fn is_outage(&self) -> bool {
+        self.is_outage
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.is_interrupted
+    }
+
     /// Restarts the timeouts after an outage of the viewer or of the stream. Returns whether headers have
     /// just resumed. Call it at each maintenance.
     pub fn detect_outage(&mut self, now: Instant, timeline: &Timeline, is_isolated: bool) -> bool {
@@ -49,10 +59,11 @@ impl HoleTimer {
         });
         let has_resumed = std::mem::replace(&mut self.is_outage, is_silent) && !is_silent;
         let is_cut_off = is_isolated && now - timeline.started_at() >= HOLE_TIMEOUT;
-        if has_resumed || was_stopped || is_cut_off {
+        self.is_interrupted = was_stopped || is_cut_off;
+        if has_resumed || self.is_interrupted {
             self.restarted_at = Some(now);
         }
-        if was_stopped || is_cut_off {
+        if self.is_interrupted {
             self.inconclusive_since = None;
         }
         has_resumed

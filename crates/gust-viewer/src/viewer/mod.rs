@@ -8,6 +8,7 @@ mod adaptation;
 mod arrivals;
 mod authenticator;
 mod backfill;
+mod backlog;
 mod challenge;
 mod clock;
 mod context;

@@ -14,7 +14,7 @@ use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
 use super::records::compute_records_timeout;
-use super::timeline::Timeline;
+use super::timeline::{MIN_CLOCK_OFFSET_MS, Timeline};
 use crate::{Playback, ViewerEvent};
 
 /// A raid notice may be this many sequences ahead of the publisher's clock.
@@ -191,6 +191,15 @@ impl Raids {
         self.superseded
     }
 
+    /// Returns whether `notice` was signed after the session began, by more than its clock can be wrong.
+    pub fn is_after_start(&self, now: Now, notice: &RaidNotice, timeline: &Timeline) -> bool {
+        let start = timeline.get_session_start(now, timeline.estimate_head_time_ms(now));
+        notice.sequence
+            > self
+                .followed_sequence
+                .unwrap_or(start.sequence + MIN_CLOCK_OFFSET_MS / 1000)
+    }
+
     pub fn handle_notice(
         &mut self,
         now: Now,
@@ -213,9 +222,7 @@ impl Raids {
             return Err(Rejection::Revoked);
         }
         // The head may be stale: after a pause of the viewer, the notice is read before newer headers.
-        let time_ms = (timeline.window.head()).map_or(now.unix_ms, |head| {
-            timeline.estimate_time_ms(now, &head.header)
-        });
+        let time_ms = timeline.estimate_head_time_ms(now);
         let (start, sequence) = (timeline.get_session_start(now, time_ms), time_ms / 1000);
         if notice.sequence > sequence + MAX_RAID_DISTANCE {
             return Err(Rejection::Replayed);

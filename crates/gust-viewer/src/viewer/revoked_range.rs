@@ -19,6 +19,8 @@ pub(super) struct RevokedRange {
     /// Whether the item that caused the current pass had a successor, and its sequence. Only a later item
     /// causes another pass.
     trigger: Option<(bool, u64)>,
+    /// A segment has been found after the range.
+    has_segment: bool,
 }
 
 impl RevokedRange {
@@ -30,7 +32,7 @@ impl RevokedRange {
             .take_if(|(origin, _)| *origin != first)
             .is_some()
         {
-            self.trigger = None;
+            (self.trigger, self.has_segment) = (None, false);
         }
         self.origin.get_or_insert((first, now));
     }
@@ -53,6 +55,13 @@ impl RevokedRange {
             .take_if(|(_, skipped_at)| is_new && (needs_recheck || now - *skipped_at >= delay))?;
         self.trigger = Some((has_successor, sequence));
         Some(first)
+    }
+
+    /// Makes the first segment after the range a new item, even if it fills a hole that has caused a pass.
+    pub fn record_segment(&mut self) {
+        if !std::mem::replace(&mut self.has_segment, true) {
+            self.trigger = None;
+        }
     }
 
     /// Records that a part after the range is played, which makes its gap final.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelControl, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep,
-    Rejection, SignedHeader, VerifiedHeader,
+    Advertisement, BacklogNotice, CLOCK_TOLERANCE_SECONDS, ChannelControl, ChannelId, Delegated,
+    FreshnessStatement, Hash, Part, PathStep, Rejection, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
     ControlMessage, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
@@ -219,6 +219,9 @@ impl Session {
             self.timeline.record_backlog();
             self.timeline.enter_unannounced_broadcast(now);
         }
+        if !self.is_query {
+            self.timeline.retain_first_entry(now);
+        }
         let has_exported_key = (self.timeline.window.head())
             .is_some_and(|head| head.header.delegation.may_sign_freshness());
         let is_checking_sources = (has_exported_key || self.timeline.is_rewinding())
@@ -352,6 +355,7 @@ impl Session {
         if control.is_compromised()
             || timeline.next_position().is_none()
             || timeline.enter_linked_broadcast(context.now, &header)
+            || timeline.enter_at_keyframe(&header)
         {
             self.backfill.stop_fetch(context.pool);
         } else if control.is_revoked(header.serial().max(voucher_serial.unwrap_or(0))) {
@@ -527,7 +531,10 @@ impl Session {
                 path,
                 statement,
             } => self.handle_freshness(context, nonce, &path, &statement)?,
-            LiveMessage::Raid(notice) => self.raids.handle_notice(
+            LiveMessage::Backlog(notice) => self.handle_backlog(context, notice)?,
+            LiveMessage::PastRaid(notice)
+                if !self.raids.is_after_start(now, &notice, &self.timeline) => {}
+            LiveMessage::Raid(notice) | LiveMessage::PastRaid(notice) => self.raids.handle_notice(
                 now,
                 notice,
                 &self.timeline,
@@ -535,6 +542,23 @@ impl Session {
                 context.pool,
             )?,
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_backlog(
+        &mut self,
+        context: &Context,
+        notice: Delegated<BacklogNotice>,
+    ) -> Result<(), Rejection> {
+        let (now, network) = (context.now, context.pool.config.network_id);
+        // Honest notices are stale too, after a pause of the viewer.
+        let time_ms = self.timeline.estimate_head_time_ms(now);
+        if notice.unix_seconds >= (time_ms / 1000).saturating_sub(CLOCK_TOLERANCE_SECONDS)
+            && self.timeline.publisher_backlog.is_new(&notice)
+        {
+            notice.verify_current(self.channel(), network, self.control().floor(), time_ms)?;
+            (self.timeline.publisher_backlog).insert_notice(now.instant, notice);
         }
         Ok(())
     }

@@ -109,6 +109,7 @@ impl Harness {
                 keys: keys.clone(),
                 freshness_key: None,
                 records: Vec::new(),
+                notices: Vec::new(),
                 latency_ms: distance * STEP_MS,
                 feed_delay_ms: 0,
                 memory_ms: 10_000,

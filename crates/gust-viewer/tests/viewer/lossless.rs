@@ -4,13 +4,15 @@ use std::ops::{Range, RangeInclusive};
 
 use gust_log::fixtures::create_session_key;
 use gust_log::{
-    BroadcastId, ConflictProof, ControlRecord, LogWriter, Part, PartDraft, PartFlags, Payload,
-    Position, SessionKey, Statement,
+    BacklogNotice, BroadcastId, ConflictProof, ControlRecord, LogWriter, Part, PartDraft,
+    PartFlags, Payload, Position, SessionKey, Statement,
 };
 use gust_viewer::{GapReason, Playback, StallReason, StartAt, ViewerEvent, ViewerState};
 use gust_wire::{ArchiveMessage, ControlMessage, LiveMessage, Message, ReferralReason};
 
-use crate::harness::{BASE, Harness, create_key, create_revocation, get_channel, get_identity};
+use crate::harness::{
+    BASE, Harness, JOIN_MS, create_key, create_revocation, get_channel, get_identity,
+};
 use crate::raid::create_notice;
 
 /// Relays that receive and store a publisher's parts as time passes.
@@ -22,6 +24,13 @@ struct Show {
     revocations: Vec<(u64, u64)>,
     /// The times at which the publisher cannot upload. Its parts of those times reach only the archive.
     outage_ms: Range<u64>,
+    /// How much longer than 2 s the upload of those parts takes.
+    upload_delay_ms: u64,
+    /// How long after a revocation the vouches arrive, if they do not precede it.
+    vouch_delay_ms: u64,
+    /// Keys below this serial are vouched for, and when those below `floor` are.
+    vouched_floor: u64,
+    vouch_due_ms: u64,
 }
 
 fn append_broadcast(
@@ -66,6 +75,10 @@ fn sign_vouches(parts: &[Part]) -> Vec<Statement> {
         .collect()
 }
 
+fn get_time_ms(part: &Part) -> u64 {
+    part.header.capture_time_ms - BASE * 1000
+}
+
 impl Show {
     fn start(parts: Vec<Part>, playback: Playback, start: StartAt) -> Self {
         let mut harness = Harness::new(5, |config| config.playback = playback);
@@ -81,6 +94,10 @@ impl Show {
             floor: 0,
             revocations: Vec::new(),
             outage_ms: 0..0,
+            upload_delay_ms: 0,
+            vouch_delay_ms: 0,
+            vouched_floor: 0,
+            vouch_due_ms: 0,
         }
     }
 
@@ -93,13 +110,13 @@ impl Show {
             if let Some((_, floor)) = due.last() {
                 self.revoke_keys(floor);
             }
-            let get_time_ms = |part: &Part| part.header.capture_time_ms - BASE * 1000;
+            self.announce_backlog();
             let is_stored = |part: &&Part| {
                 let complete_ms = get_time_ms(part) / 1000 * 1000 + 1000;
                 let is_spooled = self.outage_ms.contains(&get_time_ms(part));
                 elapsed_ms
                     >= if is_spooled {
-                        self.outage_ms.end + 2000
+                        self.outage_ms.end + 2000 + self.upload_delay_ms
                     } else {
                         complete_ms
                     }
@@ -112,6 +129,61 @@ impl Show {
                 relay.parts = self.parts.iter().filter(is_live).cloned().collect();
             }
             self.harness.run_for(100);
+        }
+    }
+
+    /// Stores the delayed vouches that are due, and signs a notice of all that is delayed.
+    fn announce_backlog(&mut self) {
+        let elapsed_ms = self.harness.elapsed_ms;
+        if self.outage_ms.contains(&elapsed_ms) {
+            return;
+        }
+        if self.vouch_delay_ms > 0
+            && elapsed_ms >= self.vouch_due_ms
+            && self.vouched_floor < self.floor
+        {
+            self.vouched_floor = self.floor;
+            let revoked_count = self
+                .parts
+                .partition_point(|part| part.header.serial() < self.floor);
+            let statements = sign_vouches(&self.parts[..revoked_count]);
+            for relay in &mut self.harness.relays {
+                relay.statements = statements.clone();
+            }
+        }
+        let upload_ms = self.outage_ms.end..self.outage_ms.end + 2000 + self.upload_delay_ms;
+        let is_uploading = self.upload_delay_ms > 0 && upload_ms.contains(&elapsed_ms);
+        let is_delayed = |part: &&Part| {
+            is_uploading && self.outage_ms.contains(&get_time_ms(part))
+                || self.vouch_delay_ms > 0
+                    && (self.vouched_floor..self.floor).contains(&part.header.serial())
+        };
+        let sequences = self
+            .parts
+            .iter()
+            .filter(is_delayed)
+            .map(|part| part.header.position.sequence);
+        let sequences: Vec<_> = sequences.collect();
+        let runs = sequences.chunk_by(|first, second| first + 1 >= *second);
+        let notice = (!sequences.is_empty()).then(|| {
+            let key = create_key(100);
+            LiveMessage::Backlog(key.sign_record(BacklogNotice {
+                channel: get_channel(),
+                delegation_hash: key.delegation.hash(),
+                delegated_sequence: BASE,
+                unix_seconds: BASE + elapsed_ms / 1000,
+                ranges: runs.map(|run| (run[0], run[run.len() - 1])).collect(),
+            }))
+        });
+        for relay in &mut self.harness.relays {
+            relay.notices = Vec::from_iter(notice.clone());
+        }
+    }
+
+    fn delay_vouches(&mut self, delay_ms: u64) {
+        self.vouch_delay_ms = delay_ms;
+        for relay in &mut self.harness.relays {
+            relay.statements.clear();
         }
     }
 
@@ -151,6 +223,7 @@ impl Show {
 
     fn revoke_keys(&mut self, floor: u64) {
         self.floor = floor;
+        self.vouch_due_ms = self.harness.elapsed_ms + self.vouch_delay_ms;
         for index in 0..5 {
             self.harness.publish_record(index, create_revocation(floor));
         }
@@ -158,6 +231,12 @@ impl Show {
 
     #[track_caller]
     fn assert_complete(&mut self, end_ms: u64) {
+        self.assert_complete_from(0, end_ms);
+    }
+
+    /// Checks that play starts at or before `first_sequence`, and omits nothing after its start.
+    #[track_caller]
+    fn assert_complete_from(&mut self, first_sequence: u64, end_ms: u64) {
         self.run_until(end_ms);
         let events = self.harness.events.iter().map(|(_, event)| event);
         let played: Vec<_> = events
@@ -167,7 +246,15 @@ impl Show {
                 _ => None,
             })
             .collect();
-        let expected: Vec<_> = self.parts.iter().map(|part| part.header.link()).collect();
+        let first_sequence = first_sequence.min(
+            played
+                .first()
+                .map_or(u64::MAX, |link| link.position.sequence),
+        );
+        let links = self.parts.iter().map(|part| part.header.link());
+        let expected: Vec<_> = links
+            .filter(|link| link.position.sequence >= first_sequence)
+            .collect();
         assert!(
             played == expected && self.harness.has_state(ViewerState::Ended),
             "played {} of {} parts\n{}",
@@ -435,28 +522,39 @@ fn rewind_plays_the_branch_that_a_vouch_decides_for() {
     assert_eq!(serials, [1; 40]);
 }
 
-/// Set `GUST_SEED_COUNT` for a longer search.
 #[test]
 fn output_equals_the_archive_after_random_faults() {
+    check_seeds(|seed| run_random_faults(seed, false));
+}
+
+#[test]
+fn output_equals_the_archive_after_a_start_in_an_outage_slow_uploads_and_late_vouches() {
+    check_seeds(|seed| run_random_faults(seed, true));
+}
+
+/// Set `GUST_SEED_COUNT` for a longer search.
+fn check_seeds(run_seed: fn(u64)) {
     let seed_count = std::env::var("GUST_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
     let failed_seeds: Vec<_> = (0..seed_count)
-        .filter(|&seed| std::panic::catch_unwind(|| run_random_faults(seed)).is_err())
+        .filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err())
         .collect();
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 
-fn run_random_faults(seed: u64) {
+fn run_random_faults(seed: u64, has_delays: bool) {
     let mut rng = fastrand::Rng::with_seed(seed);
     let is_rewind = rng.bool();
     let first_second = if is_rewind {
         rng.u64(0..20)
+    } else if has_delays {
+        rng.u64(10..24)
     } else {
         rng.u64(22..40)
     };
     let (mut parts, mut revocations) = (Vec::new(), Vec::new());
     let (mut second, mut serial) = (first_second, 1);
     for remaining_count in (0..rng.u32(1..=4)).rev() {
-        let last_second = second + rng.u64(0..25);
+        let last_second = second.max(if has_delays { 23 } else { 0 }) + rng.u64(0..25);
         println!("seed {seed}: key {serial} signs {second} to {last_second} s");
         append_broadcast(
             &mut parts,
@@ -485,6 +583,16 @@ fn run_random_faults(seed: u64) {
         "seed {seed}: {start:?}, revocations {:?}, publisher outage {:?}",
         show.revocations, show.outage_ms
     );
+    if has_delays {
+        show.upload_delay_ms = rng.u64(0..30) * 1000;
+        show.delay_vouches(rng.u64(1..30) * 1000);
+        let end_ms = JOIN_MS + rng.u64(0..4).pow(2) * 1200;
+        println!(
+            "seed {seed}: upload delay {} ms, vouch delay {} ms, relays from {end_ms} ms",
+            show.upload_delay_ms, show.vouch_delay_ms
+        );
+        show.pause_relays(0..5, end_ms);
+    }
     let mut raid_sequence = None;
     while show.harness.elapsed_ms < second * 1000 {
         let start_ms = show.harness.elapsed_ms + rng.u64(1..100) * 100;
@@ -515,7 +623,15 @@ fn run_random_faults(seed: u64) {
             }
         }
     }
-    show.assert_complete(show.harness.elapsed_ms.max(show.outage_ms.end) + 40_000);
+    let delay_ms = show.upload_delay_ms.max(show.vouch_delay_ms);
+    show.assert_complete_from(
+        if is_rewind {
+            0
+        } else {
+            BASE + JOIN_MS.div_ceil(1000)
+        },
+        show.harness.elapsed_ms.max(show.outage_ms.end) + delay_ms + 40_000,
+    );
     if let Some(played_sequence) = find_raid_sequence(&show.harness) {
         let skipped = played_sequence + 1..raid_sequence.unwrap();
         assert!(
@@ -617,7 +733,9 @@ fn return_of_the_publisher_is_not_blamed_on_the_link_or_the_relays() {
 
 #[test]
 fn spool_of_a_revoked_key_is_played_although_it_is_announced_before_its_vouch() {
-    [508, 634, 953].into_iter().for_each(run_random_faults);
+    [508, 634, 953]
+        .into_iter()
+        .for_each(|seed| run_random_faults(seed, false));
 }
 
 #[test]
@@ -927,52 +1045,94 @@ fn rewind_passes_a_quick_restart_although_three_relays_are_silent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_recording_that_starts_late_in_an_outage_omits_video() {
-    let mut show = start_recording(0..=60);
-    show.outage_ms = 14_000..24_000;
-    show.run_until(65_000);
-    let first = show.harness.list_plays()[0].1.part.header.position;
-    assert!(
-        first.sequence <= BASE + 20,
-        "known issue: started at {first}"
-    );
+fn recording_that_starts_late_in_an_outage_gets_the_video_since() {
+    for end_ms in (22_000..32_000).step_by(1000) {
+        for is_publisher_cut_off in [false, true] {
+            let mut show = start_recording(0..=40);
+            match is_publisher_cut_off {
+                true => show.outage_ms = 14_000..end_ms,
+                false => show.pause_relays(0..5, end_ms),
+            }
+            show.assert_complete_from(BASE + 20, 45_000);
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_backlog_that_uploads_for_over_ten_seconds_becomes_a_gap() {
-    let mut parts = Vec::new();
-    append_broadcast(&mut parts, &create_key(1), 22..=39, false);
-    append_broadcast(&mut parts, &create_key(1), 41..=60, true);
-    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
-    show.outage_ms = 25_000..41_000;
-    show.run_until(42_500);
-    show.harness.run_for(14_000);
-    show.run_until(65_000);
-    assert!(show.harness.has_state(ViewerState::Ended));
-    assert!(
-        show.harness.list_plays().len() == show.parts.len(),
-        "known issue"
-    );
+fn recording_that_starts_in_an_outage_begins_at_the_preceding_keyframe() {
+    let (key, original) = (create_key(1), create_broadcast(&create_key(1), 0..=50));
+    let mut writer = LogWriter::new(original[0].header.broadcast, None);
+    let sign_part = |part: &Part| {
+        let draft = PartDraft {
+            payload: part.payload.clone(),
+            init: None,
+            flags: PartFlags {
+                is_keyframe: get_time_ms(part).is_multiple_of(8000),
+                ..part.header.flags
+            },
+            capture_time_ms: part.header.capture_time_ms,
+        };
+        writer.append_part(&key, draft).unwrap()
+    };
+    let parts: Vec<_> = original.iter().map(sign_part).collect();
+    for end_ms in [25_000, 40_000] {
+        let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Live);
+        show.pause_relays(0..5, end_ms);
+        show.assert_complete_from(BASE + 16, 55_000);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_video_whose_vouch_arrives_late_becomes_a_gap() {
+fn backlog_that_uploads_for_over_ten_seconds_is_awaited() {
+    for upload_delay_ms in [14_000, 70_000] {
+        let mut restarted = Vec::new();
+        append_broadcast(&mut restarted, &create_key(1), 22..=39, false);
+        let unlinked = [restarted.clone(), create_broadcast(&create_key(2), 41..=60)].concat();
+        append_broadcast(&mut restarted, &create_key(1), 41..=60, true);
+        for parts in [
+            restarted,
+            unlinked,
+            create_broadcast(&create_key(1), 22..=60),
+        ] {
+            let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+            (show.outage_ms, show.upload_delay_ms) = (25_000..41_000, upload_delay_ms);
+            show.run_until(54_000);
+            assert_eq!(
+                show.harness.viewer.stall_reason(),
+                Some(StallReason::Delayed)
+            );
+            show.assert_complete(51_000 + upload_delay_ms);
+        }
+    }
+}
+
+#[test]
+fn backlog_that_is_announced_and_never_uploaded_becomes_a_gap() {
+    let mut show = start_recording(22..=40);
+    (show.outage_ms, show.upload_delay_ms) = (25_000..30_000, 1_000_000);
+    show.run_until(345_000);
+    assert_eq!(show.harness.list_gaps().len(), 1);
+    assert_eq!(show.harness.viewer.state(), ViewerState::Ended);
+}
+
+#[test]
+fn video_whose_vouch_arrives_late_is_awaited() {
     let mut parts = create_broadcast(&create_key(1), 0..=4);
     append_broadcast(&mut parts, &create_key(2), 6..=60, true);
     let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    show.delay_vouches(14_500);
     show.revoke_keys(2);
-    for (statements, end_ms) in [(Vec::new(), 35_000), (sign_vouches(&show.parts), 65_000)] {
-        for relay in &mut show.harness.relays {
-            relay.statements = statements.clone();
-        }
-        show.run_until(end_ms);
+    show.assert_complete(65_000);
+}
+
+#[test]
+fn notice_outlasts_an_outage_of_the_publisher_or_the_viewer() {
+    for seed in [49, 74, 180, 293] {
+        run_random_faults(seed, true);
     }
-    assert!(show.harness.has_state(ViewerState::Ended));
-    assert!(
-        show.harness.list_plays().len() == show.parts.len(),
-        "known issue"
-    );
+}
+
+#[test]
+fn rewind_ends_although_a_revocation_closely_follows_its_end_marker() {
+    run_random_faults(318, true);
 }

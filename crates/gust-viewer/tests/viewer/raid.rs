@@ -274,3 +274,33 @@ fn late_follower_is_told_of_the_raid_of_its_target() {
     harness.run_for(3000);
     assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
 }
+
+#[test]
+fn past_raid_moves_only_a_viewer_that_was_watching_when_it_was_signed() {
+    for clock_error_ms in [0, -40_000, 40_000] {
+        for (second, is_followed) in [(19, false), (26, true)] {
+            let mut harness =
+                Harness::new(5, |config| config.playback = gust_viewer::Playback::Paced);
+            harness.clock_error_ms = clock_error_ms;
+            harness.watch_for(3000);
+            (0..5).for_each(|index| harness.kill_relay(index));
+            harness.run_for(25_000);
+            let target = derive_key("identity", 1).public_key().into();
+            let LiveMessage::Raid(notice) = create_notice(BASE + second, target) else {
+                unreachable!();
+            };
+            for relay in &mut harness.relays {
+                (relay.is_frozen, relay.notices) =
+                    (false, vec![LiveMessage::PastRaid(notice.clone())]);
+            }
+            harness.run_for(8000);
+            assert_eq!(
+                harness.find_event(&ViewerEvent::Raid { target }).is_some(),
+                is_followed
+            );
+            harness.events.clear();
+            harness.watch_for(5000);
+            assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
+        }
+    }
+}

@@ -30,6 +30,8 @@ pub struct Relay {
     /// Signs the freshness statements instead of `keys`.
     pub freshness_key: Option<SessionKey>,
     pub records: Vec<ControlRecord>,
+    /// Notices that precede each acceptance, and each segment of a feed.
+    pub notices: Vec<LiveMessage>,
     /// How long a part stays in memory.
     pub memory_ms: u64,
     /// One-way delay to the viewer.
@@ -213,6 +215,7 @@ impl Relay {
     ) -> Vec<Message> {
         let Subscription { channel, mode, .. } = subscription;
         let mut replies: Vec<Message> = vec![ControlMessage::Records(self.records.clone()).into()];
+        replies.extend(self.notices.iter().cloned().map(Message::from));
         let is_stored = |part: &&Part| {
             part.header.channel == channel
                 && part.header.capture_time_ms < self.get_horizon_ms(time_ms)
@@ -306,7 +309,15 @@ impl Relay {
         let Subscription { channel, mode, .. } = subscriber.subscription;
         let sent_until_ms =
             std::mem::replace(&mut subscriber.sent_until_ms, self.get_horizon_ms(time_ms));
-        self.iter_held(time_ms, channel)
+        let is_new_second = sent_until_ms / 1000 < subscriber.sent_until_ms / 1000;
+        let notices = self
+            .notices
+            .iter()
+            .filter(|_| is_new_second)
+            .cloned()
+            .map(Message::from);
+        let parts = self
+            .iter_held(time_ms, channel)
             .filter(|part| part.header.capture_time_ms >= sent_until_ms)
             .filter_map(|part| match mode {
                 SubscriptionMode::Control => None,
@@ -320,8 +331,8 @@ impl Relay {
                 }
                 SubscriptionMode::Headers => Some(LiveMessage::Header(part.header.clone()).into()),
                 SubscriptionMode::Push => Some(LiveMessage::Part(part.clone()).into()),
-            })
-            .collect()
+            });
+        notices.chain(parts).collect()
     }
 
     fn iter_held(&self, time_ms: u64, channel: ChannelId) -> impl Iterator<Item = &Part> {

@@ -42,6 +42,9 @@ const MAX_OFFER_DELAY: Duration = Duration::from_secs(10);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this many failed reads in a row a stopping publisher leaves the file to the next run.
 const MAX_READ_FAILURE_COUNT: u32 = 10;
+/// A segment or vouch is announced as a backlog until this many relays hold it, since one may withhold it.
+/// Waiting for three domains would hold viewers up for as long as one is down.
+const AVAILABLE_COPY_COUNT: usize = 2;
 
 /// The index of the spool. The parts themselves are on disk.
 #[derive(Debug)]
@@ -151,6 +154,34 @@ impl Spool {
                     segment.read_failure_count < MAX_READ_FAILURE_COUNT
                         && (domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty())
                 })
+    }
+
+    /// Returns the inclusive ranges whose segments or vouches viewers cannot get yet, and should wait for.
+    /// From `first_sequence` on, in the current broadcast, they wait for seconds without being told.
+    pub fn list_backlog(
+        &self,
+        now: Instant,
+        first_sequence: u64,
+        homes: &Homes,
+    ) -> Vec<(u64, u64)> {
+        if self.refusal_count >= MAX_REFUSAL_COUNT {
+            return Vec::new();
+        }
+        let copy_count = homes
+            .iter_responsive(now)
+            .take(AVAILABLE_COPY_COUNT)
+            .count();
+        let segments = self.iter_unsaved().filter(|(sequence, segment)| {
+            segment.receipts.len() < copy_count
+                && !segment.is_torn
+                && segment.read_failure_count < MAX_READ_FAILURE_COUNT
+                && (*sequence < first_sequence || segment.is_overdue_by(now, RECEIPT_TIMEOUT))
+        });
+        let unchecked = (self.unchecked.iter()).map(|content| content.last.position.sequence);
+        (segments.map(|(sequence, _)| sequence).chain(unchecked))
+            .map(|sequence| (sequence, sequence))
+            .chain(self.statements.iter_backlog(self.floor, copy_count))
+            .collect()
     }
 
     pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {

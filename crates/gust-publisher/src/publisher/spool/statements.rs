@@ -21,6 +21,8 @@ use crate::{
 const WINDOW_LENGTH: usize = 16;
 /// A statement that a home has not acknowledged is sent again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(16);
+/// Viewers are not told to wait for a vouch that five homes have each left unanswered three times.
+const MAX_TIMEOUT_COUNT: usize = 15;
 /// More than the vouches of a whole journal. Older ones are dropped, and `gust key vouch` can repeat them.
 const MAX_PENDING_COUNT: usize = 5400;
 
@@ -44,6 +46,8 @@ struct Pending {
     requests: Vec<(ConnectionId, Option<Instant>)>,
     domains: Vec<Arc<str>>,
     is_stored: bool,
+    /// Requests that a home has left unanswered, which is how it refuses a statement.
+    timeout_count: usize,
 }
 
 impl StatementQueue {
@@ -64,6 +68,31 @@ impl StatementQueue {
     /// Returns whether relays hold everything that is due.
     pub fn is_stored(&self) -> bool {
         self.pending.is_empty() && !self.is_vouch_requested
+    }
+
+    /// Returns the inclusive ranges of the due vouches that fewer than `copy_count` relays hold, unless
+    /// the homes keep refusing them.
+    pub fn iter_backlog(&self, floor: u64, copy_count: usize) -> impl Iterator<Item = (u64, u64)> {
+        let is_refused = |pending: &Pending| pending.timeout_count >= MAX_TIMEOUT_COUNT;
+        let unstored = self.pending.iter().filter(|pending| !pending.is_stored);
+        let is_blocked = unstored.clone().take(WINDOW_LENGTH).all(is_refused);
+        let signed = unstored
+            .filter(move |pending| {
+                !is_blocked
+                    && !is_refused(pending)
+                    && pending.domains.len() < copy_count
+                    && matches!(pending.statement, Statement::Vouch(_))
+            })
+            .map(|pending| pending.statement.sequences().into_inner());
+        (self.unvouched.iter())
+            .filter(move |segment| self.is_vouch_requested && segment.key_serial < floor)
+            .map(|segment| {
+                (
+                    segment.last.position.sequence,
+                    segment.last.position.sequence,
+                )
+            })
+            .chain(signed)
     }
 
     /// Returns whether relays accept the end of `content` with this key's statements.
@@ -143,8 +172,9 @@ impl StatementQueue {
         let unstored = self.pending.iter_mut().filter(|pending| !pending.is_stored);
         for pending in unstored.take(WINDOW_LENGTH) {
             pending.requests.retain(|(connection, sent_at)| {
-                homes.get(*connection).is_some()
-                    && sent_at.is_none_or(|sent_at| now < sent_at + RETRY_INTERVAL)
+                let is_expired = sent_at.is_some_and(|sent_at| now >= sent_at + RETRY_INTERVAL);
+                pending.timeout_count += usize::from(is_expired);
+                homes.get(*connection).is_some() && !is_expired
             });
             for Home { connection, .. } in homes.iter_responsive(now) {
                 if !pending.requests.iter().any(|(sent, _)| sent == connection) {
@@ -225,6 +255,7 @@ impl StatementQueue {
             requests: Vec::new(),
             domains: Vec::new(),
             is_stored: false,
+            timeout_count: 0,
         });
     }
 }

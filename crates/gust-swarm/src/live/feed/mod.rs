@@ -1,5 +1,6 @@
 //! A channel that this relay carries: it verifies each header and part, holds it, and forwards it at once.
 
+mod backlog;
 mod challenges;
 mod fanout;
 mod fetcher;
@@ -28,6 +29,7 @@ use super::scope::Scope;
 use super::subscribers::{Group, Peer};
 use crate::Budgets;
 use crate::links::Links;
+use backlog::Backlog;
 use challenges::Challenges;
 use fanout::Fanout;
 use fetcher::{EXCHANGE_TIMEOUT, Fetcher, LINGER_DURATION, Sources};
@@ -64,6 +66,7 @@ pub(super) struct Feed {
     fanout: Fanout,
     fetcher: Fetcher,
     raids: Raids,
+    backlog: Backlog,
     /// The revocation floor that the state above reflects.
     floor: u64,
     /// Earlier parts were skipped after an outage.
@@ -89,6 +92,7 @@ impl Feed {
             fanout: Fanout::default(),
             fetcher: Fetcher::default(),
             raids: Raids::default(),
+            backlog: Backlog::default(),
             floor,
             push_start: Position::default(),
             delayed_at: Instant::default(),
@@ -357,6 +361,12 @@ impl Feed {
                 oldest: Some(oldest),
                 ..
             } if oldest > position => self.upstreams.record_unavailable(sender, oldest),
+            LiveMessage::Backlog(notice) if is_supplier => {
+                self.backlog.forward_notice(scope, notice)?
+            }
+            LiveMessage::PastRaid(notice) if is_supplier => {
+                self.raids.forward_past_notice(scope, notice)?
+            }
             LiveMessage::Cancel(range) => self.fanout.cancel_requests(scope, sender, range),
             LiveMessage::ThinHeaders(_) => {
                 scope.subscribers.set_thinned(scope.now, sender, true);
@@ -556,7 +566,7 @@ impl Feed {
             self.window.remove_revoked(floor);
             self.publishers.remove_revoked(floor);
             self.health.reset(scope.now);
-            self.raids.forget_notice();
+            self.raids.remove_revoked(floor);
             self.push_start = Position::default();
             self.fanout
                 .reset_announced(self.latest().map(|latest| latest.position));
@@ -572,6 +582,16 @@ impl Feed {
     ) -> Result<bool, Rejection> {
         self.raids
             .forward_notice(scope, notice, self.window.head().map(|head| head.position))
+    }
+
+    /// Sends the notices that a new subscriber needs before it acts on the head.
+    pub fn send_notices(&self, scope: &mut Scope, connection: ConnectionId) {
+        if let Some(notice) = self.raids.find_newest_notice() {
+            scope.send_control(connection, LiveMessage::PastRaid(notice.clone()));
+        }
+        if let Some(notice) = self.backlog.find_notice(scope) {
+            scope.send_control(connection, LiveMessage::Backlog(notice.clone()));
+        }
     }
 
     /// Sends the newest raid notice again to a subscriber that continues at `position`, or else at the head,

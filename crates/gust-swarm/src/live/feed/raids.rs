@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gust_log::{Delegated, Position, RaidNotice, Rejection};
-use gust_wire::{Instant, LiveMessage, Priority};
+use gust_log::{CLOCK_TOLERANCE_SECONDS, Delegated, Position, RaidNotice, Rejection};
+use gust_wire::{Instant, LiveMessage};
 
 use crate::live::scope::Scope;
 
@@ -16,6 +16,8 @@ const WARM_DURATION: Duration = Duration::from_secs(8);
 pub(super) struct Raids {
     /// The newest forwarded notice.
     notice: Option<Delegated<RaidNotice>>,
+    /// The newest one from before a subscription to an upstream.
+    past_notice: Option<Delegated<RaidNotice>>,
     /// The announced viewers, and when they should have arrived.
     expected_viewers: Option<(usize, Instant)>,
 }
@@ -34,9 +36,10 @@ impl Raids {
             .take_if(|(_, deadline)| now >= *deadline);
     }
 
-    /// Forgets the newest notice, whose key has been revoked.
-    pub fn forget_notice(&mut self) {
-        self.notice = None;
+    /// Forgets the notices of keys below `floor`.
+    pub fn remove_revoked(&mut self, floor: u64) {
+        self.notice.take_if(|notice| notice.serial() < floor);
+        self.past_notice.take_if(|notice| notice.serial() < floor);
     }
 
     /// Returns the newest notice if a subscriber that continues at `position` may have missed it.
@@ -52,28 +55,53 @@ impl Raids {
         notice: Delegated<RaidNotice>,
         head: Option<Position>,
     ) -> Result<bool, Rejection> {
-        if Some(notice.sequence) <= self.notice.as_ref().map(|known| known.sequence) {
+        if !self.check_notice(scope, &notice)? {
             return Ok(false);
-        }
-        let control = &scope.context.control;
-        notice.verify(scope.channel)?;
-        notice.delegation.check_network(control.network_id())?;
-        if notice.serial() < control.records().floor(scope.channel) {
-            return Err(Rejection::Revoked);
         }
         if head.is_none_or(|head| head.sequence.abs_diff(notice.sequence) > MAX_NOTICE_DISTANCE) {
             return Err(Rejection::Replayed);
         }
         self.notice = Some(notice.clone());
-        let connections = scope
-            .subscribers
-            .iter()
-            .map(|(connection, _)| connection)
-            .collect();
-        scope
-            .context
-            .outbox
-            .broadcast(connections, LiveMessage::Raid(notice), Priority::Control);
+        scope.broadcast_control(LiveMessage::Raid(notice));
+        Ok(true)
+    }
+
+    /// Forwards an upstream's newest `notice`, of any age, if it is new.
+    pub fn forward_past_notice(
+        &mut self,
+        scope: &mut Scope,
+        notice: Delegated<RaidNotice>,
+    ) -> Result<(), Rejection> {
+        if Some(notice.sequence) > self.find_newest_notice().map(|known| known.sequence)
+            && notice.sequence <= scope.context.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
+            && self.check_notice(scope, &notice)?
+        {
+            self.past_notice = Some(notice.clone());
+            scope.broadcast_control(LiveMessage::PastRaid(notice));
+        }
+        Ok(())
+    }
+
+    pub fn find_newest_notice(&self) -> Option<&Delegated<RaidNotice>> {
+        (self.notice.iter().chain(&self.past_notice)).max_by_key(|notice| notice.sequence)
+    }
+
+    /// Returns whether `notice` is newer than the forwarded one, after verifying it.
+    fn check_notice(
+        &self,
+        scope: &Scope,
+        notice: &Delegated<RaidNotice>,
+    ) -> Result<bool, Rejection> {
+        if Some(notice.sequence) <= self.notice.as_ref().map(|known| known.sequence) {
+            return Ok(false);
+        }
+        notice.verify(scope.channel)?;
+        notice
+            .delegation
+            .check_network(scope.context.control.network_id())?;
+        if notice.serial() < scope.get_floor() {
+            return Err(Rejection::Revoked);
+        }
         Ok(true)
     }
 }

@@ -373,8 +373,7 @@ fn raid_notice_reaches_a_viewer_that_returns_through_a_new_relay_but_no_new_view
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_viewer_that_returns_at_the_live_edge_misses_a_raid() {
+fn viewer_that_returns_at_the_live_edge_is_told_of_a_past_raid() {
     let mut network = TestNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     let connected = network.add_viewer(0);
@@ -387,17 +386,55 @@ fn known_issue_viewer_that_returns_at_the_live_edge_misses_a_raid() {
     }));
     network.send_message(encoder.links[0], notice.clone());
     network.stream_for(&mut encoder, 20);
-    let start = Start::Position(gust_log::Position::new(FIRST_SEQUENCE + 24, 0));
-    let returned = network.subscribe_client(0, SubscriptionMode::Push, start, true);
-    network.stream_for(&mut encoder, 2);
-    let has_notice = |viewer| {
-        network
-            .get_live_messages(viewer)
-            .any(|message| *message == notice)
-    };
-    assert!(has_notice(connected));
     assert!(
-        has_notice(returned),
-        "known issue: the notice is not repeated"
+        network
+            .get_live_messages(connected)
+            .any(|message| *message == notice)
     );
+    let LiveMessage::Raid(notice) = notice else {
+        unreachable!();
+    };
+    let position = gust_log::Position::new(FIRST_SEQUENCE + 24, 0);
+    // Relay 11 did not carry the channel at the time of the raid.
+    for (rank, start) in [(0, Start::Position(position)), (11, Start::Keyframe)] {
+        let returned = network.subscribe_client(rank, SubscriptionMode::Push, start, true);
+        network.stream_for(&mut encoder, 2);
+        let expected = LiveMessage::PastRaid(notice.clone());
+        assert!(
+            network
+                .get_live_messages(returned)
+                .any(|message| *message == expected)
+        );
+    }
+}
+
+#[test]
+fn backlog_notice_reaches_each_subscriber_once_until_it_expires() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    let connected = network.add_viewer(11);
+    network.stream_for(&mut encoder, 5);
+    for unix_seconds in [FIRST_SEQUENCE + 5, FIRST_SEQUENCE + 4, FIRST_SEQUENCE + 500] {
+        let notice = encoder.key.sign_record(gust_log::BacklogNotice {
+            channel: network.channel,
+            delegation_hash: encoder.key.delegation.hash(),
+            delegated_sequence: FIRST_SEQUENCE,
+            unix_seconds,
+            ranges: vec![(FIRST_SEQUENCE, FIRST_SEQUENCE)],
+        });
+        for &link in &encoder.links {
+            network.send_message(link, LiveMessage::Backlog(notice.clone()));
+        }
+    }
+    network.stream_for(&mut encoder, 2);
+    let joined = network.add_viewer(10);
+    network.stream_for(&mut encoder, 12);
+    let late = network.add_viewer(11);
+    network.stream_for(&mut encoder, 2);
+    let count_notices = |viewer| {
+        (network.get_live_messages(viewer))
+            .filter(|message| matches!(message, LiveMessage::Backlog(_)))
+            .count()
+    };
+    assert_eq!([connected, joined, late].map(count_notices), [1, 1, 0]);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::{PartHeader, Position, SignedHeader};
 use gust_wire::Now;
 
-use super::{FRESH_AGE_MS, MEMORY_SEQUENCES, Slot, Timeline, get_broadcast_start, get_keyframe};
+use super::{FRESH_AGE_MS, MIN_CLOCK_OFFSET_MS, Slot, Timeline, get_broadcast_start, get_keyframe};
 use crate::Playback;
 
 /// An entry point counts only if a header this close to the newest one names it, so that a replay
@@ -19,8 +19,8 @@ const PROMPT_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WAIT_SEQUENCES: u64 = 5;
 /// Relays hold the parts from the newest keyframe on for this long.
 const MAX_KEYFRAME_SEQUENCES: u64 = 30;
-/// A smaller difference between the relays' clocks and the wall clock may be the delay of their `Welcome`.
-const MIN_CLOCK_OFFSET_MS: u64 = 2000;
+/// A recording whose join takes longer begins at the time of its start, instead of at the live edge.
+const MAX_JOIN_DURATION: Duration = Duration::from_secs(1);
 
 impl Timeline {
     /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
@@ -31,6 +31,26 @@ impl Timeline {
             return self.next;
         }
         self.find_held_entry(now)
+    }
+
+    /// Fixes the entry point of a recording whose join is slow, so that it keeps up with the parts until it
+    /// may play them. That is the one that it was shown in time, or else the time of its start.
+    pub fn retain_first_entry(&mut self, now: Now) {
+        let joined_at = self.started_at + MAX_JOIN_DURATION;
+        if !self.is_waiting_recording() || self.next.is_some() || now.instant < joined_at {
+            return;
+        }
+        let slots = self.iter_eligible(now);
+        self.next = slots
+            .max_by_key(|slot| slot.seen_at < joined_at)
+            .map(|slot| {
+                let entry = self.get_entry(now, &slot.header);
+                let start = self.get_session_start(now, self.estimate_time_ms(now, &slot.header));
+                match slot.seen_at < joined_at {
+                    true => entry,
+                    false => entry.min(start).max(get_broadcast_start(&slot.header)),
+                }
+            });
     }
 
     /// Moves a recording that has released nothing back to the time of its own start, if it has missed
@@ -44,15 +64,8 @@ impl Timeline {
             self.enter_linked_broadcast(now, &slot.header.clone());
         }
         let start = self.get_session_start(now, self.estimate_time_ms(now, newest));
-        let has_missed = if self.clock.estimate_age_ms(now, newest) > *FRESH_AGE_MS.end() {
-            broadcast_start >= start
-                || newest.flags.is_end && newest.position.sequence > start.sequence + 1
-        } else {
-            self.may_be_behind
-                && broadcast_start < start
-                && start < get_keyframe(newest)
-                && (now.instant - self.started_at).as_secs() > MEMORY_SEQUENCES
-        };
+        let has_missed = self.clock.estimate_age_ms(now, newest) > *FRESH_AGE_MS.end()
+            && (broadcast_start >= start || newest.position.sequence > start.sequence + 1);
         if self.next.is_none() && has_missed {
             (self.next, self.uncovered) = (Some(start), Some(start));
         }
@@ -72,9 +85,7 @@ impl Timeline {
 
     /// The same after a revocation or an outage, when relays may announce no header of the missed video.
     pub fn enter_unannounced_broadcast(&mut self, now: Now) {
-        if self.is_waiting_recording()
-            && (now.instant - self.started_at).as_secs() > MEMORY_SEQUENCES
-        {
+        if self.is_waiting_recording() && now.instant - self.started_at >= MAX_JOIN_DURATION {
             let start = self.get_session_start(now, self.clock.get_unix_ms(now.instant));
             (self.next, self.uncovered) = (Some(start), Some(start));
         }
@@ -83,7 +94,6 @@ impl Timeline {
     /// The same once the channel has seemed offline for longer than the clock can be wrong, since no relay
     /// announces a broadcast that reached only the archive. Nothing up to `newest` was missed.
     pub fn enter_offline_channel(&mut self, now: Now, newest: Option<&SignedHeader>) {
-        self.may_be_behind |= self.is_waiting_recording();
         if self.is_waiting_recording()
             && self.next.is_none()
             && (now.instant - self.started_at).as_secs() > gust_log::CLOCK_TOLERANCE_SECONDS
@@ -92,6 +102,22 @@ impl Timeline {
             self.next = Some(start).max(newest.map(|header| header.next_position()));
             self.uncovered = self.next;
         }
+    }
+
+    /// Moves a recording that would begin with `header` back to the keyframe without which that part cannot
+    /// be decoded. Returns whether the position moved.
+    pub fn enter_at_keyframe(&mut self, header: &SignedHeader) -> bool {
+        let keyframe = get_keyframe(header);
+        let has_moved = self.playback == Playback::Lossless
+            && !self.is_rewinding
+            && !self.has_released()
+            && self.uncovered.or(self.next) == Some(header.position)
+            && !self.renditions.is_keyframe(header)
+            && keyframe < header.position;
+        if has_moved {
+            (self.next, self.uncovered) = (Some(keyframe), Some(keyframe));
+        }
+        has_moved
     }
 
     /// Sets the `start` of a rewind by a duration. It may precede the show, which is no gap.

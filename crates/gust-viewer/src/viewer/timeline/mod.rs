@@ -11,6 +11,7 @@ use gust_log::{
 };
 use gust_wire::{Instant, Now};
 
+use super::backlog::PublisherBacklog;
 use super::clock::PublisherClock;
 use super::display::Display;
 use super::events::EventQueue;
@@ -48,12 +49,15 @@ const REWIND_BUFFER_MS: i64 = 2000;
 const BROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Relays keep at least 10 s in memory. Beyond this many sequences, only the archive is asked.
 const MEMORY_SEQUENCES: u64 = 6;
+/// A smaller difference between the relays' clocks and the wall clock may be the delay of their `Welcome`.
+pub(super) const MIN_CLOCK_OFFSET_MS: u64 = 2000;
 
 /// The playback position, and the data that decides how it advances.
 #[derive(Debug)]
 pub(super) struct Timeline {
     pub window: Window,
     pub clock: PublisherClock,
+    pub publisher_backlog: PublisherBacklog,
     pub display: Box<Display>,
     pub pace: Pace,
     pub renditions: Box<Renditions>,
@@ -108,6 +112,7 @@ impl Timeline {
         Self {
             window: Window::default(),
             clock,
+            publisher_backlog: PublisherBacklog::default(),
             display: Box::new(Display::new(playback)),
             playback,
             started_at: now.instant,
@@ -248,6 +253,9 @@ impl Timeline {
         events: &mut EventQueue,
     ) {
         let header = part.to_verified_header();
+        if self.is_rewinding && Some(header.position) < self.uncovered {
+            return self.confirm_end(header, voucher_serial);
+        }
         if self.is_splice(&header) {
             return self.skip_to(header.next_position(), GapReason::Revoked);
         }
@@ -374,6 +382,9 @@ impl Timeline {
     /// Moves the next position forward. The gap is declared with the next released part.
     pub fn skip_to(&mut self, position: Position, reason: GapReason) {
         if self.next < Some(position) {
+            if self.playback == Playback::Lossless {
+                self.uncovered = self.uncovered.or(self.next);
+            }
             self.next = Some(position);
             // A gap has one reason, and a later skip must not conceal a revocation.
             if self.gap_reason != GapReason::Revoked || reason == GapReason::Late {
@@ -384,7 +395,8 @@ impl Timeline {
 
     /// Undoes the skips since `position`, unless a play or a gap already covers it. Returns whether it did.
     pub fn return_to(&mut self, position: Position) -> bool {
-        let is_open = self.uncovered <= Some(position) && Some(position) <= self.next;
+        let is_open = (self.uncovered <= Some(position) || self.is_revoked_end(position))
+            && Some(position) <= self.next;
         if is_open {
             (self.next, self.gap_reason) = (Some(position), GapReason::Unavailable);
         }
@@ -422,6 +434,11 @@ impl Timeline {
             (self.next, self.gap_reason) = (None, GapReason::Revoked);
             return self.choose_entry(now);
         }
+        if let Some(slot) = self.window.get_slot(next).filter(|_| !self.has_released())
+            && self.enter_at_keyframe(&slot.header.clone())
+        {
+            return self.next;
+        }
         let following = self.window.iter_from(next).next()?;
         if following.position == next && self.is_link_broken(&following.header) {
             if now.instant - following.seen_at >= HOLE_TIMEOUT {
@@ -457,8 +474,10 @@ impl Timeline {
             .uncovered
             .filter(|_| self.gap_reason == GapReason::Revoked && self.is_lossless());
         // A new run of the publisher does not link to a revoked key's video.
-        let may_have_missed =
-            self.is_lossless() && (first.is_some() || self.has_released()) && self.may_be_behind;
+        let may_have_missed = self.is_lossless()
+            && (first.is_some() || self.has_released())
+            && (self.may_be_behind
+                || (self.publisher_backlog).overlaps_range(next.sequence..=start.sequence - 1));
         let has_parts_left = following.header.previous.map_or(may_have_missed, |link| {
             link.position >= first.unwrap_or(next)
         });
@@ -673,6 +692,11 @@ impl Timeline {
     /// Returns the most likely Unix time on the clock of the publisher of `header`.
     pub fn estimate_time_ms(&self, now: Now, header: &PartHeader) -> u64 {
         (header.capture_time_ms).saturating_add_signed(self.clock.estimate_age_ms(now, header))
+    }
+
+    /// The same for the publisher of the newest header, else the wall clock.
+    pub fn estimate_head_time_ms(&self, now: Now) -> u64 {
+        (self.window.head()).map_or(now.unix_ms, |head| self.estimate_time_ms(now, &head.header))
     }
 
     /// Returns the proven bound on the clock of the broadcast of `header`, else the wall clock.

@@ -2,6 +2,7 @@
 //!
 //! A lossless session keeps its position, because a vouch may make those parts playable again.
 
+use gust_log::{Position, VerifiedHeader};
 use gust_wire::Instant;
 
 use super::{Display, EventQueue, Timeline};
@@ -32,7 +33,14 @@ impl Timeline {
         self.window
             .retain_slots(|slot| slot.header.serial() >= floor);
         self.clock.remove_revoked(floor);
-        self.last.take_if(|_| was_playing);
+        self.publisher_backlog.remove_revoked(floor);
+        if let Some(last) = self.last.take_if(|_| was_playing)
+            && last.flags.is_end
+            && self.is_rewinding
+        {
+            // The end marker is fetched again, since a vouch for it still ends the rewind.
+            self.next = Some(last.position);
+        }
         self.remove_displayed_key_changes(now);
         if was_playing || self.key_changes.iter().any(|&(serial, _)| serial < floor) {
             self.flush_display(events);
@@ -43,6 +51,23 @@ impl Timeline {
             self.gap_reason = GapReason::Revoked;
         }
         self.has_revoked_key |= was_playing;
+    }
+
+    /// Takes `header`, which is not played again. If it is the released end marker, that counts again.
+    pub(super) fn confirm_end(&mut self, header: VerifiedHeader, voucher_serial: Option<u64>) {
+        if self.last_link == Some(header.link()) {
+            self.last_serial = self.last_serial.max(voucher_serial);
+            self.advance_past(header);
+        } else {
+            self.skip_to(header.next_position(), GapReason::Revoked);
+        }
+    }
+
+    /// Returns whether `position` is that of a released end marker which awaits its vouch.
+    pub(super) fn is_revoked_end(&self, position: Position) -> bool {
+        self.is_rewinding
+            && self.last.is_none()
+            && self.last_link.is_some_and(|link| link.position == position)
     }
 
     /// Drops what is not displayed yet, because the channel has forked.
