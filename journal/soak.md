@@ -98,3 +98,10 @@ checks passed, among them six fetches of 7,200 sequences. It predates the evicti
 | 7,800 | 3,897 | 1,613 | 75 |
 
 Disk use was level from 7,500 s. Memory still grew by 0.8% in the last five minutes.
+
+## What still grows after the retention
+
+In the virtual network with a retention of 100 s, the debug output of three relays was measured over 19 retentions. The archive was level
+within 5%, apart from two sets of fixed capacity. Nearly all growth was in the header history of the witness. It ignores the retention and stops at 32,768 headers, about 25 MB,
+which takes a relay that sees one header a second nine hours. That fits the 0.5 to 1.4 KB a second of the last two soaks, but was not
+confirmed on real processes. `archive_state_stops_growing_after_the_retention` keeps the check.

@@ -491,6 +491,12 @@ impl Protocols {
             }
             ArchiveMessage::Offer(offer) | ArchiveMessage::SupplementaryOffer(offer) => {
                 let source = self.accepted_peers.get(&connection).copied();
+                if is_supplementary
+                    && source.is_some_and(|source| environment.is_repair_source(source))
+                {
+                    self.shards
+                        .handle_supplementary_offer(environment, offer.channel);
+                }
                 self.repairs.handle_offer(
                     environment,
                     connection,

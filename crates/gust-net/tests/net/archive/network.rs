@@ -51,6 +51,8 @@ pub struct VirtualNetwork {
     pub added_fields: AddedFields,
     /// When the certificates of those relays expire.
     pub expires_at_seconds: u64,
+    /// The retention of the relays that are started next.
+    pub retention: Duration,
     records: RecordSet,
     /// The packets that these send are lost.
     unanswered_endpoints: Vec<Endpoint>,
@@ -166,6 +168,7 @@ impl VirtualNetwork {
             replies: Vec::new(),
             added_fields: AddedFields::default(),
             expires_at_seconds: gust_log::MAX_SEQUENCE,
+            retention: gust_swarm::archive::DEFAULT_RETENTION,
             records: RecordSet::default(),
             unanswered_endpoints: Vec::new(),
             network: Default::default(),
@@ -232,6 +235,7 @@ impl VirtualNetwork {
             self.describe_network(),
             index as u64,
         );
+        settings.retention = self.retention;
         settings.channel_policy = host.channel_policy.clone();
         self.hosts[index].relay = Some(Relay::new(
             settings,
@@ -467,6 +471,12 @@ impl VirtualNetwork {
     pub fn list_fetcher_connections(&self) -> Vec<Endpoint> {
         let connections = self.network.list_connections(FETCHER).into_iter();
         connections.map(|(_, peer)| peer).collect()
+    }
+
+    /// Closes the connections of [`Self::send_messages`].
+    pub fn close_probes(&mut self) {
+        self.disconnect_host(PROBE);
+        self.deliver_packets();
     }
 
     pub fn close_link(&mut self, endpoint: Endpoint) {

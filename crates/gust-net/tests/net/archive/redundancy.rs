@@ -233,7 +233,7 @@ fn repair_of_large_segments_keeps_to_the_rate_limit_in_any_five_seconds() {
 fn test_downloads_wait_for_the_rate_limit() {
     let mut network = VirtualNetwork::start(6);
     let order = network.get_order();
-    network.store_parts(&order, &sign_sized_stream(1, 94));
+    network.store_parts(&order, &sign_sized_stream(1, 200));
     let request_count = Rc::new(Cell::new(0));
     let counter = request_count.clone();
     network.hosts[order[1]].message_filter = Box::new(move |message| {
@@ -246,7 +246,7 @@ fn test_downloads_wait_for_the_rate_limit() {
         request_count.take()
     }));
     assert_eq!(counts.iter().sum::<u32>(), 4);
-    assert!(counts.iter().all(|&count| count <= 3), "{counts:?}");
+    assert!(counts.iter().all(|&count| count <= 2), "{counts:?}");
 }
 
 #[test]

@@ -21,7 +21,11 @@ const SEQUENCES: RangeInclusive<u64> = START - 19..=START;
 
 /// Signs one block of `parts` with the key numbered `serial`, for the ranks after the homes.
 fn sign_block(network: &VirtualNetwork, serial: u64, parts: &[Part]) -> Block {
-    let key = create_session_key(&derive_key("channel", 0), serial, SEQUENCES);
+    let key = create_session_key(
+        &derive_key("channel", 0),
+        serial,
+        START - 19..=START + 40_000,
+    );
     let segments: Vec<_> = parts.chunks(5).map(<[Part]>::to_vec).collect();
     let indices = network
         .get_order()
@@ -485,4 +489,67 @@ fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_list
         Some(message)
     });
     network.run_for_seconds(30);
+}
+
+#[test]
+fn block_that_was_spread_in_an_outage_gets_supplementary_copies_within_70_seconds() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    order[10..]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    spread_block(&mut network, &parts);
+    assert_eq!(count_shards(&network), 5);
+    network.run_for_seconds(70);
+    assert_eq!(network.find_holders(SEQUENCES), order[..9]);
+}
+
+/// Returns the lines of the archive's debug output, which prints each table, without the sets of fixed capacity.
+fn count_archive_lines(relay: &gust_swarm::Relay) -> usize {
+    let text = format!("{relay:#?}");
+    let measure_indent = |line: &str| line.len() - line.trim_start().len();
+    let mut lines = text
+        .lines()
+        .skip_while(|line| !line.ends_with("archive: Archive {"));
+    let (archive_indent, mut line_count) = (measure_indent(lines.next().unwrap()), 0);
+    while let Some(line) = lines
+        .next()
+        .filter(|line| measure_indent(line) > archive_indent)
+    {
+        line_count += 1;
+        if line.ends_with("RecentSet(") {
+            lines.find(|other| measure_indent(other) == measure_indent(line));
+        }
+    }
+    line_count
+}
+
+#[test]
+fn archive_state_stops_growing_after_the_retention() {
+    let mut network = VirtualNetwork::start(0);
+    network.added_fields = gust_wire::describe_build();
+    network.retention = std::time::Duration::from_secs(100);
+    network.add_relays(30, u64::MAX);
+    let order = network.get_order();
+    let mut measure_after_blocks = |block_count: u64| {
+        for _ in 0..block_count {
+            let sequence = network.now.unix_ms / 1000;
+            let parts = sign_stream(1, sequence - 9..=sequence, 0);
+            for &index in &order[..HOME_COUNT] {
+                network.send_messages(index, sign_vouches(2, &parts));
+                network.store_parts(&[index], &parts);
+            }
+            spread_block(&mut network, &parts);
+            network.close_probes();
+            network.run_for_seconds(9);
+        }
+        assert!(count_shards(&network) >= 10 * SHARD_COUNT as u64);
+        [1, 5, 20].map(|rank| count_archive_lines(network.get_relay(order[rank])))
+    };
+    let (first, second) = (measure_after_blocks(48), measure_after_blocks(96));
+    assert!(
+        std::iter::zip(first, second).all(|(first, second)| second <= first + first / 20),
+        "{first:?} lines, then {second:?}"
+    );
 }

@@ -31,6 +31,8 @@ const MAX_AUDIT_COUNT: usize = 32;
 const MAX_REPAIR_COUNT: usize = 4;
 /// A relay that hears from under half of the holders is probably cut off itself.
 const MIN_ANSWER_COUNT: usize = SHARD_COUNT / 2;
+/// Least time between two audits of a channel's new blocks.
+const NEW_BLOCK_AUDIT_INTERVAL: Duration = Duration::from_secs(60);
 /// A handshake and a listing, in operations of the budget.
 const OPERATIONS_PER_RELAY: u64 = 10;
 
@@ -39,6 +41,8 @@ pub struct Auditor {
     /// The Unix time of the latest tick.
     ticked_at_seconds: u64,
     audits: BTreeMap<ChannelId, Audit>,
+    /// When the new blocks of each channel were last audited, if that is recent.
+    new_block_audit_times: BTreeMap<ChannelId, Instant>,
     repairs: VecDeque<Repair>,
 }
 
@@ -48,6 +52,8 @@ struct Audit {
     blocks: Vec<(u64, Hash)>,
     /// The sample showed a loss, so `blocks` covers the whole channel.
     is_exhaustive: bool,
+    /// It covers only the blocks that no earlier audit did.
+    is_for_new_blocks: bool,
     /// Ranks asked beyond [`SHARD_CANDIDATE_COUNT`], in place of relays that did not answer.
     extra_rank_count: usize,
     query: Option<Query>,
@@ -89,6 +95,36 @@ impl Auditor {
         queries.any(|query| query.pending.contains_key(&connection))
     }
 
+    /// Audits the new blocks of `channel` out of turn, because their shards take the place of a supplementary copy.
+    pub fn audit_new_blocks(&mut self, environment: &Environment, channel: ChannelId) {
+        if self.audits.len() >= MAX_AUDIT_COUNT / 2
+            || self.audits.contains_key(&channel)
+            || self.new_block_audit_times.contains_key(&channel)
+        {
+            return;
+        }
+        let sequences = compute_repaired_range(environment);
+        let blocks: Vec<_> = (environment.shards.get_entries(channel, 0).iter())
+            .filter(|entry| {
+                !entry.is_recovered && !environment.shards.is_audited(entry.summary.block)
+            })
+            .filter(|entry| sequences.contains(entry.summary.content.sequences().end()))
+            .map(|entry| (entry.first_sequence(), entry.summary.block))
+            .collect();
+        if !blocks.is_empty() {
+            self.new_block_audit_times
+                .insert(channel, environment.now.instant);
+            self.audits.insert(
+                channel,
+                Audit {
+                    blocks,
+                    is_for_new_blocks: true,
+                    ..Audit::default()
+                },
+            );
+        }
+    }
+
     /// Starts to audit the channels in which it is this relay's turn, and advances the other audits.
     pub fn handle_tick(
         &mut self,
@@ -99,6 +135,8 @@ impl Auditor {
     ) {
         let (now, now_seconds) = (environment.now.instant, environment.now.unix_ms / 1000);
         let previous_seconds = std::mem::replace(&mut self.ticked_at_seconds, now_seconds);
+        (self.new_block_audit_times)
+            .retain(|_, started_at| now - *started_at < NEW_BLOCK_AUDIT_INTERVAL);
         // A relay that is late itself would take the others for lost.
         if environment.budgets.is_recovering(now) {
             return self.audits.clear();
@@ -153,6 +191,8 @@ impl Auditor {
                         audit.blocks = list_blocks(environment, channel);
                     }
                     self.repairs.extend(repairs);
+                } else if audit.is_for_new_blocks && !audit.is_exhaustive {
+                    query.mark_degraded(environment, channel);
                 }
             }
             // Each page is listed just before its repair, so several holders share the work.

@@ -11,8 +11,9 @@ use crate::archive::Location;
 pub struct ShardIndex {
     /// Each in ascending order of first sequence.
     channels: BTreeMap<ChannelId, Vec<ShardEntry>>,
-    /// The blocks of which the latest audit found too few shards to outlast the colluders and two crashes.
-    degraded_blocks: BTreeSet<Hash>,
+    /// Whether the latest audit of each block found it degraded: with too few shards to outlast the
+    /// colluders and two crashes.
+    audit_results: BTreeMap<Hash, bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -47,7 +48,7 @@ impl ShardIndex {
     pub fn remove_entries(&mut self, predicate: impl Fn(&ShardEntry) -> bool) {
         self.channels.retain(|_, entries| {
             for entry in entries.extract_if(.., |entry| predicate(entry)) {
-                self.degraded_blocks.remove(&entry.summary.block);
+                self.audit_results.remove(&entry.summary.block);
             }
             !entries.is_empty()
         });
@@ -55,9 +56,11 @@ impl ShardIndex {
 
     /// Records the result of an audit of the indexed `block`. Returns whether it is or was degraded.
     pub fn set_degraded(&mut self, block: Hash, is_degraded: bool) -> bool {
-        let was_degraded = self.degraded_blocks.remove(&block);
-        self.degraded_blocks.extend(is_degraded.then_some(block));
-        is_degraded || was_degraded
+        self.audit_results.insert(block, is_degraded) == Some(true) || is_degraded
+    }
+
+    pub fn is_audited(&self, block: Hash) -> bool {
+        self.audit_results.contains_key(&block)
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &ShardEntry> + Clone {
@@ -97,7 +100,7 @@ impl ShardIndex {
     /// Returns the segments whose shards make a supplementary copy unnecessary, in ascending order.
     pub fn list_segments(&self, channel: ChannelId) -> Vec<SegmentId> {
         let mut ids: Vec<_> = (self.get_entries(channel, 0).iter())
-            .filter(|entry| !self.degraded_blocks.contains(&entry.summary.block))
+            .filter(|entry| self.audit_results.get(&entry.summary.block) != Some(&true))
             .flat_map(|entry| entry.summary.content.segments.iter().copied())
             .collect();
         ids.sort_unstable();

@@ -162,6 +162,10 @@ impl Shards {
         Ok(())
     }
 
+    pub fn handle_supplementary_offer(&mut self, environment: &Environment, channel: ChannelId) {
+        self.auditor.audit_new_blocks(environment, channel);
+    }
+
     pub fn request_segment(&mut self, request: SegmentRequest) {
         self.has_changed = true;
         self.requests.push((request, Vec::new()));
