@@ -3,7 +3,6 @@
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
-use std::mem::discriminant;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
@@ -289,7 +288,7 @@ fn convert_run(
         return Ok(());
     };
     let declared = declared.ok_or_else(|| OutputError::AddedTrack(source.codec_name.clone()))?;
-    if discriminant(&source.codec) != discriminant(&declared.codec) {
+    if !declared.codec.can_decode(&source.codec) {
         return Err(describe_change(declared, source));
     }
     let convert_time = |time: u64| declared.convert_time(time, source);
@@ -307,5 +306,11 @@ fn convert_run(
 }
 
 fn describe_change(declared: &Track, source: &Track) -> OutputError {
-    OutputError::ChangedCodec(declared.codec_name.clone(), source.codec_name.clone())
+    let describe_codec = |track: &Track| match &track.codec {
+        Codec::Opus(Some(mapping)) => {
+            format!("opus with {} channels", mapping.channel_mapping.len())
+        }
+        _ => track.codec_name.clone(),
+    };
+    OutputError::ChangedCodec(describe_codec(declared), describe_codec(source))
 }

@@ -1,5 +1,7 @@
 //! Initialization segments: `ftyp` and `moov`.
 
+use std::mem::discriminant;
+
 use bytes::{BufMut, Bytes};
 use mp4_atom as atom;
 
@@ -45,7 +47,19 @@ pub(crate) enum Codec {
     Av1,
     /// The configuration, and its offset in the `trak` body.
     Aac(AacConfig, usize),
-    Opus,
+    /// The channel mapping. Mono and stereo have none, and decode each other's packets.
+    Opus(Option<atom::OpusChannelMapping>),
+}
+
+impl Codec {
+    /// Returns whether a player that has started with this codec can continue with samples of `next`.
+    /// Only Opus cannot carry a changed configuration in its samples.
+    pub fn can_decode(&self, next: &Self) -> bool {
+        match self {
+            Self::Opus(_) => self == next,
+            _ => discriminant(self) == discriminant(next),
+        }
+    }
 }
 
 impl InitSegment {
@@ -58,7 +72,7 @@ impl InitSegment {
             let track = Track::parse(data.slice_ref(body.0))?;
             let slot = match track.codec {
                 Codec::H264 | Codec::Hevc | Codec::Av1 => &mut video,
-                Codec::Aac(..) | Codec::Opus => &mut audio,
+                Codec::Aac(..) | Codec::Opus(_) => &mut audio,
             };
             if slot.replace(track).is_some() {
                 return Err(LAYOUT);
@@ -219,7 +233,14 @@ fn read_codec(kind: [u8; 4], entry: BoxBody, track: &[u8]) -> Option<(Codec, Str
             let name = format!("mp4a.40.{}", config.object_type);
             (Codec::Aac(config, offset), name)
         }
-        b"Opus" => (Codec::Opus, "opus".into()),
+        b"Opus" => {
+            let children = entry.skip_bytes(AUDIO_ENTRY_FIELDS_SIZE);
+            let config = children.decode_child::<atom::Dops>().ok();
+            (
+                Codec::Opus(config.and_then(|config| config.channel_mapping)),
+                "opus".into(),
+            )
+        }
         _ => return None,
     })
 }

@@ -83,6 +83,8 @@ pub(super) struct RenditionMuxer {
     members: Vec<(Member, Bytes)>,
     init: Bytes,
     last_keyframe_ms: u64,
+    /// The newest encoded cut. At the end of the stream, the pictures that still wait follow it.
+    last_cut: Option<Cut>,
     chunks: VecDeque<MediaChunk>,
 }
 
@@ -229,20 +231,32 @@ impl RenditionMuxer {
                 return;
             };
             if let Some(span) = span.filter(|_| cut.has_sync_picture()) {
-                self.encode_remainders(&cut, span);
+                // These pictures precede a keyframe that their track shares with `cut`.
+                let sequence_number = cut.sequence_number.wrapping_sub(1);
+                self.encode_remainders(&cut, sequence_number, |track| track.take_remainder(span));
             }
-            let chunk = self.encode_cut(cut, span, warnings);
+            let chunk = self.encode_cut(&cut, span, warnings);
             self.chunks.push_back(chunk);
+            self.last_cut = Some(cut);
+        }
+        if let Some(cut) = self.last_cut.take_if(|_| now.is_none()) {
+            while self.tracks.values().any(|track| !track.pending.is_empty()) {
+                self.encode_remainders(&cut, cut.sequence_number, SecondaryTrack::take_final_run);
+            }
         }
     }
 
-    /// Emits the pictures that precede a keyframe which a track shares with `cut`, as a chunk of their own.
-    fn encode_remainders(&mut self, cut: &Cut, span: Span) {
+    /// Emits what `take_run` removes from each further track, as a chunk of its own at the time of `cut`.
+    fn encode_remainders(
+        &mut self,
+        cut: &Cut,
+        sequence_number: u32,
+        take_run: impl Fn(&mut SecondaryTrack) -> Option<Run>,
+    ) {
         let encode_remainder = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
-            let run = track.take_remainder(span)?;
             Some((
                 source,
-                encode_fragment(cut.sequence_number.wrapping_sub(1), &[run]),
+                encode_fragment(sequence_number, &[take_run(track)?]),
             ))
         };
         let mut fragments: BTreeMap<_, _> = self
@@ -273,7 +287,7 @@ impl RenditionMuxer {
         }
     }
 
-    fn encode_cut(&mut self, cut: Cut, span: Option<Span>, warnings: &mut Warnings) -> MediaChunk {
+    fn encode_cut(&mut self, cut: &Cut, span: Option<Span>, warnings: &mut Warnings) -> MediaChunk {
         let encode_runs = |video: Option<&Run>| {
             let runs: Vec<Run> = video.into_iter().chain(&cut.audio).cloned().collect();
             if runs.is_empty() {
@@ -339,7 +353,7 @@ impl RenditionMuxer {
                 warnings.add_warning(TransmuxWarning::UnalignedKeyframes(source.describe_track()));
             }
             self.last_keyframe_ms = time_ms;
-            self.build_manifest(&cut, is_sync);
+            self.build_manifest(cut, is_sync);
         }
         if self.members.is_empty() {
             return chunk;
@@ -542,6 +556,22 @@ impl SecondaryTrack {
                 && self.pending[index].order_time_ms > span.first_ms + MARGIN_MS
         };
         let count = (1..due_count).rfind(is_switch_point).unwrap_or(due_count);
+        self.take_pictures(count, span)
+    }
+
+    /// Removes the oldest pictures after the end of the main track, up to the next keyframe.
+    fn take_final_run(&mut self) -> Option<Run> {
+        let first_ms = self.pending.front()?.order_time_ms;
+        let is_in_run = |picture: &&PendingPicture| {
+            !picture.sample.is_sync && picture.order_time_ms < first_ms + PAUSE_DELAY_MS
+        };
+        let count = 1 + self.pending.iter().skip(1).take_while(is_in_run).count();
+        let span = Span {
+            first_ms,
+            last_ms: first_ms,
+            end_ms: first_ms,
+            is_still: false,
+        };
         self.take_pictures(count, span)
     }
 

@@ -1,7 +1,7 @@
 //! HEVC, AV1 and Opus. ffmpeg 5 cannot write them to FLV, so the tags are built from its packets.
 
 use gust_media::InitSegment;
-use gust_media::transmux::{Tag, TagKind};
+use gust_media::transmux::{MediaChunk, Tag, TagKind};
 
 use crate::support::*;
 
@@ -92,4 +92,41 @@ fn enhanced_codecs_are_carried_with_a_warning() {
             kind == TagKind::Video
         );
     }
+}
+
+/// Returns a mono Opus connection, then a stereo one or one with six channels.
+pub fn transmux_opus_change(is_surround: bool) -> Vec<MediaChunk> {
+    let (_, tags) = encode_enhanced(
+        "sine=r=48000 -c:a libopus",
+        TagKind::Audio,
+        b"Opus",
+        b"dOps",
+    );
+    let mut changed_tags = tags.clone();
+    changed_tags[0].body = match is_surround {
+        true => {
+            b"\x90OpusOpusHead\x01\x06\0\0\x80\xbb\0\0\0\0\x01\x04\x02\0\x04\x01\x02\x03\x05"[..]
+                .into()
+        }
+        false => b"\x90OpusOpusHead\x01\x02\0\0\x80\xbb\0\0\0\0\0"[..].into(),
+    };
+    [transmux_tags(tags), transmux_tags(changed_tags)].concat()
+}
+
+#[test]
+fn file_refuses_opus_packets_of_another_channel_mapping() {
+    let write_change =
+        |is_surround| write_file(&split_into_parts(&transmux_opus_change(is_surround)));
+    let [
+        (stereo_file, stereo_result),
+        (surround_file, surround_result),
+    ] = [false, true].map(write_change);
+    assert_eq!(stereo_result, Ok(()));
+    let error = surround_result.unwrap_err();
+    assert!(
+        error.contains("from opus to opus with 6 channels"),
+        "{error}"
+    );
+    let frame_count = decode_frames(&surround_file).audio.len();
+    assert_eq!(decode_frames(&stereo_file).audio.len(), 2 * frame_count);
 }

@@ -196,6 +196,19 @@ fn a_track_keeps_every_frame_while_the_main_track_pauses() {
     );
 }
 
+#[test]
+fn a_track_keeps_the_frames_after_the_end_of_the_main_track() {
+    let expected = decode_frames(&encode_clip("-s 80x46")).video;
+    for main_options in ["-bf 0", "-t 1", "-vf trim=0:1"] {
+        let mut tags = create_multitrack(&["-s 80x46"]);
+        tags.retain(|tag| tag.body[0] & 0x8f == 0x86);
+        tags.splice(..0, read_tags(&encode_clip(main_options)));
+        tags.sort_by_key(|tag| tag.timestamp_ms);
+        let video = decode_frames(&play_renditions(&transmux_tags(tags), |_| "46p")).video;
+        assert!(video == expected, "{main_options}: {} frames", video.len());
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transcoded_rendition_keeps_every_frame_of_open_groups_of_pictures() {
     let mut server = Server::start_transcoding(vec![36]).await;
