@@ -8,3 +8,5 @@
   second `moov`, and does not play a second track.
 - **Why no fix:** Each conforming form loses the audio in the players that these outputs are for, and a pipe cannot rewrite
   its header at all.
+- **Also considered:** Rewriting a finished file as an unfragmented movie, where ffmpeg does follow the sample entries. The output is
+  documented as fragmented and readable while it grows, and `gust export` already writes that form.

@@ -1,6 +1,16 @@
 /* tslint:disable */
 /* eslint-disable */
 /**
+ * A [`gust_media::clip::ClipSection`] with times in seconds.
+ */
+export interface FileSection {
+    baseSeconds: number;
+    startSeconds: number;
+    endSeconds: number;
+    moov: Uint8Array<ArrayBuffer>;
+}
+
+/**
  * A network command or a playback event.
  */
 export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "renditions"; types: [string, string][] } | { kind: "flush"; reason: string | undefined } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string } | { kind: "raidWithdrawn" };
@@ -24,9 +34,13 @@ export interface VerifiedFile {
      */
     mediaError: string | undefined;
     /**
-     * Its video, as an unfragmented MP4 file.
+     * Its video, as an unfragmented MP4 file without a `moov`.
      */
     movie: Uint8Array<ArrayBuffer>;
+    /**
+     * One for each consecutive audio format.
+     */
+    sections: FileSection[];
 }
 
 /**

@@ -10,6 +10,8 @@ export class FilePlayer implements Player {
   readonly #details: Pick<PlayerStatus, "channel" | "title" | "gapCount" | "disclaimer">;
   /** The playback time up to which gaps have been reported, or passed by a seek. */
   #reportedSeconds = 0;
+  /** A browser plays only one audio format of a file, so each section is a source of its own. */
+  #sectionIndex = -1;
 
   constructor(video: HTMLVideoElement, file: VerifiedMovie, handleNotice: (text: string) => void) {
     this.#video = video;
@@ -22,16 +24,23 @@ export class FilePlayer implements Player {
       disclaimer: describeUncheckedClaims(file.isClip),
     };
     if (file.mediaError) return;
-    video.src = URL.createObjectURL(file.movie);
+    video.onended = () => {
+      const next = file.sections[this.#sectionIndex + 1];
+      if (next) this.#loadTime(next.startSeconds, false);
+    };
+    this.#loadTime(0, false);
     video.playbackRate = 1;
-    this.setPaused(false);
   }
 
   updateStatus(): PlayerStatus {
-    const { currentTime, duration, error, paused, readyState, videoWidth } = this.#video;
-    const { gaps, mediaError } = this.#file;
+    const { duration, error, paused, readyState, videoWidth } = this.#video;
+    const { gaps, mediaError, sections } = this.#file;
     if (mediaError)
       return { ...this.#details, state: "error", reason: "unplayable_file", warning: mediaError };
+    const { baseSeconds } = sections[this.#sectionIndex]!;
+    const currentTime = baseSeconds + this.#video.currentTime;
+    const isLastLoaded = duration && this.#sectionIndex === sections.length - 1;
+    const last = isLastLoaded ? baseSeconds + duration : sections.at(-1)!.endSeconds;
     for (const [seconds, gap] of gaps)
       if (seconds > this.#reportedSeconds && seconds <= currentTime)
         this.#handleNotice(describeGap(gap.seconds, gap.reason));
@@ -49,7 +58,7 @@ export class FilePlayer implements Player {
       isPaused: paused,
       hasMedia: readyState > 0,
       isAudioOnly: readyState > 0 && videoWidth === 0,
-      timeline: duration ? { first: 0, current: currentTime, last: duration } : undefined,
+      timeline: { first: 0, current: currentTime, last },
     };
   }
 
@@ -59,8 +68,9 @@ export class FilePlayer implements Player {
     else this.#video.play().catch(() => undefined);
   }
 
-  seekTo(seconds = this.#video.duration || 0): void {
-    this.#video.currentTime = this.#reportedSeconds = seconds;
+  seekTo(seconds = this.updateStatus().timeline?.last ?? 0): void {
+    this.#reportedSeconds = seconds;
+    this.#loadTime(Math.max(seconds, 0), this.#video.paused);
   }
 
   replay(): void {
@@ -69,8 +79,24 @@ export class FilePlayer implements Player {
   }
 
   close(): void {
+    this.#video.onended = null;
     URL.revokeObjectURL(this.#video.src);
     this.#video.removeAttribute("src");
     this.#video.load();
+  }
+
+  /** Moves to `seconds`. A new source stops the element, so `isPaused` is applied to it. */
+  #loadTime(seconds: number, isPaused: boolean): void {
+    const { movie, sections } = this.#file;
+    const index = sections.filter(({ startSeconds }) => startSeconds <= seconds).length - 1;
+    const section = sections[index];
+    if (!section) return;
+    if (index !== this.#sectionIndex) {
+      this.#sectionIndex = index;
+      URL.revokeObjectURL(this.#video.src);
+      this.#video.src = URL.createObjectURL(new Blob([movie, section.moov], { type: movie.type }));
+      this.setPaused(isPaused);
+    }
+    this.#video.currentTime = seconds - section.baseSeconds;
   }
 }

@@ -36,6 +36,40 @@ describeSuite("files", () => {
     }
   });
 
+  testInBothBrowsers("plays and seeks across changes of the audio format", async (fixture) => {
+    const { cluster, player } = fixture;
+    const clips = ["-ac 2", "-ac 6", "-ac 1 -ar 44100"].map((options, index) => ({
+      clipId: index + 1,
+      seconds: 3,
+      options,
+    }));
+    const { link } = await broadcastClips(fixture, clips);
+    await fetchShow(fixture, link);
+    await cluster.runCommand(`gust export show.gust --channel ${link} --output show.mp4`);
+    const waitForClips = (expected: string) =>
+      waitUntil(`the clips ${expected}`, async () => {
+        const { frames } = await player.readRecording();
+        const clipIds = frames.map(({ clipId }) => clipId);
+        return clipIds.filter((id, index) => id !== clipIds[index - 1]).join() === expected;
+      });
+    for (const name of ["show.gust", "show.mp4"]) {
+      await player.page.reload();
+      await openFile(fixture, name);
+      await player.waitForState("file");
+      const playFrom = (seconds?: number) =>
+        player.page.evaluate((seconds) => {
+          const element = Object.assign(document.querySelector("gust-player")!, { muted: true });
+          if (seconds) element.seekTo(seconds);
+          element.play();
+        }, seconds);
+      await playFrom();
+      await waitForClips("1,2,3");
+      await playFrom(4);
+      await waitForClips("1,2,3,2,3");
+      await player.waitForState("file");
+    }
+  });
+
   testPlayer("tells a recording that is not video from a forged one", async (fixture) => {
     const { cluster, player } = fixture;
     await cluster.generateIdentity();

@@ -3,14 +3,14 @@
 use std::io::{BufReader, Cursor, Read};
 
 use gust_log::ChannelId;
-use gust_media::PlayedPart;
-use gust_media::clip::{ClipError, is_mp4, open_recording, verify_clip, write_clip};
+use gust_media::clip::{Clip, ClipError, is_mp4, open_recording, verify_clip, write_clip};
+use gust_media::{Mp4Error, PlayedPart};
 use gust_viewer::GapReason;
 use gust_viewer::fetch::{RecordingContents, RecordingReader, read_claimed_channel};
 use wasm_bindgen::prelude::*;
 
 use crate::media::MediaStream;
-use crate::output::{Gap, VerifiedFile};
+use crate::output::{FileSection, Gap, VerifiedFile};
 use crate::record_store;
 
 /// Verifies `file` against the channel that it names, and the revocations that this browser knows.
@@ -28,16 +28,18 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
     }
     contents.check_trust()?;
     let movie = if is_clip {
-        verify_clip(&mut Cursor::new(&file), channel)?;
-        Ok(file)
+        let clip = verify_clip(&mut Cursor::new(&file), channel)?;
+        split_movie(file, &clip)
     } else {
         let (mut movie, mut scratch) = (Cursor::new(Vec::new()), Cursor::new(Vec::new()));
         match write_clip(&file[..], channel, &mut movie, &mut scratch) {
-            Ok(_) => Ok(movie.into_inner()),
+            Ok(clip) => split_movie(movie.into_inner(), &clip),
             Err(ClipError::Media(error)) => Err(error),
             Err(error) => return Err(error.into()),
         }
     };
+    let media_error = movie.as_ref().err().map(ToString::to_string);
+    let (movie, sections) = movie.unwrap_or_default();
     Ok(serde_wasm_bindgen::to_value(&VerifiedFile {
         channel: channel.to_string(),
         first_sequence: contents
@@ -45,9 +47,26 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
             .map_or(0, |sequences| *sequences.start()),
         is_clip,
         gaps,
-        media_error: movie.as_ref().err().map(ToString::to_string),
-        movie: movie.unwrap_or_default().into(),
+        media_error,
+        movie: movie.into(),
+        sections,
     })?)
+}
+
+/// Returns `file` up to the end of its `mdat`, and the sections of `clip`, which describes it.
+fn split_movie(mut file: Vec<u8>, clip: &Clip) -> Result<(Vec<u8>, Vec<FileSection>), Mp4Error> {
+    file.truncate(clip.media.end as usize);
+    let convert_to_seconds = |time_ms: u32| f64::from(time_ms) / 1000.0;
+    let sections = clip
+        .list_sections()?
+        .into_iter()
+        .map(|section| FileSection {
+            base_seconds: convert_to_seconds(section.base_ms),
+            start_seconds: convert_to_seconds(section.start_ms),
+            end_seconds: convert_to_seconds(section.end_ms),
+            moov: section.moov.into(),
+        });
+    Ok((file, sections.collect()))
 }
 
 /// Returns the recording that `file` is or holds.

@@ -124,7 +124,20 @@ pub struct VerifiedFile {
     pub gaps: Vec<(f64, Gap)>,
     /// Why the signed payload is not video, in which case `movie` is empty.
     pub media_error: Option<String>,
-    /// Its video, as an unfragmented MP4 file.
+    /// Its video, as an unfragmented MP4 file without a `moov`.
     #[tsify(type = "Uint8Array<ArrayBuffer>")]
     pub movie: Bytes,
+    /// One for each consecutive audio format.
+    pub sections: Vec<FileSection>,
+}
+
+/// A [`gust_media::clip::ClipSection`] with times in seconds.
+#[derive(Debug, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct FileSection {
+    pub base_seconds: f64,
+    pub start_seconds: f64,
+    pub end_seconds: f64,
+    #[tsify(type = "Uint8Array<ArrayBuffer>")]
+    pub moov: Bytes,
 }

@@ -5,9 +5,11 @@
 
 mod layout;
 mod movie;
+mod sections;
 
 use std::cell::RefCell;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 
 use gust_log::ChannelId;
 use gust_viewer::fetch::{RecordingContents, RecordingError, RecordingReader};
@@ -16,6 +18,7 @@ use crate::{Mp4Error, PlayedPart};
 pub use layout::EmbeddedRecording;
 use layout::{ClipVersion, FILE_TYPE, Layout, encode_chain_header, encode_large_header};
 use movie::Movie;
+pub use sections::ClipSection;
 
 /// Why a clip cannot be written, or is not authentic.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +40,38 @@ pub enum ClipError {
     Altered(&'static str),
 }
 
+/// A clip whose signatures are valid.
+pub struct Clip {
+    /// What its recording holds.
+    pub contents: RecordingContents,
+    /// The file positions of the body of its `mdat`.
+    pub media: Range<u64>,
+    movie: Movie,
+}
+
+impl Clip {
+    /// Fails if an ordinary player would turn a part of the clip into noise.
+    pub fn check_decodable(&self) -> Result<(), Mp4Error> {
+        match self
+            .movie
+            .tables
+            .iter()
+            .flatten()
+            .any(|table| table.has_undecodable_change)
+        {
+            true => Err(Mp4Error::Unsupported(
+                "the Opus channel layout changes; save the ranges separately",
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns one section for each consecutive audio format, and at least one.
+    pub fn list_sections(&self) -> Result<Vec<ClipSection>, Mp4Error> {
+        self.movie.list_sections(self.media.start)
+    }
+}
+
 /// Returns whether a file that starts with `prefix`, of at least 8 bytes, is an MP4 file.
 pub fn is_mp4(prefix: &[u8]) -> bool {
     prefix.get(4..8) == Some(b"ftyp")
@@ -49,7 +84,7 @@ pub fn write_clip(
     channel: ChannelId,
     output: &mut (impl Write + Seek),
     scratch: &mut (impl Read + Write + Seek),
-) -> Result<RecordingContents, ClipError> {
+) -> Result<Clip, ClipError> {
     output.write_all(FILE_TYPE)?;
     output.write_all(&encode_large_header(b"mdat", 0))?;
     let media_offset = output.stream_position()?;
@@ -73,7 +108,12 @@ pub fn write_clip(
     output.seek(SeekFrom::Start(FILE_TYPE.len() as u64))?;
     output.write_all(&encode_large_header(b"mdat", media_size))?;
     output.flush()?;
-    Ok(contents)
+    let media = media_offset..media_offset + media_size;
+    Ok(Clip {
+        contents,
+        media,
+        movie,
+    })
 }
 
 /// Returns the recording inside `clip`, unverified.
@@ -83,10 +123,7 @@ pub fn open_recording<R: Read + Seek>(mut clip: R) -> Result<EmbeddedRecording<R
 
 /// Verifies that `clip`, apart from its C2PA box, is what [`write_clip`] makes of a recording
 /// of `channel`. The caller must check the trust of the returned contents.
-pub fn verify_clip(
-    clip: &mut (impl Read + Seek),
-    channel: ChannelId,
-) -> Result<RecordingContents, ClipError> {
+pub fn verify_clip(clip: &mut (impl Read + Seek), channel: ChannelId) -> Result<Clip, ClipError> {
     let layout = Layout::read(clip)?;
     // Equal hashes show that the `mdat` holds the media and nothing else, in the same positions.
     let mut expected_media = blake3::Hasher::new();
@@ -95,7 +132,7 @@ pub fn verify_clip(
         split_recording(recording, channel, layout.version, |_, media| {
             expected_media.write_all(media)
         })?;
-    let mut hash_range = |range: &std::ops::Range<u64>| {
+    let mut hash_range = |range: &Range<u64>| {
         clip.seek(SeekFrom::Start(range.start))?;
         let mut hasher = blake3::Hasher::new();
         io::copy(&mut clip.take(range.end - range.start), &mut hasher).map(|_| hasher.finalize())
@@ -110,7 +147,11 @@ pub fn verify_clip(
             "its tracks do not describe the signed media",
         ));
     }
-    Ok(contents)
+    Ok(Clip {
+        contents,
+        media: layout.media,
+        movie,
+    })
 }
 
 /// Calls `handle_piece` with consecutive pieces of `recording`: other bytes, then media. Also returns the

@@ -17,25 +17,27 @@ const MAX_SAMPLE_ENTRY_COUNT: usize = 1024;
 pub(super) struct Movie {
     assembler: FragmentAssembler,
     /// Video and audio.
-    tables: [Option<SampleTable>; 2],
+    pub tables: [Option<SampleTable>; 2],
 }
 
-struct SampleTable {
+pub(super) struct SampleTable {
     /// The first track, whose timescale applies.
-    track: Track,
-    sample_entries: Vec<Bytes>,
-    samples: Vec<SampleRecord>,
-    end_time: u64,
+    pub track: Track,
+    pub sample_entries: Vec<Bytes>,
+    pub samples: Vec<SampleRecord>,
+    pub end_time: u64,
+    /// Players cannot follow one of the changes of its sample entry.
+    pub has_undecodable_change: bool,
 }
 
-struct SampleRecord {
-    offset: u64,
-    size: u32,
-    decode_time: u64,
-    composition_offset: i32,
-    is_sync: bool,
+pub(super) struct SampleRecord {
+    pub offset: u64,
+    pub size: u32,
+    pub decode_time: u64,
+    pub composition_offset: i32,
+    pub is_sync: bool,
     /// Counts from 1.
-    entry_number: u32,
+    pub entry_number: u32,
 }
 
 impl Movie {
@@ -69,13 +71,18 @@ impl Movie {
         self.assembler.restart_at_keyframe();
     }
 
+    pub fn get_duration_ms(&self) -> Result<u32, Mp4Error> {
+        let durations_ms =
+            (self.tables.iter().flatten()).map(|table| table.convert_to_ms(table.end_time));
+        durations_ms
+            .max()
+            .ok_or(Mp4Error::Unsupported("there is no keyframe"))
+    }
+
     /// `media_offset` is the file position of the first payload.
     pub fn encode_moov(&self, media_offset: u64) -> Result<Vec<u8>, Mp4Error> {
         let tables = || self.tables.iter().flatten();
-        let duration_ms = tables()
-            .map(|table| table.convert_to_ms(table.end_time))
-            .max();
-        let duration_ms = duration_ms.ok_or(Mp4Error::Unsupported("there is no keyframe"))?;
+        let duration_ms = self.get_duration_ms()?;
         let (mut output, mut result) = (Vec::new(), Ok(()));
         write_box(&mut output, b"moov", |output| {
             write_movie_header(output, duration_ms);
@@ -88,26 +95,30 @@ impl Movie {
 }
 
 impl SampleTable {
-    fn new(track: &Track) -> Self {
+    pub fn new(track: &Track) -> Self {
         Self {
             track: track.clone(),
             sample_entries: Vec::new(),
             samples: Vec::new(),
             end_time: 0,
+            has_undecodable_change: false,
         }
     }
 
-    fn push_run(&mut self, fragment: &Fragment, run: &Run, source: &Track) -> Result<(), Mp4Error> {
-        let entry_index = self
-            .sample_entries
-            .iter()
-            .position(|entry| *entry == source.sample_entry);
-        let entry_index = entry_index.unwrap_or_else(|| {
-            self.sample_entries.push(source.sample_entry.clone());
+    /// Returns the number of `entry`, which is added unless the table has it.
+    pub fn add_entry(&mut self, entry: &Bytes) -> u32 {
+        let index = self.sample_entries.iter().position(|known| known == entry);
+        1 + index.unwrap_or_else(|| {
+            self.sample_entries.push(entry.clone());
             self.sample_entries.len() - 1
-        });
+        }) as u32
+    }
+
+    fn push_run(&mut self, fragment: &Fragment, run: &Run, source: &Track) -> Result<(), Mp4Error> {
+        let entry_number = self.add_entry(&source.sample_entry);
+        self.has_undecodable_change |= !self.track.codec.can_decode(&source.codec);
         if discriminant(&source.codec) != discriminant(&self.track.codec)
-            || entry_index == MAX_SAMPLE_ENTRY_COUNT
+            || self.sample_entries.len() > MAX_SAMPLE_ENTRY_COUNT
         {
             return Err(Mp4Error::Unsupported(
                 "the codec changes; save the ranges separately",
@@ -122,7 +133,7 @@ impl SampleTable {
                 decode_time: self.track.convert_time(time, source).max(earliest_time),
                 composition_offset: sample.composition_offset,
                 is_sync: sample.is_sync,
-                entry_number: entry_index as u32 + 1,
+                entry_number,
             });
             time = time.saturating_add(sample.duration.into());
         }
@@ -131,7 +142,7 @@ impl SampleTable {
         Ok(())
     }
 
-    fn convert_to_ms(&self, time: u64) -> u32 {
+    pub fn convert_to_ms(&self, time: u64) -> u32 {
         (time.saturating_mul(1000) / u64::from(self.track.timescale))
             .try_into()
             .unwrap_or(u32::MAX)

@@ -7,9 +7,11 @@ use gust_log::{
     BroadcastId, ChannelId, ChannelVerifier, LogWriter, Part, PartDraft, PartFlags, Payload,
 };
 use gust_media::clip::{ClipError, verify_clip, write_clip};
+use gust_media::transmux::MediaChunk;
 use gust_media::{OutputAssembler, PlayedPart};
 use gust_viewer::fetch::RecordingWriter;
 
+use crate::codecs::transmux_opus_change;
 use crate::support::*;
 
 fn get_channel() -> ChannelId {
@@ -19,10 +21,14 @@ fn get_channel() -> ChannelId {
 /// Signs the default clip, one chunk per sequence. A second broadcast starts between two keyframes,
 /// after skipped sequences. Also returns the hashes of the frames.
 fn sign_interrupted_show(is_linked: bool) -> (Vec<Part>, Vec<String>) {
-    let (clip, key) = (
-        encode_clip(""),
-        create_session_key(&derive_key("channel", 0), 1, 0..=1000),
-    );
+    let clip = encode_clip("");
+    let chunks = transmux_tags(read_tags(&clip));
+    assert!(!chunks[2].is_keyframe);
+    (sign_chunks(chunks, is_linked), decode_frames(&clip).video)
+}
+
+fn sign_chunks(chunks: Vec<MediaChunk>, is_linked: bool) -> Vec<Part> {
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=1000);
     let start_broadcast = |first_sequence, link| {
         LogWriter::new(
             BroadcastId {
@@ -33,9 +39,8 @@ fn sign_interrupted_show(is_linked: bool) -> (Vec<Part>, Vec<String>) {
         )
     };
     let (mut writer, mut parts) = (start_broadcast(0, None), Vec::new());
-    for (index, chunk) in transmux_tags(read_tags(&clip)).into_iter().enumerate() {
+    for (index, chunk) in chunks.into_iter().enumerate() {
         if index == 2 {
-            assert!(!chunk.is_keyframe);
             writer = start_broadcast(100, writer.head().filter(|_| is_linked));
         }
         for part in split_into_parts(std::slice::from_ref(&chunk)) {
@@ -52,7 +57,7 @@ fn sign_interrupted_show(is_linked: bool) -> (Vec<Part>, Vec<String>) {
             parts.push(writer.append_part(&key, draft).unwrap());
         }
     }
-    (parts, decode_frames(&clip).video)
+    parts
 }
 
 fn export_clip(parts: &[Part]) -> Vec<u8> {
@@ -107,5 +112,15 @@ fn clip_with_a_further_box_of_the_c2pa_type_is_rejected() {
         let altered = [&clip[..], b"\0\0\0\x25uuid", &c2pa_type, &[0; 4], purpose].concat();
         let result = verify_clip(&mut Cursor::new(altered), get_channel());
         assert!(matches!(result, Err(ClipError::Altered(_))));
+    }
+}
+
+#[test]
+fn clip_with_another_opus_mapping_verifies_but_is_not_decodable_as_a_whole() {
+    for is_surround in [false, true] {
+        let file = export_clip(&sign_chunks(transmux_opus_change(is_surround), true));
+        let clip = verify_clip(&mut Cursor::new(file), get_channel()).unwrap();
+        assert_eq!(clip.check_decodable().is_err(), is_surround);
+        assert_eq!(clip.list_sections().unwrap().len(), 2);
     }
 }

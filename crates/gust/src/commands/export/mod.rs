@@ -60,12 +60,13 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
             BufReader::new((&recording).take(max_length)),
             create_scratch()?,
         );
-        let contents = clip::write_clip(input, channel, &mut unsigned, &mut create_scratch()?)
+        let clip = clip::write_clip(input, channel, &mut unsigned, &mut create_scratch()?)
             .map_err(|error| match error {
                 ClipError::Media(_) => error.into(),
                 error => classify_error(error),
             })?;
-        Ok((unsigned, contents))
+        clip.check_decodable().map_err(ClipError::Media)?;
+        Ok((unsigned, clip.contents))
     };
     let (mut unsigned, mut contents) = write_clip(u64::MAX)?;
     // A clip is verified as a whole, so one segment without a vouch would invalidate all of it.
@@ -104,7 +105,9 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
 /// and a note about its exporter.
 pub fn open_clip(path: &Path, channel: ChannelId) -> anyhow::Result<(impl Read + use<>, String)> {
     let mut file = File::open(path)?;
-    let contents = clip::verify_clip(&mut file, channel).map_err(classify_error)?;
+    let contents = clip::verify_clip(&mut file, channel)
+        .map_err(classify_error)?
+        .contents;
     file.rewind()?;
     let note = match credentials::check_credentials(&mut file, &contents)? {
         Some(exporter) => format!("the C2PA content credentials are valid: {exporter}"),
