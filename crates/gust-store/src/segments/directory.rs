@@ -105,6 +105,19 @@ impl Directory {
         }
     }
 
+    /// Fails if the device or the permissions refuse a read of segment file `file`.
+    pub fn check_readable(&self, file: u32) -> io::Result<()> {
+        match File::open(self.get_segment_path(file)).and_then(|file| file.read_at(&mut [0], 0)) {
+            Err(error)
+                if error.kind() == ErrorKind::PermissionDenied
+                    || error.raw_os_error() == Some(EIO) =>
+            {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn read_segment(
         &self,
         location: Location,

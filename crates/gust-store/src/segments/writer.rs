@@ -310,7 +310,7 @@ impl Writer {
         options: WriteOptions,
     ) -> io::Result<()> {
         self.close_long_file();
-        self.close_deleted_file();
+        self.close_unreadable_file();
         let is_evictable = options.class.is_evictable();
         let offset = self.active_files[usize::from(is_evictable)]
             .as_ref()
@@ -356,7 +356,7 @@ impl Writer {
         clock_seconds: u64,
     ) -> io::Result<()> {
         let bytes = format::encode_statement(statement, clock_seconds)?;
-        self.close_deleted_file();
+        self.close_unreadable_file();
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Required,
@@ -379,7 +379,7 @@ impl Writer {
     ) -> io::Result<()> {
         let bytes = shard_file::encode_record(shard, clock_seconds)?;
         self.close_long_file();
-        self.close_deleted_file();
+        self.close_unreadable_file();
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Supplementary,
@@ -402,11 +402,12 @@ impl Writer {
         }
     }
 
-    /// A record that is appended to a deleted file can never be read.
-    fn close_deleted_file(&mut self) {
+    /// A record that is appended to a deleted or unreadable file can never be read.
+    fn close_unreadable_file(&mut self) {
         let directory = &self.directory;
         if self.iter_active().any(|active| {
             is_deleted(&directory.get_segment_path(active.number))
+                || directory.check_readable(active.number).is_err()
                 || active.statements.is_some()
                     && is_deleted(&directory.get_statements_path(active.number))
                 || active.shards.is_some() && is_deleted(&directory.get_shards_path(active.number))
@@ -519,6 +520,10 @@ impl Writer {
         // An index can outlive a segment file that was deleted by hand.
         directory.remove_files(number)?;
         let file = directory.create_file(&directory.get_segment_path(number))?;
+        // Repair would replace each unreadable record with another, until the quota is used up.
+        if let Err(error) = directory.check_readable(number) {
+            return directory.remove_files(number).and(Err(error));
+        }
         self.next_file_number += 1;
         let mut active = ActiveFile {
             number,

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Part, Statement};
-use gust_store::{FileSystem, SegmentStore, SegmentStoreError, StoreOptions, WritableFile};
+use gust_store::{
+    FileSystem, OsFileSystem, SegmentStore, SegmentStoreError, StoreOptions, WritableFile,
+};
 use gust_swarm::archive::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, WriteClass, WriteOptions,
 };
@@ -830,4 +833,50 @@ fn shards_use_all_free_space_and_never_cause_a_refused_save() {
     let expected_count = count_saves(&[]);
     assert!(expected_count < segments.len());
     assert_eq!(count_saves(&shards), expected_count);
+}
+
+/// While its flag is set, it creates links to a file whose first byte fails with EIO.
+#[derive(Debug)]
+struct UnreadableDisk(AtomicBool);
+
+impl FileSystem for UnreadableDisk {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+        let file = OsFileSystem.create_file(path)?;
+        if self.0.load(Ordering::SeqCst) {
+            make_unreadable(path);
+        }
+        Ok(file)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        OsFileSystem.remove_file(path)
+    }
+
+    fn sync_path(&self, path: &Path) -> io::Result<()> {
+        OsFileSystem.sync_path(path)
+    }
+}
+
+fn make_unreadable(path: &Path) {
+    fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "needs procfs")]
+fn disk_that_fails_every_read_takes_no_record_until_it_recovers() {
+    let (directory, segments) = (TempDir::new().unwrap(), create_segments(2));
+    let disk = Arc::new(UnreadableDisk(false.into()));
+    let options = StoreOptions {
+        file_system: disk.clone(),
+        ..StoreOptions::new(u64::MAX)
+    };
+    let store = TestStore::open_with(directory.path(), options);
+    store.write_segment(&segments[0], 5).unwrap();
+    disk.0.store(true, Ordering::SeqCst);
+    make_unreadable(&directory.path().join(FIRST_FILE));
+    assert_eq!(store.write_segment(&segments[1], 5), Err(DiskError::Io));
+    disk.0.store(false, Ordering::SeqCst);
+    let location = store.write_segment(&segments[1], 5).unwrap();
+    assert_eq!(store.read_segment(location).as_ref(), Ok(&segments[1]));
 }
