@@ -47,6 +47,7 @@ pub struct LimitsConfig {
     /// Cap on stored segments, in megabytes.
     pub disk_mb: NonZeroU32,
     /// Cap on memory, in megabytes. The default follows the bandwidth and the system's limits.
+    #[serde(deserialize_with = "deserialize_memory_mb")]
     pub memory_mb: Option<NonZeroU32>,
     /// Cap on live parts in memory, in megabytes. The default follows `memory_mb`.
     pub cache_mb: Option<NonZeroU32>,
@@ -125,6 +126,19 @@ impl Default for LimitsConfig {
     }
 }
 
+fn deserialize_memory_mb<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<NonZeroU32>, D::Error> {
+    /// Below this, a quarter of the memory no longer holds the largest segment.
+    const MIN_MEMORY_MB: u32 = 128;
+    match u32::deserialize(deserializer)? {
+        memory_mb @ ..MIN_MEMORY_MB => Err(serde::de::Error::custom(format!(
+            "limits.memory_mb is {memory_mb}, but a relay needs at least {MIN_MEMORY_MB}"
+        ))),
+        memory_mb => Ok(NonZeroU32::new(memory_mb)),
+    }
+}
+
 impl TomlFile for RelayConfig {
     const FORMAT: &'static str = "gust-relay-config";
 }
@@ -152,5 +166,29 @@ impl RelayConfig {
             *path = config_path.with_file_name("").join(&path);
         }
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_limit_below_the_minimum_is_refused() {
+        let parse_limit = |memory_mb: u32| {
+            let text = include_str!("template.toml");
+            RelayConfig::parse_text(
+                &text.replace("#memory_mb = 512", &format!("memory_mb = {memory_mb}")),
+            )
+        };
+        assert_eq!(
+            parse_limit(128).unwrap().limits.memory_mb,
+            NonZeroU32::new(128)
+        );
+        let error = parse_limit(127).unwrap_err().to_string();
+        assert!(
+            error.contains("memory_mb is 127, but a relay needs at least 128"),
+            "{error}"
+        );
     }
 }
