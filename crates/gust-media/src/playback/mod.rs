@@ -137,6 +137,8 @@ impl Fragment {
 pub struct FragmentAssembler {
     init: Option<Arc<InitSegment>>,
     has_new_init: bool,
+    /// The latest init since the last keyframe. A keyframe that only some renditions have carries none.
+    pending_init: Option<Bytes>,
     /// False until a keyframe part arrives, at the start and after a gap.
     is_synchronized: bool,
     /// The presentation time of the first sync picture since then.
@@ -191,7 +193,10 @@ impl FragmentAssembler {
         }
         self.is_discontinuity_pending |= part.is_discontinuity;
         if part.is_keyframe && (!part.payload.is_empty() || part.init.is_some()) {
-            self.start_keyframe(part.init)?;
+            let init = part.init.or(self.pending_init.take());
+            self.start_keyframe(init)?;
+        } else if part.init.is_some() {
+            self.pending_init = part.init;
         }
         let Some(init) = self.init.clone().filter(|_| self.is_synchronized) else {
             return Ok(Vec::new());

@@ -132,6 +132,15 @@ fn output_that_starts_between_keyframes_begins_with_the_init() {
 }
 
 #[test]
+fn keyframe_without_an_init_uses_that_of_an_earlier_part() {
+    let mut parts = split_into_parts(&transmux_tags(read_tags(&encode_clip(""))));
+    let index = 1 + parts[1..].iter().position(|part| part.is_keyframe).unwrap();
+    let expected = write_parts(&mut OutputAssembler::default(), &parts[index..]);
+    parts[index - 1].init = parts[index].init.take();
+    assert!(write_parts(&mut OutputAssembler::default(), &parts[index - 1..]) == expected);
+}
+
+#[test]
 fn an_encoder_restart_with_later_timestamps_leaves_no_hole() {
     let clips = ["-t 1", "-t 1 -output_ts_offset 100"].map(encode_clip);
     let chunks = clips.map(|clip| transmux_tags(read_tags(&clip))).concat();
