@@ -8,6 +8,8 @@ use std::path::Path;
 use gust_log::PROOF_FILE_MAGIC;
 use gust_viewer::fetch::RECORDING_MAGIC;
 
+use crate::commands::network::is_ledger_line;
+
 /// Key files take under 1 KB, so no more is read of a file.
 const MAX_KEY_FILE_LENGTH: u64 = 16 * 1024;
 
@@ -59,7 +61,17 @@ fn describe_protected_file(path: &Path, kind: OutputKind) -> Option<&'static str
         (kind != OutputKind::Clip).then_some("a signed clip")
     } else if (text.parse::<toml::Table>()).is_ok_and(|table| table.contains_key("secret_key")) {
         Some("a private key")
+    } else if text.lines().any(is_format_line) {
+        Some("a network file, configuration, certificate or record")
     } else {
-        (text.starts_with("format = \"gust-")).then_some("a network file, certificate or record")
+        (text.lines().next().is_some_and(is_ledger_line)).then_some("an authority's ledger")
     }
+}
+
+/// The lines are parsed singly, since the file may be longer than the prefix that was read.
+fn is_format_line(line: &str) -> bool {
+    line.parse::<toml::Table>().is_ok_and(|table| {
+        let format = table.get("format").and_then(toml::Value::as_str);
+        format.is_some_and(|format| format.trim().to_lowercase().starts_with("gust-"))
+    })
 }

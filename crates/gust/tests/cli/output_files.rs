@@ -40,12 +40,17 @@ fn payload_replaces_neither_a_recording_nor_a_network_file() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
     std::os::unix::fs::symlink("show.gust", directory.join("link")).unwrap();
-    fs::write(
-        directory.join("network.toml"),
-        "format = \"gust-network\"\n",
-    )
-    .unwrap();
-    for output in ["show.gust", "link", "network.toml"] {
+    for (name, text) in [
+        ("network.toml", "format = \"gust-network\"\n"),
+        (
+            "relay.toml",
+            "\u{feff}# Edited.\r\nformat='Gust-Relay-Config'\r\n",
+        ),
+        ("ledger", "{\"version\":1,\"time_ms\":1,\"action\":{}}\n"),
+    ] {
+        fs::write(directory.join(name), text).unwrap();
+    }
+    for output in ["show.gust", "link", "network.toml", "relay.toml", "ledger"] {
         let mut command = create_verify_command(directory, output);
         let expected = fs::read(directory.join(output)).unwrap();
         assert_failure(command.output().unwrap(), 1, "choose another path");

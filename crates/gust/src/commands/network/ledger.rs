@@ -67,6 +67,12 @@ struct Entry<A> {
     action: A,
 }
 
+/// Returns whether `line` is an entry of a ledger.
+pub fn is_ledger_line(line: &str) -> bool {
+    serde_json::from_str::<Entry<serde::de::IgnoredAny>>(line.trim_start_matches('\u{feff}'))
+        .is_ok()
+}
+
 /// What is in force after a ledger's entries. Times are in Unix milliseconds.
 #[derive(Default)]
 pub struct Ledger {

@@ -15,6 +15,7 @@ use clap::{Args, Subcommand};
 use gust_net::files::{Overwrite, TomlFile, write_atomically};
 use gust_wire::{Admission, Contact, Network, PlayerAddress, Seed};
 
+pub use self::ledger::is_ledger_line;
 use crate::authority::Authority;
 use crate::options::{NetworkOption, get_unix_ms};
 use authority_options::{AUTHORITY_FILE_NAME, AuthorityOptions, derive_ledger_path};
