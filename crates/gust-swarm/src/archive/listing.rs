@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use gust_log::ChannelId;
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, LISTING_WATCH_DURATION, Listing, MAX_LISTING_LENGTH,
-    MAX_LISTING_STATEMENT_BYTES, SegmentId,
+    MAX_LISTING_POINTERS, MAX_LISTING_STATEMENT_BYTES, SegmentId,
 };
 
 use super::environment::Environment;
@@ -108,6 +108,8 @@ fn create_listing(
         save_ages_seconds: None,
         started_at_sequence: None,
     };
+    (listing.pointers).extend(control.records().list_former_holders(channel));
+    listing.pointers.truncate(MAX_LISTING_POINTERS);
     if environment.placement.is_blocked(control, channel) {
         return listing;
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gust_log::{
-    AttributeValue, ChannelId, ControlRecord, NetworkAttribute, OriginKey, PublicKey, RecordKey,
-    RecordKind, TierShape,
+    Advertisement, AttributeValue, ChannelId, ControlRecord, NetworkAttribute, OriginKey,
+    PublicKey, RecordKey, RecordKind, SEARCHED_RANK_COUNT, TierShape,
 };
 use gust_wire::{Admission, Digest, Network};
 
@@ -20,6 +20,8 @@ pub(super) const MAX_UNGRANTED_CHANNEL_COUNT: usize = 65_536;
 pub struct RecordSet {
     pub(super) tree: RecordTree,
     roster: Arc<Roster>,
+    /// The roster of the previous run, if its authority has been replaced since.
+    former_roster: Arc<Roster>,
     /// Relays that have a deny-list entry, lifted ones included.
     listed_relays: BTreeSet<PublicKey>,
     /// The channels whose grant has gone with its authority. Their records stay in force, but out
@@ -36,10 +38,14 @@ pub struct RecordSet {
 impl RecordSet {
     /// Collects the records on a relay's disk that are valid on `network` as it is now configured.
     pub fn from_stored(mut records: Vec<ControlRecord>, network: &Network) -> Self {
-        let mut former_channels = Vec::new();
+        let (mut former_channels, mut former_roster) = (Vec::new(), Roster::default());
         for record in records.extract_if(.., |record| !is_valid_on(record, network)) {
-            if let (ControlRecord::Grant(grant), Admission::Granted) = (record, network.admission) {
-                former_channels.push(grant.channel);
+            match (record, network.admission) {
+                (ControlRecord::Grant(grant), Admission::Granted) => {
+                    former_channels.push(grant.channel)
+                }
+                (ControlRecord::Advertisement(relay), _) => former_roster.insert(relay),
+                _ => {}
             }
         }
         // A grant precedes the records that need it.
@@ -57,7 +63,28 @@ impl RecordSet {
                 set.ungranted.entry(channel.into()).or_default();
             }
         }
+        if !set
+            .iter()
+            .any(|record| matches!(record, ControlRecord::Advertisement(_)))
+        {
+            set.former_roster = former_roster.into();
+        }
         set
+    }
+
+    /// Returns the relays on which `channel` could save under the replaced authority, and that have neither
+    /// joined the new one nor been denied by it. A publisher with the old network file still uses them.
+    pub fn list_former_holders(&self, channel: ChannelId) -> Vec<Advertisement> {
+        let mut relays = self
+            .former_roster
+            .storage_order(channel, SEARCHED_RANK_COUNT);
+        relays.retain(|relay| {
+            self.get_register(relay.id(), RecordKind::Advertisement)
+                .is_none()
+                && !self.is_denied(relay.id())
+                && !relay.certificate.is_expired(self.expiry_time_ms)
+        });
+        relays
     }
 
     /// Stores a record that the caller has verified, and returns whether it improved the set.

@@ -111,7 +111,8 @@ pub struct Listing {
     pub previous_sequence: Option<u64>,
     /// The range holds more segments, all with higher sequences than those listed.
     pub is_truncated: bool,
-    /// Other relays that recently announced segments in the range.
+    /// Other relays that recently announced segments in the range, and then the first ranks under a
+    /// replaced authority that have yet to join the new one.
     pub pointers: Vec<Advertisement>,
     /// By the relay's wall clock, lower sequences are past retention.
     pub retained_from_sequence: u64,

@@ -1,11 +1,13 @@
 //! What the relays of a search have answered so far, taken together.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use gust_log::{Advertisement, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
+use gust_log::{Advertisement, HOME_COUNT, PublicKey, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{Instant, Listing, Now, SegmentId, StorageOrder};
 
 use super::holder::{Holder, Origin, RESPONSE_TIMEOUT};
+use crate::fetch::types::FetchConfig;
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 pub(super) const WIDE_SEARCH_DEPTH: usize = 20;
@@ -14,6 +16,7 @@ pub(super) const WIDE_SEARCH_DEPTH: usize = 20;
 pub struct Answers<'a> {
     holders: &'a [Holder],
     order: &'a StorageOrder,
+    authorities: &'a [PublicKey],
     is_single_disk: bool,
 }
 
@@ -21,12 +24,13 @@ impl<'a> Answers<'a> {
     pub(super) fn new(
         holders: &'a [Holder],
         order: &'a StorageOrder,
-        is_single_disk: bool,
+        config: &'a FetchConfig,
     ) -> Self {
         Self {
             holders,
             order,
-            is_single_disk,
+            authorities: &config.authorities,
+            is_single_disk: config.is_single_disk(),
         }
     }
 
@@ -235,14 +239,36 @@ impl<'a> Answers<'a> {
                 || listing.started_at_sequence <= Some(*sequences.start())
         };
         let relays = self.order.iter().take(WIDE_SEARCH_DEPTH);
-        Vec::from_iter(relays.filter_map(|relay| {
+        let current = relays.filter_map(|relay| {
             let holder = self.find_holder(relay);
             match holder.and_then(|holder| holder.find_full_answer(sequences, &is_needed)) {
                 Some(listing) if shows_absence(listing) => None,
                 None if holder.is_some_and(Holder::is_banned) => None,
                 answer => Some((relay, answer.is_none())),
             }
-        }))
+        });
+        Vec::from_iter(current.chain(self.iter_former_holders().map(|relay| (relay, true))))
+    }
+
+    /// Returns the relays of a replaced authority that over a third of the listings point to. Nothing that
+    /// the client trusts certifies them, so a few colluders must not be able to invent them.
+    fn iter_former_holders(self) -> impl Iterator<Item = &'a Advertisement> {
+        let listings = self.holders.iter().flat_map(|holder| &holder.listing);
+        let mut sources = BTreeMap::new();
+        for (index, listing) in listings.clone().enumerate() {
+            for relay in &listing.pointers {
+                if !self.authorities.contains(&relay.certificate.authority) {
+                    let key = (relay.id(), relay.domain(), &relay.address);
+                    let (_, indices) = sources.entry(key).or_insert((relay, BTreeSet::new()));
+                    indices.insert(index);
+                }
+            }
+        }
+        let listing_count = listings.count();
+        (sources.into_values())
+            .filter(move |(_, indices)| 3 * indices.len() > listing_count)
+            .map(|(relay, _)| relay)
+            .filter(move |former| self.order.iter().all(|relay| relay.id() != former.id()))
     }
 
     /// Returns false if two homes are silent, and at most one other was running at `sequence`. Those three

@@ -96,7 +96,7 @@ impl Search {
     }
 
     pub fn answers(&self) -> Answers<'_> {
-        Answers::new(&self.holders, &self.order, self.config.is_single_disk())
+        Answers::new(&self.holders, &self.order, &self.config)
     }
 
     pub fn control(&self) -> &ChannelControl {
@@ -572,7 +572,13 @@ impl Search {
         holders
             .filter(|holder| self.is_wide && holder.origin != Origin::Pointer)
             .flat_map(|holder| &mut holder.listing)
-            .flat_map(|listing| listing.pointers.drain(..))
+            .flat_map(|listing| {
+                listing.pointers.extract_if(.., |relay| {
+                    self.config
+                        .authorities
+                        .contains(&relay.certificate.authority)
+                })
+            })
             .filter(|relay| relay.verify(&self.config.authorities).is_ok())
             .collect()
     }

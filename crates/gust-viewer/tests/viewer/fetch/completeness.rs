@@ -582,3 +582,21 @@ fn bootstrap_relays_that_still_have_the_old_authority_may_hold_a_show() {
         assert_output(&relays, create_bounds(0, 12), expected);
     }
 }
+
+#[test]
+fn former_holders_of_a_replaced_authority_may_hide_a_show_unless_few_relays_name_them() {
+    let parts = sign_broadcast(&[], 1, 0, 3, true);
+    let former = [100, 101, 102].map(|index| {
+        gust_log::fixtures::create_relay(&derive_key("leaked", 0), index, &format!("d{index}"), 100)
+            .1
+    });
+    for (source_count, expected) in [(5, Some(&parts[..])), (20, None)] {
+        let mut relays = store_on_homes(&parts, 0);
+        relays[0].statements = sign_identity_vouches(&parts);
+        for relay in &mut relays[..source_count] {
+            relay.pointers = former.to_vec();
+        }
+        assert_output(&relays, LAST_SHOW, expected);
+        assert_output(&relays, create_bounds(0, 2), Some(&parts));
+    }
+}
