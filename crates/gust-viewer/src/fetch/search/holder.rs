@@ -19,6 +19,8 @@ const MAX_TOTAL_DELAY: Duration = Duration::from_secs(8);
 const PAGE_LENGTH: u64 = MAX_LISTING_LENGTH as u64 / 4;
 /// Claims of one relay for one sequence that count. An honest relay stores at most 12 per key.
 const MAX_CLAIMS_PER_SEQUENCE: usize = 48;
+/// A relay holds little more than two hours of a channel.
+const MAX_EXPIRED_CODED_COUNT: usize = 8192;
 
 #[derive(Debug)]
 pub struct Holder {
@@ -70,6 +72,9 @@ pub struct Holder {
     first_retained_sequence: u64,
     /// The claimed sequences that the relay would have to rebuild from shards.
     coded_sequences: BTreeSet<u64>,
+    /// The coded segments past retention that it has listed. Downtime prolongs a relay's retention, so they
+    /// are claims only once enough relays have a shard.
+    pub(super) expired_coded: BTreeSet<SegmentId>,
     /// The lowest needed sequence that no listing has covered.
     first_unlisted_sequence: u64,
 }
@@ -176,6 +181,7 @@ impl Holder {
             refused: BTreeSet::new(),
             first_retained_sequence: 0,
             coded_sequences: BTreeSet::new(),
+            expired_coded: BTreeSet::new(),
             first_unlisted_sequence: 0,
         }
     }
@@ -267,6 +273,13 @@ impl Holder {
             self.final_listing = None;
         }
         self.refused.retain(|id| id.sequence >= *remaining.start());
+        while self
+            .expired_coded
+            .first()
+            .is_some_and(|id| id.sequence < *remaining.start())
+        {
+            self.expired_coded.pop_first();
+        }
         self.claims
             .drain(..self.find_claim_index(*remaining.start()));
         self.coded_sequences
@@ -333,6 +346,14 @@ impl Holder {
             self.first_unlisted_sequence = last_listed + 1;
         }
         (self.refused).retain(|id| !(first_sequence..=last_listed).contains(&id.sequence));
+        let is_expired_coded = |id: &mut SegmentId| {
+            id.sequence < listing.retained_from_sequence
+                && listing.coded_sequences.binary_search(&id.sequence).is_ok()
+        };
+        let expired = Vec::from_iter(page.extract_if(.., is_expired_coded));
+        let capacity = MAX_EXPIRED_CODED_COUNT - self.expired_coded.len();
+        self.expired_coded
+            .extend(expired.into_iter().take(capacity));
         page.into_iter().for_each(|id| self.insert_claim(id));
         for sequence in listing.coded_sequences.drain(..) {
             if self.get_claims(sequence).next().is_some() {
@@ -353,6 +374,19 @@ impl Holder {
         if let Err(index) = self.claims.binary_search(&id) {
             self.claims.insert(index, id);
             self.claims.truncate(4 * MAX_LISTING_LENGTH);
+        }
+    }
+
+    /// Turns the expired coded segments that `can_rebuild` into claims.
+    pub(super) fn claim_expired(&mut self, can_rebuild: impl Fn(&SegmentId) -> bool) {
+        for id in Vec::from_iter(self.expired_coded.iter().copied().filter(can_rebuild)) {
+            if self.is_usable()
+                && self.claims.len() < 2 * MAX_LISTING_LENGTH
+                && !self.refused.contains(&id)
+            {
+                self.insert_claim(id);
+                self.coded_sequences.insert(id.sequence);
+            }
         }
     }
 

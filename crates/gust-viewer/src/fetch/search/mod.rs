@@ -5,7 +5,7 @@ mod answers;
 mod holder;
 mod proxy;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ use gust_log::{
     Advertisement, ChannelControl, ControlRecord, HOME_COUNT, Rejection, RelayId, StatementSet,
 };
 use gust_wire::{
-    ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant,
-    LISTING_WATCH_DURATION, MAX_CONTACT_COUNT, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message,
-    Outbox, RetryBudget, SegmentId, SessionMessage, StorageOrder, compute_search_width,
+    ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, DATA_SHARD_COUNT, Input,
+    Instant, LISTING_WATCH_DURATION, MAX_CONTACT_COUNT, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH,
+    Message, Outbox, RetryBudget, SegmentId, SessionMessage, StorageOrder, compute_search_width,
 };
 
 use self::answers::{Answers, WIDE_SEARCH_DEPTH};
@@ -447,6 +447,9 @@ impl Search {
                 }
                 let statements = listing.statements.clone();
                 let is_requested = holder.handle_listing(now, *listing);
+                if !holder.expired_coded.is_empty() {
+                    self.claim_rebuildable();
+                }
                 for statement in statements.iter().filter(|_| is_requested) {
                     statement
                         .delegation()
@@ -476,6 +479,16 @@ impl Search {
         }
         self.has_changed = true;
         Ok(None)
+    }
+
+    fn claim_rebuildable(&mut self) {
+        let mut shard_counts = BTreeMap::<SegmentId, usize>::new();
+        for &id in self.holders.iter().flat_map(|holder| &holder.expired_coded) {
+            *shard_counts.entry(id).or_default() += 1;
+        }
+        for holder in &mut self.holders {
+            holder.claim_expired(|id| shard_counts[id] >= DATA_SHARD_COUNT);
+        }
     }
 
     fn handle_closed(&mut self, now: Instant, outbox: &mut Outbox, index: usize) {

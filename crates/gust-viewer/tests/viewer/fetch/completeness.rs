@@ -600,3 +600,23 @@ fn former_holders_of_a_replaced_authority_may_hide_a_show_unless_few_relays_name
         assert_output(&relays, create_bounds(0, 2), Some(&parts));
     }
 }
+
+#[test]
+fn shards_past_retention_count_only_if_they_can_restore_a_segment() {
+    let parts = sign_broadcast(&[], 1, 0, 6, true);
+    for (holder_count, behaviour, expected) in [
+        (7, Behaviour::FailRebuild, &parts[6..]),
+        (8, Behaviour::Rebuild, &parts[..]),
+    ] {
+        let mut relays = store_on_homes(&parts[6..], 0);
+        for relay in &mut relays[5..][..holder_count] {
+            relay.store_parts(&parts[..6]);
+            relay.behaviour = behaviour;
+        }
+        for relay in &mut relays {
+            relay.retained_from_sequence = FIRST + 3;
+        }
+        assert_output(&relays, LAST_SHOW, Some(expected));
+        assert_output(&relays, create_bounds(0, 5), Some(expected));
+    }
+}

@@ -86,6 +86,7 @@ pub fn create_relays() -> Vec<ModelRelay> {
         downtime_ms: 0..0,
         clock_offset_ms: 0,
         started_at_sequence: 0,
+        retained_from_sequence: 0,
         rebuilding_through_sequence: None,
     };
     ROSTER.iter().cloned().map(create_model).collect()

@@ -43,6 +43,8 @@ pub enum Behaviour {
     Alter,
     /// Holds its segments only as shards.
     Rebuild,
+    /// The same, but too few other shards remain.
+    FailRebuild,
     /// Answers `List` after 2.5 s, with a truncated page of false claims for `page_length` sequences.
     Paginate {
         page_length: u64,
@@ -63,6 +65,7 @@ pub struct ModelRelay {
     pub downtime_ms: std::ops::Range<u64>,
     pub clock_offset_ms: u64,
     pub started_at_sequence: u64,
+    pub retained_from_sequence: u64,
     pub rebuilding_through_sequence: Option<u64>,
 }
 
@@ -190,13 +193,13 @@ impl ModelRelay {
                     coded_sequences: Vec::new(),
                     is_truncated: false,
                     pointers: self.pointers.clone(),
-                    retained_from_sequence: 0,
+                    retained_from_sequence: self.retained_from_sequence,
                     rebuilding_through_sequence: self.rebuilding_through_sequence,
                     save_ages_seconds: None,
                     started_at_sequence: Some(self.started_at_sequence),
                     is_synchronized,
                 };
-                if self.behaviour == Behaviour::Rebuild {
+                if matches!(self.behaviour, Behaviour::Rebuild | Behaviour::FailRebuild) {
                     listing.coded_sequences =
                         listing.segments.iter().map(|id| id.sequence).collect();
                 }
@@ -231,7 +234,7 @@ impl ModelRelay {
             .find(|(id, _)| id.last_hash == last_hash);
         let mut parts = match (self.behaviour, segment) {
             (Behaviour::Withhold, _) => return Vec::new(),
-            (Behaviour::Refuse { .. }, _) | (_, None) => {
+            (Behaviour::Refuse { .. } | Behaviour::FailRebuild, _) | (_, None) => {
                 return vec![ArchiveMessage::NotHeld { request }];
             }
             (_, Some((_, parts))) => parts.clone(),
