@@ -10,7 +10,7 @@ use super::holder::{Holder, Origin, RESPONSE_TIMEOUT};
 use crate::fetch::types::FetchConfig;
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
-pub(super) const WIDE_SEARCH_DEPTH: usize = 20;
+pub(super) const WIDE_SEARCH_DEPTH: usize = gust_log::SEARCHED_RANK_COUNT;
 
 #[derive(Clone, Copy)]
 pub struct Answers<'a> {
