@@ -332,15 +332,30 @@ fn homes_that_block_the_channel_do_not_stop_it() {
 }
 
 #[test]
-fn a_start_with_27_of_30_relays_paused_saves_within_8_s() {
-    let mut encoder = Encoder::start_with(TestNetwork::with_three_survivors(), |_| {});
-    for _ in 0..8 {
-        (encoder.network, encoder.disk) =
-            (TestNetwork::with_three_survivors(), MemoryDisk::default());
-        encoder.parts.clear();
-        encoder.restart_publisher();
-        encoder.stream_for(8);
-        assert!(encoder.publisher.status().saved_through.is_some());
+fn a_start_with_27_of_30_relays_paused_stores_within_8_s_and_saves_only_on_searched_ranks() {
+    for rank_count in [gust_log::SEARCHED_RANK_COUNT, 30] {
+        let create_network = || TestNetwork::with_three_survivors_among(rank_count);
+        let mut encoder = Encoder::start_with(create_network(), |_| {});
+        for _ in 0..8 {
+            (encoder.network, encoder.disk) = (create_network(), MemoryDisk::default());
+            encoder.parts.clear();
+            encoder.events.clear();
+            encoder.input.clear();
+            encoder.restart_publisher();
+            encoder.stream_for(8);
+            let first_sequence = encoder.parts[0].header.position.sequence;
+            let receipts = encoder.events.iter().filter(|event| {
+                matches!(event, PublisherEvent::Receipt(receipt) if receipt.record.last.position.sequence == first_sequence)
+            });
+            assert_eq!(receipts.count(), 3);
+            assert_eq!(
+                encoder.publisher.status().saved_through.is_some(),
+                rank_count < 30
+            );
+        }
+        encoder.network.set_behaviour(0..30, Behaviour::Honest);
+        encoder.stream_for(20);
+        encoder.assert_lossless_finish();
     }
 }
 

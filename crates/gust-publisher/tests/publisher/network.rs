@@ -107,10 +107,16 @@ impl TestNetwork {
     /// Returns 30 bootstrap relays, of which only three in distinct domains answer. They rank as
     /// late as possible.
     pub fn with_three_survivors() -> Self {
+        Self::with_three_survivors_among(30)
+    }
+
+    /// The same, with survivors among the first `rank_count` ranks.
+    pub fn with_three_survivors_among(rank_count: usize) -> Self {
         let mut network = Self::new(30, 3);
         network.bootstrap_count = 30;
+        network.set_behaviour(rank_count..30, Behaviour::Silent);
         let mut domains = BTreeSet::new();
-        for relay in network.relays.iter_mut().rev() {
+        for relay in network.relays[..rank_count].iter_mut().rev() {
             if !domains.insert(relay.advertisement.domain().clone()) {
                 relay.behaviour = Behaviour::Silent;
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{Advertisement, HOME_COUNT};
+use gust_log::{Advertisement, HOME_COUNT, SEARCHED_RANK_COUNT};
 use gust_wire::{ConnectionId, Instant, Outbox, SessionMessage, TokenBucket};
 
 use super::SILENCE_TIMEOUT;
@@ -102,6 +102,11 @@ impl Home {
 
     pub fn is_accepted(&self) -> bool {
         self.accepted_at.is_some()
+    }
+
+    /// Returns whether a fetch asks the relay. A later rank carries the stream, but cannot save it.
+    pub fn is_searched(&self) -> bool {
+        self.rank < SEARCHED_RANK_COUNT
     }
 
     pub fn is_substitute(&self) -> bool {

@@ -15,7 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{Advertisement, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, SessionKey, count_domains};
+use gust_log::{
+    Advertisement, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, SessionKey,
+    count_domains,
+};
 use gust_wire::{ConnectionId, IngestMessage, Instant, Outbox, RetryBudget};
 use smallvec::SmallVec;
 
@@ -33,8 +36,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 const RESUME_DELAY: Duration = Duration::from_millis(100);
 /// Most links, each of which costs one header per part. Only a missing domain gets further ones.
 const MAX_LINK_COUNT: usize = 12;
-/// Full disks move the stream no further along the storage order than a fetch looks.
-const SEARCHED_RANK_COUNT: usize = 20;
 /// Pending dials that count as one home while most homes are out of reach, as most relays then are.
 const PARTITION_DIAL_FACTOR: usize = 3;
 /// A link stays this long after it is no longer needed, to deliver its receipts.

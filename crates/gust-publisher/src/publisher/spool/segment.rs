@@ -1,6 +1,7 @@
 //! The state of one segment in the spool.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
@@ -32,6 +33,8 @@ pub(super) struct Segment {
     pub is_overdue: bool,
     pub is_saved: bool,
     pub receipts: Vec<Receipt>,
+    /// The relays of those receipts that were not [`Home::is_searched`].
+    pub unsearched_holders: Vec<RelayId>,
     /// The vouch that a relay must hold for its receipt to count, once it is signed.
     pub vouch: Option<Statement>,
     pub vouch_holders: Vec<RelayId>,
@@ -63,6 +66,7 @@ impl Segment {
             is_overdue: false,
             is_saved: false,
             receipts: Vec::new(),
+            unsearched_holders: Vec::new(),
             vouch: None,
             vouch_holders: Vec::new(),
             unvouched_receipts: BTreeMap::new(),
@@ -89,8 +93,26 @@ impl Segment {
         self.vouch.clone()
     }
 
+    /// Returns the domain of each receipt that counts toward the save.
+    pub fn iter_domains(&self) -> impl Iterator<Item = &Arc<str>> + Clone {
+        (self.receipts.iter())
+            .filter(|receipt| !self.unsearched_holders.contains(&receipt.record.relay))
+            .map(|receipt| &receipt.domain)
+    }
+
     pub fn has_enough_domains(&self) -> bool {
-        count_domains(self.receipts.iter().map(|receipt| &receipt.domain)) >= SAVED_DOMAIN_COUNT
+        count_domains(self.iter_domains()) >= SAVED_DOMAIN_COUNT
+    }
+
+    /// Drops the receipt of `home` if it has since moved to a searched rank, so that it is asked again.
+    pub fn remove_outdated_receipt(&mut self, home: &Home) {
+        let is_outdated = |relay: &mut RelayId| *relay == home.relay.id() && home.is_searched();
+        for relay in self.unsearched_holders.extract_if(.., is_outdated) {
+            self.receipts
+                .retain(|receipt| receipt.record.relay != relay);
+            self.receipt_times.remove(&relay);
+            self.trusted_count = self.trusted_count.saturating_sub(1);
+        }
     }
 
     /// Their relays are then offered the segment again, which renews their copies.
