@@ -1,6 +1,7 @@
 # A publisher saved on ranks that no fetch asks
 
 - **Found by:** a model that looked for a bound on where a save can be, by reading and then on 36 real relays.
+  A model tester (record) found it too, just after an outage and with every relay up.
 - **Symptom:** a publisher in a partition with three late ranks reported 13 segments as saved. On the other side a default
   fetch returned the previous show with exit 0 and no note, since all 20 ranks that it asks had answered.
 - **Cause:** receipts counted from any of 64 ranks, so the sets that save and the set that shows absence did not intersect.
@@ -8,6 +9,8 @@
   and store the stream.
 - **Rejected:** asking 64 ranks. With 2% of the relays down, three of 64 are silent for 14% of channels, and three of 20 for 0.7%.
 - **Cost:** a publisher that reaches under three domains of those ranks keeps its spool until the partition ends. On a side with
-  half, a third or a tenth of a large network, that is 0.02%, 1.8% or 68% of channels (calculated). 0.5.0 publishers keep the bug.
+  half, a third or a tenth of a large network, that is 0.02%, 1.8% or 68% of channels (calculated).
+  A domain with little weight may have none of those ranks, and then cannot stand in for a large one. 0.5.0 publishers keep the bug.
 - **Test:** `tests/regressions/saves-beyond-searched-ranks.py`, and
   `a_start_with_27_of_30_relays_paused_stores_within_8_s_and_saves_only_on_searched_ranks`, whose predecessor demanded the unsafe save.
+  So did the checker in seed 681, whose deadline for a save now runs while three domains of those ranks are in reach.

@@ -65,6 +65,8 @@ pub struct ChannelInfo {
     pub mbit_s: f64,
     /// The relays through which its forks must meet. Only needed for a leak or an equivocation.
     pub witnesses: Vec<RelayIndex>,
+    /// The relays that a fetch asks, which are the only ones that can save its segments.
+    pub searched_relays: Vec<RelayIndex>,
 }
 
 impl Setup {

@@ -262,12 +262,13 @@ impl Topology {
         access.subtract(&faults.stopped)
     }
 
-    /// Returns when `site` is connected to honest relays with disk space in three domains.
-    pub fn compute_save_quorum(&self, setup: &Setup, site: SiteIndex) -> IntervalSet {
+    /// Returns when the streamer of `channel` is connected to honest, searched relays with disk space in three domains.
+    pub fn compute_save_quorum(&self, setup: &Setup, channel: &crate::ChannelInfo) -> IntervalSet {
         let mut domains = BTreeMap::<&str, IntervalSet>::new();
-        for (index, relay) in self.iter_honest_relays() {
+        let relays = self.iter_honest_relays();
+        for (index, relay) in relays.filter(|(index, _)| channel.searched_relays.contains(index)) {
             let usable = self
-                .compute_reachability(site, index)
+                .compute_reachability(channel.site, index)
                 .subtract(&relay.disk_full);
             domains
                 .entry(&setup.relays[index as usize].domain)

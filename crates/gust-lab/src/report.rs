@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use gust_check::{ChannelInfo, ChannelRank, History, RelayIndex, RelayInfo, Report, Setup, Time};
-use gust_log::{HOME_COUNT, RankKey, compute_storage_order};
+use gust_log::{HOME_COUNT, RankKey, SEARCHED_RANK_COUNT, compute_storage_order};
 
 use crate::actors::{derive_certificate, derive_key};
 use crate::scenario::{convert_milliseconds, convert_seconds};
@@ -29,14 +29,18 @@ pub fn check_run(
         cores: relay.cores,
         start_time: relay.start_time,
     });
+    let rank_keys: Vec<_> = (0..plan.relays.len() as RelayIndex)
+        .map(|index| RankKey::from(derive_certificate(plan, index).content()))
+        .collect();
     let channels = plan.channels.iter().map(|channel| ChannelInfo {
         site: channel.site,
         mbit_s: channel.mbit_s,
         witnesses: if channel.is_contested {
-            list_witnesses(plan, channel.rank)
+            list_first_ranks(plan, &rank_keys, channel.rank, HOME_COUNT)
         } else {
             Vec::new()
         },
+        searched_relays: list_first_ranks(plan, &rank_keys, channel.rank, SEARCHED_RANK_COUNT),
     });
     let setup = Setup {
         name: scenario.name.clone(),
@@ -67,23 +71,24 @@ pub fn check_run(
     gust_check::check_history(&setup, history)
 }
 
-/// Returns the relays that are homes of a channel both at the start and once every relay has joined.
-fn list_witnesses(plan: &Plan, rank: ChannelRank) -> Vec<RelayIndex> {
+/// Returns the relays that have the first `count` ranks of a channel both at the start and
+/// once every relay has joined.
+fn list_first_ranks(
+    plan: &Plan,
+    rank_keys: &[RankKey],
+    rank: ChannelRank,
+    count: usize,
+) -> Vec<RelayIndex> {
     let channel = derive_key(plan, Party::Streamer(rank)).public_key().into();
     let [initial, last] = [0, Time::MAX].map(|time| {
         let started = (0..)
             .zip(&plan.relays)
             .filter(|(_, relay)| relay.start_time <= time);
         let (relays, keys): (Vec<RelayIndex>, Vec<RankKey>) = started
-            .map(|(index, _)| {
-                (
-                    index,
-                    RankKey::from(derive_certificate(plan, index).content()),
-                )
-            })
+            .map(|(index, _)| (index, rank_keys[index as usize]))
             .unzip();
-        let homes = compute_storage_order(channel, &keys, HOME_COUNT);
-        homes
+        let order = compute_storage_order(channel, &keys, count);
+        order
             .into_iter()
             .map(|index| relays[index])
             .collect::<Vec<_>>()

@@ -56,10 +56,6 @@ pub fn check_history(setup: &Setup, history: History) -> Report {
     channels.par_iter_mut().for_each(ChannelLog::build_indices);
 
     let topology = Topology::new(setup, &faults);
-    let save_quorums: Vec<_> = topology
-        .iter_sites()
-        .map(|site| topology.compute_save_quorum(setup, site))
-        .collect();
     let contexts: Vec<_> = channels
         .iter()
         .map(|channel| Context::new(setup, &topology, channel))
@@ -72,7 +68,7 @@ pub fn check_history(setup: &Setup, history: History) -> Report {
         revocation::check_vouches(context, summary);
         storage::check_storage(
             context,
-            &save_quorums[context.streamer_site as usize],
+            &topology.compute_save_quorum(setup, setup.get_channel(context.channel.rank)),
             summary,
         );
         raid::check_raids(context, summary);

@@ -103,7 +103,8 @@ impl Run {
                 ChannelInfo {
                     site: 0,
                     mbit_s: 2.0,
-                    witnesses: vec![0, 1, 2]
+                    witnesses: vec![0, 1, 2],
+                    searched_relays: (0..20).collect()
                 };
                 2
             ],
