@@ -6,6 +6,9 @@
 - **Cause:** Every serial was forced above the highest that the machine had stored.
 - **Fix:** Once the relays have confirmed the time and the floor, a stored serial or floor above the default revocation's floor is
   ignored for the new key. That machine's own revocations still cover it.
+- **Two more, from a model tester of this fix:** The lower serial replaced the stored one, so the file now only rises. And a floor
+  from the files could equal the one in force, or exceed it by one, and so miss the keys issued under it. A floor that is
+  ahead of the clock is now followed by a second, 1,000 higher.
 - **No fix offline:** A clock that was ahead then and one that is behind now leave the same files, and in the second case a
   lower serial would break the order of the keys. The command keeps the order and warns.
 - **Cost:** Naming the later key with `--session-key` does not revoke the one from the fast clock.

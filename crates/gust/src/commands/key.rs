@@ -331,8 +331,11 @@ async fn query_higher_floor(
     let start_ms = now
         .unix_ms
         .saturating_sub((now.instant - start.instant).as_millis() as u64);
-    let clock_floor = Some(start_ms + CLOCK_TOLERANCE_SECONDS * 1000)
-        .filter(|&other| other > floor.saturating_add(FLOOR_MARGIN));
+    let clock_floor = match start_ms + CLOCK_TOLERANCE_SECONDS * 1000 {
+        expected if expected.abs_diff(floor) <= FLOOR_MARGIN => None,
+        // A floor far ahead may have replaced one just below it, and missed the keys issued under that.
+        expected => Some(expected.max(floor.saturating_add(FLOOR_MARGIN))),
+    };
     let options = DriverOptions {
         clock,
         ..DriverOptions::default()
@@ -407,7 +410,8 @@ fn record_floor(channel: ChannelId, floor: u64) {
 }
 
 /// A read-only home directory must not prevent a revocation, so a failure is only logged.
-fn record_serial(channel: ChannelId, file_name: &str, highest_serial: u64) {
+fn record_serial(channel: ChannelId, file_name: &str, serial: u64) {
+    let highest_serial = serial.max(read_serial(channel, file_name));
     let result = get_serial_path(channel, file_name)
         .and_then(|path| Ok(SerialFile { highest_serial }.write_file(&path)?));
     if let Err(error) = result {

@@ -567,9 +567,12 @@ fn a_serial_from_a_fast_clock_does_not_raise_later_online_keys() {
     let serial = run_key_command(&cluster, "first", "delegate --output key");
     let text = fs::read_to_string(directory.join("serial.toml")).unwrap();
     let text = text.replace(&serial.to_string(), &(serial + 7_200_000).to_string());
-    for name in ["serial.toml", "floor.toml"] {
-        fs::write(directory.join(name), &text).unwrap();
-    }
+    fs::write(directory.join("serial.toml"), &text).unwrap();
+    let text = text.replace(
+        &(serial + 7_200_000).to_string(),
+        &(serial + 3_600_000).to_string(),
+    );
+    fs::write(directory.join("floor.toml"), text).unwrap();
     let later_serial = run_key_command(
         &cluster,
         "first",
@@ -578,6 +581,15 @@ fn a_serial_from_a_fast_clock_does_not_raise_later_online_keys() {
     let revoke = format!("revoke {NETWORK}");
     assert!(run_key_command(&cluster, "second", &revoke) > later_serial);
     assert!(run_key_command(&cluster, "first", &revoke) > serial + 7_200_000);
+
+    // Each machine's files now imply nearly the floor that the other signs.
+    run_key_command(&cluster, "second", &revoke);
+    let serial = run_key_command(
+        &cluster,
+        "second",
+        &format!("delegate --output key {NETWORK}"),
+    );
+    assert!(run_key_command(&cluster, "first", &revoke) > serial);
 }
 
 #[test]
