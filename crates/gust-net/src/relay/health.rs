@@ -47,6 +47,10 @@ pub(super) enum Problem {
     )]
     DuplicateKey,
     #[error(
+        "the certificate file is ignored, because the authority has since changed its domain; ask for `gust network certify --domain`"
+    )]
+    CertificateSuperseded,
+    #[error(
         "still downloading segments that it should hold; erase no other relay's disk until it is done"
     )]
     Rebuilding,
@@ -61,7 +65,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Denied,
         Self::Expired,
         Self::CutOff,
@@ -71,6 +75,7 @@ impl Problem {
         Self::StorageFailed,
         Self::StorageLow,
         Self::DuplicateKey,
+        Self::CertificateSuperseded,
         Self::Rebuilding,
         Self::AtCapacity,
         Self::CertificateExpiring,
@@ -89,6 +94,7 @@ impl Problem {
             Self::StorageFailed => "storage_failed",
             Self::StorageLow => "storage_low",
             Self::DuplicateKey => "duplicate_key",
+            Self::CertificateSuperseded => "certificate_superseded",
             Self::Rebuilding => "rebuilding",
             Self::AtCapacity => "at_capacity",
             Self::CertificateExpiring => "certificate_expiring",
@@ -121,6 +127,7 @@ pub(super) struct HealthFacts {
     pub is_serving: bool,
     pub has_neighbour: bool,
     pub has_duplicate_key: bool,
+    pub is_certificate_superseded: bool,
     pub knows_other_relay: bool,
     pub write_error: Option<DiskError>,
     /// Control records cannot be written, or a save hangs.
@@ -153,6 +160,7 @@ impl HealthFacts {
                 self.is_store_blocked || self.write_error == Some(DiskError::Io)
             }
             Problem::DuplicateKey => self.has_duplicate_key,
+            Problem::CertificateSuperseded => self.is_certificate_superseded,
             Problem::Rebuilding => self.missing_segment_count > 0,
             Problem::AtCapacity => {
                 self.is_at_connection_limit

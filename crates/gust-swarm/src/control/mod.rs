@@ -115,6 +115,7 @@ pub struct ControlPlane {
     is_isolated: bool,
     /// The relay's own entry in the deny list, which the data path checks for every message.
     is_denied: bool,
+    is_certificate_superseded: bool,
     /// The last two times at which the set held an entry for this relay with another address.
     displaced_at: [Option<Instant>; 2],
     /// Keys that TLS authenticated on accepted connections.
@@ -152,6 +153,7 @@ impl ControlPlane {
             catch_up: Some(CatchUp::new(now.instant, false)),
             postponed: None,
             is_isolated: false,
+            is_certificate_superseded: false,
             displaced_at: [None; 2],
             authenticated_peers: FxHashMap::default(),
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
@@ -178,6 +180,7 @@ impl ControlPlane {
         self.network.authorities = config.network.authorities;
         self.network.seeds = config.network.seeds;
         self.advertisement = config.advertisement;
+        self.is_certificate_superseded = false;
         (self.overlay).set_bootstrap(&self.advertisement, &config.network.bootstrap);
         self.next_expiry_at = now.instant;
         self.publish_advertisement(now, outbox);
@@ -201,6 +204,11 @@ impl ControlPlane {
     /// Returns whether a relay at another address keeps signing roster entries with this relay's key.
     pub fn has_duplicate_key(&self, now: Instant) -> bool {
         self.displaced_at[0].is_some_and(|instant| now - instant < DUPLICATE_KEY_WINDOW)
+    }
+
+    /// Returns whether the roster's certificate has replaced the configured one.
+    pub fn is_certificate_superseded(&self) -> bool {
+        self.is_certificate_superseded
     }
 
     /// Returns the number of responsive overlay links.
@@ -500,6 +508,7 @@ impl ControlPlane {
             // The file may come from an old backup.
             if held.certificate.supersedes(&content.certificate) {
                 content.certificate = held.certificate.clone();
+                self.is_certificate_superseded = true;
             }
             let fields = self.advertisement.added_fields();
             if content == *held.content() && fields == held.added_fields() {

@@ -152,6 +152,11 @@ impl Relay {
         self.context.control.is_synchronized(now) && !self.context.is_draining
     }
 
+    /// Returns whether the relay ignores its configured certificate for a later one with another domain.
+    pub fn is_certificate_superseded(&self) -> bool {
+        self.context.control.is_certificate_superseded()
+    }
+
     /// Returns whether a relay at another address runs with this relay's key.
     pub fn has_duplicate_key(&self, now: Now) -> bool {
         self.context.control.has_duplicate_key(now.instant)

@@ -46,6 +46,7 @@ impl Snapshot {
             is_serving: relay.is_ready(now),
             has_neighbour: stats.neighbour_count > 0,
             has_duplicate_key: relay.has_duplicate_key(now),
+            is_certificate_superseded: relay.is_certificate_superseded(),
             knows_other_relay: roster.any(|relay| relay.id() != id),
             // Expiry has made room since a failure at a higher usage.
             write_error: (status.write_failure)

@@ -153,6 +153,10 @@ fn a_restored_certificate_does_not_bring_back_a_corrected_domain() {
     let own = network.relays[3].plane.advertisement();
     assert_eq!(&**own.domain(), "corrected");
     for relay in &network.relays {
+        assert_eq!(
+            relay.plane.is_certificate_superseded(),
+            relay.plane.advertisement() == own
+        );
         assert_eq!(relay.plane.records().roster().get(own.id()), Some(own));
     }
 }
