@@ -6,4 +6,4 @@
   one.
 - **Fix:** Each is reported where it is signed.
 - **Cost:** None.
-- **Test:** `every_statement_that_a_restart_sends_is_reported`. The torn case was checked with that seed.
+- **Test:** `every_statement_that_a_restart_sends_is_reported` and `the_vouch_of_a_revoked_torn_segment_is_reported`.

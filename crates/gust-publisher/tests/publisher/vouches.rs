@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use gust_log::Position;
 use gust_publisher::*;
 use gust_wire::{ArchiveMessage, LiveMessage, Message};
 
 use crate::encoder::Encoder;
-use crate::network::get_channel;
+use crate::network::{create_revocation, get_channel};
 use crate::relay::Behaviour;
 
 /// Returns the number of saved segments.
@@ -70,11 +71,19 @@ fn every_statement_that_a_restart_sends_is_reported() {
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..20, Behaviour::Silent);
     encoder.stream_for(4);
+    assert_restart_reports_statements(&mut encoder, Ok(()));
+}
+
+#[track_caller]
+fn assert_restart_reports_statements(
+    encoder: &mut Encoder,
+    expected_result: Result<(), PublishError>,
+) {
     encoder.network.set_behaviour(0..20, Behaviour::Honest);
     encoder.restart_publisher();
     encoder.events.clear();
     encoder.network.sent_messages.clear();
-    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    assert_eq!(encoder.finish_stream(), Some(expected_result));
     let expected =
         Vec::from_iter(
             encoder
@@ -130,4 +139,28 @@ fn backlog_that_every_relay_refuses_is_not_announced() {
     encoder.network.sent_messages.clear();
     encoder.stream_for(10);
     assert!(list_backlog_notices(&encoder.network.sent_messages).is_empty());
+}
+
+#[test]
+fn the_vouch_of_a_revoked_torn_segment_is_reported() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(4);
+    let position = Position::new(encoder.publisher.status().head.unwrap().sequence - 2, 0);
+    let mut parts = encoder.parts.iter().cloned();
+    let part = parts.find(|part| part.header.position == position).unwrap();
+    let last = part.header.link();
+    for request in [
+        DiskRequest::RemoveSegment(position.sequence),
+        DiskRequest::AppendPart(part.clone()),
+    ] {
+        encoder.disk.execute_request(request);
+    }
+    let revocation = create_revocation(part.header.serial() + 1);
+    encoder.network.flood_record(revocation);
+    let expected_result = Err(PublishError::NotSaved { segment_count: 1 });
+    assert_restart_reports_statements(&mut encoder, expected_result);
+    let mut relays = encoder.network.relays.iter();
+    assert!(relays.any(|relay| relay.statements.find_vouch(last, u64::MAX - 1).is_some()));
 }
