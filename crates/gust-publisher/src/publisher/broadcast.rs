@@ -71,7 +71,7 @@ impl Publisher {
         let starts_at = plan.clock.to_instant(plan.first_sequence);
         if now.instant < starts_at {
             self.next_part_at = Some(starts_at);
-        } else if startup.claims.allows_start(now.instant, &self.homes) {
+        } else if startup.allows_start(now.instant, plan.clock, &self.homes, &mut self.output) {
             self.start_broadcast(plan);
         }
     }

@@ -18,6 +18,10 @@ use super::homes::Homes;
 const TURN_DURATION: Duration = Duration::from_secs(2);
 /// Bounds the delay that a home can impose.
 const MAX_INDEX: u8 = 3;
+/// Another encoder's link counts for this long after a home reported it, since it may be reconnecting.
+const RECONNECT_DURATION: Duration = Duration::from_secs(5);
+/// Homes that must report such a link. One alone may lie, or have missed its close.
+const MIN_REPORT_COUNT: usize = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Claims {
@@ -32,6 +36,8 @@ struct Claim {
     /// The highest index that the home has answered. An older claim expires once its encoder has started,
     /// possibly before its first part arrives.
     index: Option<u8>,
+    /// Until then the home counts as linked to another encoder.
+    linked_until: Instant,
 }
 
 impl Claims {
@@ -57,10 +63,31 @@ impl Claims {
         }
     }
 
-    pub fn handle_answer(&mut self, connection: ConnectionId, index: u8) {
+    pub fn handle_answer(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        index: u8,
+        has_other_link: bool,
+    ) {
         if let Some(claim) = self.claims.get_mut(&connection) {
             claim.index = claim.index.max(Some(index));
+            if has_other_link {
+                claim.linked_until = now + RECONNECT_DURATION;
+            }
         }
+    }
+
+    /// Returns whether another encoder is connected to the homes, or `None` if pending answers decide that.
+    pub fn is_other_encoder_connected(&self, now: Instant, homes: &Homes) -> Option<bool> {
+        let claims = homes
+            .iter_responsive(now)
+            .filter_map(|home| self.claims.get(&home.connection));
+        let min_count = claims.clone().count().clamp(1, MIN_REPORT_COUNT);
+        let pending_count = claims.clone().filter(|claim| claim.index.is_none()).count();
+        let report_count = claims.filter(|claim| now < claim.linked_until).count();
+        let is_connected = report_count >= min_count;
+        (is_connected || report_count + pending_count < min_count).then_some(is_connected)
     }
 
     /// Returns whether an encoder that is otherwise ready may start.

@@ -247,7 +247,7 @@ impl Publisher {
                 Phase::Saving { .. } => PublisherPhase::Saving,
                 Phase::Stopped => PublisherPhase::Stopped,
             },
-            has_other_encoder: matches!(&self.phase, Phase::Starting(startup) if startup.has_seen_running_encoder()),
+            has_other_encoder: matches!(&self.phase, Phase::Starting(startup) if startup.has_other_encoder()),
             head: self.head.as_ref().map(|head| head.position),
             saved_through: self.spool.saved_through(),
             unsaved_segment_count: self.spool.unsaved_count(),

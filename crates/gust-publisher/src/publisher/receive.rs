@@ -137,9 +137,14 @@ impl Publisher {
                 self.fail_home(now.instant, connection, failure);
             }
             _ if !home.is_accepted() => {}
-            Message::Ingest(IngestMessage::Claimed { index, .. }) => {
+            Message::Ingest(IngestMessage::Claimed {
+                index,
+                other_link_count,
+                ..
+            }) => {
                 if let Phase::Starting(startup) = &mut self.phase {
-                    startup.claims.handle_answer(connection, index);
+                    let has_other_link = other_link_count > Some(0);
+                    (startup.claims).handle_answer(now.instant, connection, index, has_other_link);
                 }
             }
             Message::Ingest(IngestMessage::Received { position, .. }) => self

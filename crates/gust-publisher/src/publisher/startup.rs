@@ -25,6 +25,9 @@ use crate::{PublisherState, PublisherWarning};
 pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// The same wait for an encoder that was seen running: it may only be replacing its homes.
 const RUNNING_ENCODER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same wait for a connected encoder whose uplink may be slow. Its headers queue behind its
+/// payloads, so its head can be still while it signs.
+const SLOW_ENCODER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A head that advances this long after it was first seen belongs to a running encoder, rather
 /// than to homes that differ on where a crashed one stopped.
 const HEAD_SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -60,6 +63,10 @@ pub(super) struct Startup {
     observers: Vec<RelayId>,
     /// When a head was first seen, and when it last advanced.
     head_times: Option<(Instant, Instant)>,
+    /// The highest sequence of another encoder that arrived more than [`MAX_SEQUENCE_LAG`] late.
+    late_sequence: Option<u64>,
+    /// Only the open links of another encoder prevented the start at the last check.
+    is_awaiting_disconnection: bool,
     next_poll_at: Instant,
     reported_warnings: Vec<Discriminant<PublisherWarning>>,
 }
@@ -74,6 +81,8 @@ impl Startup {
             cut_off_at: None,
             observers: Vec::new(),
             head_times: None,
+            late_sequence: None,
+            is_awaiting_disconnection: false,
             next_poll_at: now,
             reported_warnings: Vec::new(),
         }
@@ -167,6 +176,7 @@ impl Startup {
             return None;
         }
         let clock = self.choose_clock(now, discovery, connected_for, output)?;
+        self.detect_late_head(clock);
         if self.is_other_encoder_possible(now.instant, clock) {
             return None;
         }
@@ -188,6 +198,30 @@ impl Startup {
             first_sequence,
             previous,
         })
+    }
+
+    /// Returns whether the homes' answers to the claims allow a start that is otherwise due.
+    pub fn allows_start(
+        &mut self,
+        now: Instant,
+        clock: BroadcastClock,
+        homes: &Homes,
+        output: &mut Output,
+    ) -> bool {
+        let serial = self.find_slow_encoder(now, clock);
+        let is_connected = serial.map_or(Some(false), |_| {
+            self.claims.is_other_encoder_connected(now, homes)
+        });
+        self.is_awaiting_disconnection = is_connected == Some(true);
+        if let Some(serial) = serial.filter(|_| self.is_awaiting_disconnection) {
+            self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
+        }
+        is_connected == Some(false) && self.claims.allows_start(now, homes)
+    }
+
+    /// Returns whether the start waits for another encoder.
+    pub fn has_other_encoder(&self) -> bool {
+        self.has_seen_running_encoder() || self.is_awaiting_disconnection
     }
 
     /// Returns the highest sequence that relays and viewers accept now. Only a stolen key signs a
@@ -226,7 +260,32 @@ impl Startup {
         consensus
     }
 
-    pub fn has_seen_running_encoder(&self) -> bool {
+    /// Returns the head, if another encoder signed it and has not ended.
+    fn get_foreign_head(&self) -> Option<&SignedHeader> {
+        (self.head.as_ref()).filter(|head| !self.is_own_head && !head.flags.is_end)
+    }
+
+    fn detect_late_head(&mut self, clock: BroadcastClock) {
+        if let Some((head, (_, advanced_at))) = self.get_foreign_head().zip(self.head_times)
+            && self.has_seen_running_encoder()
+            && advanced_at > clock.to_instant(head.position.sequence + MAX_SEQUENCE_LAG)
+        {
+            self.late_sequence = Some(head.position.sequence);
+        }
+    }
+
+    /// Returns the key serial of an encoder whose still head does not show that it has stopped: its
+    /// recent headers arrived late, or it was not observed for long enough to tell.
+    fn find_slow_encoder(&self, now: Instant, clock: BroadcastClock) -> Option<u64> {
+        let head = self.get_foreign_head()?;
+        let sequence = match self.has_seen_running_encoder() {
+            true => self.late_sequence?,
+            false => head.position.sequence,
+        };
+        (now < clock.to_instant(sequence) + SLOW_ENCODER_TIMEOUT).then(|| head.serial())
+    }
+
+    fn has_seen_running_encoder(&self) -> bool {
         self.head_times.is_some_and(|(first_seen_at, advanced_at)| {
             advanced_at - first_seen_at >= HEAD_SETTLING_TIME
         }) && !self.head.as_ref().is_some_and(|head| head.flags.is_end)
@@ -273,12 +332,10 @@ impl Startup {
             return now - advanced_at < RUNNING_ENCODER_TIMEOUT
                 || was_cut_off_within(2 * RUNNING_ENCODER_TIMEOUT);
         }
-        self.head.as_ref().is_some_and(|head| {
+        self.get_foreign_head().is_some_and(|head| {
             let signed_by =
                 advanced_at.min(clock.to_instant(head.position.sequence + MAX_SEQUENCE_LAG));
-            !self.is_own_head
-                && !head.flags.is_end
-                && (now - signed_by < MAX_PAUSE || was_cut_off_within(RUNNING_ENCODER_TIMEOUT))
+            now - signed_by < MAX_PAUSE || was_cut_off_within(RUNNING_ENCODER_TIMEOUT)
         })
     }
 

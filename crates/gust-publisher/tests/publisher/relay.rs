@@ -65,6 +65,8 @@ pub struct ScriptedRelay {
     pub authenticated: Vec<ConnectionId>,
     /// The claims of other encoders that precede that of the client.
     pub older_claim_count: u8,
+    /// The links of other encoders that claim nothing.
+    pub other_link_count: u8,
     pub statements: gust_log::StatementSet,
     /// Each part with its arrival time in Unix milliseconds.
     pub parts: BTreeMap<Position, (Part, u64)>,
@@ -82,6 +84,7 @@ impl ScriptedRelay {
             publisher: None,
             authenticated: Vec::new(),
             older_claim_count: 0,
+            other_link_count: 0,
             statements: Default::default(),
             parts: BTreeMap::new(),
         }
@@ -218,10 +221,12 @@ impl TestNetwork {
                 assert_eq!(proof.relay, self.relays[index].advertisement.id());
                 return self.relays[index].authenticated.push(connection);
             }
-            Message::Ingest(IngestMessage::Claim(_)) => {
-                let index = self.relays[index].older_claim_count;
-                IngestMessage::Claimed { channel, index }.into()
+            Message::Ingest(IngestMessage::Claim(_)) => IngestMessage::Claimed {
+                channel,
+                index: self.relays[index].older_claim_count,
+                other_link_count: Some(self.relays[index].other_link_count),
             }
+            .into(),
             Message::Ingest(IngestMessage::Publish(_)) => {
                 self.relays[index].publisher = Some(connection);
                 IngestMessage::Accepted {

@@ -11,7 +11,12 @@ use crate::network::{TestNetwork, get_channel, get_identity};
 use crate::relay::Behaviour;
 
 pub fn run_primary(standby: &mut Encoder, seconds: u64) {
-    let first_sequence = standby.network.now.unix_ms / 1000;
+    run_late_primary(standby, seconds, 0);
+}
+
+/// Delivers `seconds` of parts, each `lag_seconds` after it was signed.
+fn run_late_primary(standby: &mut Encoder, seconds: u64, lag_seconds: u64) {
+    let first_sequence = standby.network.now.unix_ms / 1000 - lag_seconds;
     let sequences = first_sequence..=first_sequence + seconds - 1;
     let key = create_session_key(&get_identity(), 7, sequences.clone());
     for part in create_stream(&key, sequences, 0) {
@@ -207,5 +212,46 @@ fn a_paused_encoder_marks_a_discontinuity_only_if_another_took_over_meanwhile() 
         );
         let lengths = encoder.parts.iter().map(|part| part.payload.len());
         assert_eq!(lengths.sum::<usize>(), encoder.input.len());
+    }
+}
+
+/// Makes the first `home_count` homes, and no others, report a link of the primary.
+fn set_primary_links(standby: &mut Encoder, home_count: usize) {
+    for (rank, relay) in standby.network.relays.iter_mut().enumerate() {
+        relay.other_link_count = u8::from(rank < home_count);
+    }
+}
+
+#[test]
+fn a_second_encoder_waits_until_a_primary_with_a_slow_uplink_disconnects() {
+    for (observed_seconds, lag_seconds) in [(1, 0), (1, 7), (4, 4)] {
+        let mut standby = Encoder::start();
+        set_primary_links(&mut standby, 2);
+        run_late_primary(&mut standby, observed_seconds, lag_seconds);
+        // The primary replaces its links in between.
+        for (home_count, seconds) in [(2, 20), (0, 3), (5, 20)] {
+            set_primary_links(&mut standby, home_count);
+            standby.run_for(Duration::from_secs(seconds));
+        }
+        assert_eq!(standby.parts.len(), 0, "lag_seconds {lag_seconds}");
+        assert!(standby.publisher.status().has_other_encoder);
+        assert_eq!(
+            standby.list_warnings(),
+            [PublisherWarning::OtherEncoder { serial: 7 }]
+        );
+        set_primary_links(&mut standby, 0);
+        standby.run_for(Duration::from_secs(6));
+        assert_eq!(standby.publisher.status().phase, PublisherPhase::Live);
+    }
+}
+
+#[test]
+fn the_open_links_of_a_dead_primary_delay_a_takeover_only_if_it_was_slow_and_by_60_s() {
+    for (lag_seconds, home_count, max_seconds) in [(0, 5, 6), (4, 1, 6), (4, 5, 60)] {
+        let mut standby = Encoder::start();
+        set_primary_links(&mut standby, home_count);
+        run_late_primary(&mut standby, 4, lag_seconds);
+        standby.run_for(Duration::from_secs(max_seconds));
+        assert_eq!(standby.publisher.status().phase, PublisherPhase::Live);
     }
 }

@@ -45,6 +45,9 @@ define_messages! {
         Claimed {
             channel: ChannelId,
             index: u8,
+            /// The number of other authenticated links without a claim, such as those of a running encoder.
+            #[serde(default, deserialize_with = "crate::decode_appended")]
+            other_link_count: Option<u8>,
         } = 6,
     }
 }

@@ -135,13 +135,18 @@ impl Publishers {
             now
         };
         *claim = claimed_at..now + CLAIM_LIFETIME;
-        let older = self.entries.iter().filter(|other| {
-            other.key_serial.is_some()
-                && other.claim.contains(&now)
+        let authenticated = (self.entries.iter()).filter(|other| other.key_serial.is_some());
+        let older = authenticated.clone().filter(|other| {
+            other.claim.contains(&now)
                 && (other.claim.start, other.connection) < (claimed_at, connection)
         });
-        let index = older.count() as u8;
-        scope.send_control(connection, IngestMessage::Claimed { channel, index });
+        let without_claim = authenticated.filter(|other| !other.claim.contains(&now));
+        let answer = IngestMessage::Claimed {
+            channel,
+            index: older.count() as u8,
+            other_link_count: Some(without_claim.count() as u8),
+        };
+        scope.send_control(connection, answer);
     }
 
     pub fn remove(&mut self, connection: ConnectionId) {

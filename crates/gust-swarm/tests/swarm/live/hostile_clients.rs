@@ -345,27 +345,32 @@ fn only_a_current_claim_with_a_key_delays_another_encoder() {
         link
     });
     network.run_for(CLAIM_LIFETIME);
-    let assert_index = |network: &mut TestNetwork, link, index| {
+    let assert_index = |network: &mut TestNetwork, link, index, other_link_count| {
         let (channel, message_count) = (network.channel, network.get_messages(link).len());
         network.send_message(link, IngestMessage::Claim(channel));
         network.run_for(CLAIM_LIFETIME / 10);
-        let expected = IngestMessage::Claimed { channel, index }.into();
+        let expected = IngestMessage::Claimed {
+            channel,
+            index,
+            other_link_count: Some(other_link_count),
+        }
+        .into();
         assert!(
             network.get_messages(link)[message_count..].contains(&expected),
             "index {index}"
         );
     };
-    for (link, index) in [
-        (keyless, 0),
-        (second, 0),
-        (first, 1),
-        (third, 2),
-        (second, 0),
+    for (link, index, other_link_count) in [
+        (keyless, 0, 3),
+        (second, 0, 2),
+        (first, 1, 1),
+        (third, 2, 0),
+        (second, 0, 0),
     ] {
-        assert_index(&mut network, link, index);
+        assert_index(&mut network, link, index, other_link_count);
     }
     network.close_client(second);
-    assert_index(&mut network, third, 1);
+    assert_index(&mut network, third, 1, 0);
     network.run_for(CLAIM_LIFETIME);
-    assert_index(&mut network, third, 0);
+    assert_index(&mut network, third, 0, 1);
 }
