@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{ChannelId, HOME_COUNT};
+use gust_log::{Advertisement, ChannelId, HOME_COUNT};
 use gust_wire::{
     ConnectionId, Contact, ControlMessage, Deferral, Input, Instant, MAX_CONTACT_COUNT,
     MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Network, Outbox, RelayQuery, RelayRequests,
@@ -135,6 +135,14 @@ impl Discovery {
             // An answer without the order must not count as a confirmation.
             let order_length = LONG_QUERY_LENGTH * usize::from(!self.is_confirmed);
             self.start_lookup(now, index, order_length, outbox);
+        }
+    }
+
+    /// Makes one of `responsive` the next relay that is asked for further ranks. They take turns.
+    pub fn select_responder<'a>(&mut self, responsive: impl Iterator<Item = &'a Advertisement>) {
+        let relays = Vec::from_iter(responsive);
+        if let Some(index) = (self.extension_count as usize).checked_rem(relays.len()) {
+            self.responder = Some(Contact::from_relay(relays[index]));
         }
     }
 

@@ -323,6 +323,10 @@ impl Publisher {
             && !self.queue.is_saturated()
             && (order.len() < LONG_QUERY_LENGTH
                 || self.homes.iter_responsive(now).next().is_some());
+        if needs_relays {
+            let responsive = self.homes.iter_responsive(now).map(|home| &home.relay);
+            self.discovery.select_responder(responsive);
+        }
         let (channel, outbox) = (self.channel(), &mut self.output.outbox);
         let try_acquire = || self.retries.try_acquire(now);
         self.discovery

@@ -67,3 +67,25 @@ fn receipts_count_for_the_corrected_domain_of_a_home() {
     encoder.stream_for(4);
     assert!(saved_count > 0 && count_saved(&encoder) == saved_count);
 }
+
+#[test]
+fn the_last_known_relay_is_asked_for_further_ranks() {
+    for healthy_seconds in 3..9 {
+        let mut network = TestNetwork::new(35, 35);
+        network.bootstrap_count = 10;
+        network.relays[28].delay *= 2;
+        // Neither the bootstrap list nor a relay's random sample names the last five ranks.
+        network.set_behaviour(0..30, Behaviour::Lure);
+        let mut encoder = Encoder::start_with(network, |config| {
+            config.network.bootstrap.drain(..6);
+        });
+        encoder.stream_for(healthy_seconds);
+        encoder.network.set_behaviour(0..29, Behaviour::Silent);
+        encoder.network.set_behaviour([29], Behaviour::Honest);
+        encoder.stream_for(8);
+        let position = encoder.publisher.status().head.unwrap();
+        encoder.stream_for(2);
+        let copy_count = encoder.network.count_copies(position);
+        assert!(copy_count >= 5, "{copy_count} copies");
+    }
+}
