@@ -201,9 +201,14 @@ impl Catalog {
         !self.writes.is_empty()
     }
 
+    /// Returns whether a write failed recently.
+    pub fn has_failed_write(&self, now: Instant) -> bool {
+        now < self.repair_at
+    }
+
     /// Returns false while the disk is full, failing or too far behind.
     pub fn accepts_repair(&self, now: Instant) -> bool {
-        now >= self.repair_at && self.queued_bytes < self.max_buffered_bytes() / 2
+        !self.has_failed_write(now) && self.queued_bytes < self.max_buffered_bytes() / 2
     }
 
     pub fn accepts_supplementary(&self, now: Instant) -> bool {
@@ -791,7 +796,11 @@ impl Catalog {
     }
 
     pub fn read_retention_clock(&self, now: Instant) -> u64 {
-        self.clock_origin.1 + (now - self.clock_origin.0).as_secs()
+        self.clock_origin.1 + self.measure_uptime(now).as_secs()
+    }
+
+    pub fn measure_uptime(&self, now: Instant) -> Duration {
+        now - self.clock_origin.0
     }
 }
 

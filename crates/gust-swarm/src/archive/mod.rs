@@ -555,8 +555,11 @@ impl Protocols {
                 origins,
                 is_sealed,
             } => {
-                environment.stats.repaired_count +=
-                    u64::from(matches!(origins[..], [Origin::Repair { .. }]));
+                if let [Origin::Repair { .. }] = origins[..] {
+                    environment.stats.repaired_count += 1;
+                    self.repairs
+                        .record_progress(environment.now.instant, channel);
+                }
                 self.replication
                     .add_channel(environment.now.instant, channel, environment.rng);
                 self.listings.announce_segment(environment, channel, id);

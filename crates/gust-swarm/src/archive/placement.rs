@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, RelayId};
+use gust_log::{Advertisement, ChannelId, RelayId, SEARCHED_RANK_COUNT};
 use gust_wire::{Instant, MAX_LISTING_POINTERS};
 
 use super::settings::ROUND_INTERVAL;
@@ -123,14 +123,20 @@ impl Placement {
                 self.find_rank(roster, channel, pointer.holder)
                     .unwrap_or(usize::MAX)
             });
-            pointers.truncate(MAX_LISTING_POINTERS);
+            pointers.truncate(MAX_ORDER_LENGTH);
+            let searched_count = pointers.partition_point(|pointer| {
+                (self.find_rank(roster, channel, pointer.holder))
+                    .is_some_and(|rank| rank < SEARCHED_RANK_COUNT)
+            });
+            pointers.rotate_left(searched_count);
         }
         if self.pointers.len() < MAX_CHANNELS {
             self.pointers.insert(channel, pointers);
         }
     }
 
-    /// Returns the relays whose announcements overlap `sequences`.
+    /// Returns the relays whose announcements overlap `sequences`, and then those that may have stored
+    /// them since. If a listing cannot name all, the ranks that a client asks anyway come last in each group.
     pub fn find_holders(
         &self,
         now: Instant,
@@ -139,12 +145,12 @@ impl Placement {
         sequences: &RangeInclusive<u64>,
     ) -> Vec<Advertisement> {
         let pointers = self.pointers.get(&channel).into_iter().flatten();
-        pointers
+        let (overlapping, earlier): (Vec<_>, Vec<_>) = pointers
             .filter(|pointer| {
-                now < pointer.expires_at
-                    && pointer.sequences.start() <= sequences.end()
-                    && sequences.start() <= pointer.sequences.end()
+                now < pointer.expires_at && pointer.sequences.start() <= sequences.end()
             })
+            .partition(|pointer| sequences.start() <= pointer.sequences.end());
+        (overlapping.into_iter().chain(earlier))
             .filter_map(|pointer| roster.get(pointer.holder).cloned())
             .collect()
     }

@@ -111,6 +111,11 @@ impl Repairs {
         &self.status
     }
 
+    /// Records that a download of `channel` has reached the disk.
+    pub fn record_progress(&mut self, now: Instant, channel: ChannelId) {
+        self.status.record_download(now, channel);
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.deferred_offers
             .retain(|&(other, _), _| other != connection);
@@ -387,8 +392,6 @@ impl Repairs {
                 saved_at_seconds,
             },
         );
-        self.status
-            .record_download(environment.now.instant, channel);
         for job in self.jobs.iter_mut().filter(|job| job.channel == channel) {
             job.mark_stored(download.segment.id().sequence);
             if job.connection == download.connection {
@@ -465,6 +468,7 @@ impl Repairs {
                 && environment
                     .placement
                     .has_pointer(now, job.channel, job.source)
+                && !environment.catalog.has_failed_write(now)
                 && (!job.is_supplementary() || environment.catalog.accepts_supplementary(now))
         });
         update_priorities(&mut self.jobs, now, |source| {

@@ -1,6 +1,8 @@
 //! Which relays of a channel's storage order should hold its plain copies.
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
+use gust_log::{
+    Advertisement, ChannelId, HOME_COUNT, SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, count_domains,
+};
 
 use super::environment::Environment;
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
@@ -8,8 +10,6 @@ use super::settings::DEFAULT_RETENTION;
 
 /// Most plain copies. With a fifth of the relays colluding, ten of twelve do for 5 channels in a million.
 const MAX_COPY_COUNT: usize = 12;
-/// The ranks that a client asks for listings.
-const MAX_SUPPLEMENTARY_RANK: usize = 20;
 
 /// Returns the five relays that `is_available` leaves. A relay drops out of the storage order when its
 /// certificate expires, so if that happens within the retention, its successor is added beforehand.
@@ -47,8 +47,8 @@ pub(super) fn list_supplementary_targets(
     }
     let order = environment
         .placement
-        .get_order(roster, channel, MAX_SUPPLEMENTARY_RANK);
-    let candidates = order.iter().take(MAX_SUPPLEMENTARY_RANK);
+        .get_order(roster, channel, SEARCHED_RANK_COUNT);
+    let candidates = order.iter().take(SEARCHED_RANK_COUNT);
     candidates
         .filter(|relay| is_eligible(relay))
         .take(copy_count)

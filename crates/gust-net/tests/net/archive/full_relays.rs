@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use gust_log::HOME_COUNT;
 use gust_wire::ArchiveMessage;
 
-use super::network::{START, VirtualNetwork, collect_parts, sign_large_stream};
+use super::network::{START, VirtualNetwork, collect_parts, sign_large_stream, sign_stream};
 
 const SEGMENT_COUNT: u64 = 100;
 const SEQUENCES: RangeInclusive<u64> = START + 1 - SEGMENT_COUNT..=START;
@@ -80,4 +80,28 @@ fn full_relay_that_answers_no_audit_counts_as_no_copy() {
     network.run_for_seconds(120);
     network.hosts[liar].relay = None;
     assert_copy_count(&network, HOME_COUNT);
+}
+
+#[test]
+fn full_relay_does_not_claim_to_be_rebuilding() {
+    let mut network = start_with_full_homes(8);
+    let index = network.get_order()[HOME_COUNT - 1];
+    for _ in 0..60 {
+        network.run_for_seconds(1);
+        assert_eq!(network.get_relay(index).archive_stats().missing_count, 0);
+    }
+}
+
+#[test]
+fn full_relays_do_not_displace_the_pointers_to_holders_beyond_the_searched_ranks() {
+    let mut network = VirtualNetwork::start(30);
+    let (order, sequences) = (network.get_order(), START - 4..=START);
+    let parts = sign_stream(1, sequences.clone(), 0);
+    for (&index, sequence) in order[..20].iter().zip(START - 30..) {
+        network.store_parts(&[index], &sign_stream(1, sequence..=sequence, 0));
+        network.hosts[index].disk.set_quota(0);
+    }
+    network.store_parts(&order[20..23], &parts);
+    network.run_for_seconds(40);
+    assert_eq!(collect_parts(&network.fetch_range(sequences)), parts);
 }

@@ -493,21 +493,39 @@ fn vouch_that_full_homes_refused_reaches_them_after_its_acknowledger_is_lost() {
     );
 }
 
-#[test]
-fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() {
+/// Returns whether a fetch finds a show that is saved on two crashed homes and three relays beyond
+/// rank 20, while all others block the channel.
+fn is_found_behind_blocking_relays(has_earlier_show: bool, delay_seconds: u64) -> bool {
     let mut network = VirtualNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
-    for &index in order[2..24].iter().chain(&order[27..]) {
+    let carriers = [&order[..2], &order[24..27]].concat();
+    for &index in order.iter().filter(|index| !carriers.contains(index)) {
         network.hosts[index].channel_policy.blocked = [get_channel()].into();
         network.restart_relay(index);
     }
+    if has_earlier_show {
+        network.store_parts(&carriers, &sign_stream(1, START - 500..=START - 500, 0));
+    }
     network.run_for_seconds(15);
-    network.store_parts(&[&order[..2], &order[24..27]].concat(), &parts);
-    network.run_for_seconds(15);
+    network.store_parts(&carriers, &parts);
+    network.run_for_seconds(delay_seconds);
     order[..2]
         .iter()
         .for_each(|&index| network.cut_power(index));
-    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+    let items = network.fetch_range(SEQUENCES);
+    matches!(items[0], FetchItem::Segment(_)) && collect_parts(&items) == parts
+}
+
+#[test]
+fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() {
+    assert!(is_found_behind_blocking_relays(false, 15));
+    assert!(is_found_behind_blocking_relays(true, 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_first_segments_behind_blocking_relays_are_not_found_at_once() {
+    assert!(is_found_behind_blocking_relays(false, 0), "known issue");
 }
 
 #[test]

@@ -505,6 +505,25 @@ fn block_that_was_spread_in_an_outage_gets_supplementary_copies_within_70_second
     assert_eq!(network.find_holders(SEQUENCES), order[..9]);
 }
 
+#[test]
+fn block_with_too_few_shards_gets_supplementary_copies_although_its_holders_restarted() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    let (earlier, last) = parts.split_at(parts.len() - 5);
+    network.store_parts(&order[..HOME_COUNT], earlier);
+    earlier
+        .chunks(5)
+        .for_each(|block| spread_block(&mut network, block));
+    order[10..]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    network.store_parts(&order[..HOME_COUNT], last);
+    spread_block(&mut network, last);
+    (order[HOME_COUNT..].iter()).for_each(|&index| network.restart_relay(index));
+    network.run_for_seconds(90);
+    assert_eq!(network.find_holders(START..=START), order[..9]);
+}
+
 /// Returns the lines of the archive's debug output, which prints each table, without the sets of fixed capacity.
 fn count_archive_lines(relay: &gust_swarm::Relay) -> usize {
     let text = format!("{relay:#?}");

@@ -33,6 +33,8 @@ const MAX_REPAIR_COUNT: usize = 4;
 const MIN_ANSWER_COUNT: usize = SHARD_COUNT / 2;
 /// Least time between two audits of a channel's new blocks.
 const NEW_BLOCK_AUDIT_INTERVAL: Duration = Duration::from_secs(60);
+/// After an outage, the other holders get this long to start before the blocks of an earlier run are audited.
+const RECOVERED_AUDIT_DELAY: Duration = Duration::from_secs(45);
 /// A handshake and a listing, in operations of the budget.
 const OPERATIONS_PER_RELAY: u64 = 10;
 
@@ -104,10 +106,10 @@ impl Auditor {
             return;
         }
         let sequences = compute_repaired_range(environment);
+        let uptime = environment.catalog.measure_uptime(environment.now.instant);
         let blocks: Vec<_> = (environment.shards.get_entries(channel, 0).iter())
-            .filter(|entry| {
-                !entry.is_recovered && !environment.shards.is_audited(entry.summary.block)
-            })
+            .filter(|entry| !entry.is_recovered || uptime >= RECOVERED_AUDIT_DELAY)
+            .filter(|entry| !environment.shards.is_audited(entry.summary.block))
             .filter(|entry| sequences.contains(entry.summary.content.sequences().end()))
             .map(|entry| (entry.first_sequence(), entry.summary.block))
             .collect();
@@ -178,7 +180,7 @@ impl Auditor {
                     let answers = query.relays.iter().flat_map(|(_, answer)| answer);
                     let plain_masks = answers.flat_map(|answer| answer.plain_masks.iter().copied());
                     restorer.plan_restoration(environment, channel, plain_masks);
-                    let has_degraded = query.mark_degraded(environment, channel);
+                    let has_degraded = query.mark_degraded(environment, channel, true);
                     let repairs = query.plan_repairs(
                         environment,
                         channel,
@@ -192,7 +194,7 @@ impl Auditor {
                     }
                     self.repairs.extend(repairs);
                 } else if audit.is_for_new_blocks && !audit.is_exhaustive {
-                    query.mark_degraded(environment, channel);
+                    query.mark_degraded(environment, channel, false);
                 }
             }
             // Each page is listed just before its repair, so several holders share the work.
@@ -336,8 +338,13 @@ impl Query {
     }
 
     /// Marks the blocks that need supplementary copies, because too few of their shards remain.
-    /// Returns whether any is or was marked.
-    fn mark_degraded(&self, environment: &mut Environment, channel: ChannelId) -> bool {
+    /// Returns whether any is or was marked. Unless the query `is_conclusive`, those of an earlier run are omitted.
+    fn mark_degraded(
+        &self,
+        environment: &mut Environment,
+        channel: ChannelId,
+        is_conclusive: bool,
+    ) -> bool {
         let roster_length = environment.control.records().roster().len();
         let min_count = DATA_SHARD_COUNT - 1 + compute_copy_count(roster_length);
         let answers = self.relays.iter().flat_map(|(_, answer)| answer);
@@ -349,6 +356,12 @@ impl Query {
             else {
                 continue;
             };
+            if !is_conclusive
+                && (environment.shards.find_entry(channel, block))
+                    .is_some_and(|entry| entry.is_recovered)
+            {
+                continue;
+            }
             let claims = answers
                 .clone()
                 .filter_map(|answer| answer.indices[position]);
