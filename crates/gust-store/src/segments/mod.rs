@@ -5,6 +5,7 @@ mod directory;
 mod format;
 mod recovery;
 mod shard_file;
+mod watermark;
 mod writer;
 
 use std::io::{self, Read};
@@ -18,6 +19,7 @@ use gust_swarm::archive::{DiskRequest, DiskResponse, Recovered};
 use crate::{FileSystem, OsFileSystem};
 use directory::Directory;
 use format::SEGMENT_FORMAT_VERSION;
+use watermark::Watermark;
 use writer::Writer;
 
 /// Enough concurrent reads of whole segments to saturate an SSD.
@@ -76,9 +78,16 @@ impl SegmentStore {
         let path = data_directory.join("segments");
         let directory = Directory::create(path.clone(), options.file_system)
             .map_err(SegmentStoreError::at_path(&path))?;
-        let (recovered, files) = recovery::recover_store(&directory)?;
+        let mut watermark = Watermark::open(&directory.path);
+        let (recovered, files) = recovery::recover_store(&directory, &mut watermark)?;
+        watermark.write_time();
         let quota_bytes = Arc::new(AtomicU64::new(options.quota_bytes));
-        let writer = Writer::new(directory.clone(), files, Arc::clone(&quota_bytes));
+        let writer = Writer::new(
+            directory.clone(),
+            files,
+            Arc::clone(&quota_bytes),
+            watermark,
+        );
         let store = Self::spawn_threads(writer, quota_bytes, &directory, Arc::new(on_response))
             .map_err(SegmentStoreError::at_path(&path))?;
         Ok((store, recovered))

@@ -13,10 +13,12 @@ use super::directory::Directory;
 use super::format::{
     self, FILE_HEADER_LENGTH, RECORD_HEADER_LENGTH, RecordHeader, SEGMENT_FORMAT_VERSION,
 };
+use super::watermark::Watermark;
 use super::writer::FileSummary;
 
 pub(super) fn recover_store(
     directory: &Directory,
+    watermark: &mut Watermark,
 ) -> Result<(Recovered, VecDeque<FileSummary>), SegmentStoreError> {
     let clock_seconds = fs::read(directory.get_clock_path())
         .ok()
@@ -36,11 +38,13 @@ pub(super) fn recover_store(
     let mut next_clock_seconds = recovered.clock_seconds;
     for (summary, is_readable) in summaries.iter_mut().rev() {
         if !*is_readable {
+            watermark.mark_incomplete();
             summary.clock_seconds = summary.clock_seconds.max(next_clock_seconds);
         } else if summary.clock_seconds > 0 {
             next_clock_seconds = summary.clock_seconds;
         }
     }
+    recovered.incomplete_through_seconds = Some(watermark.incomplete_through_seconds);
     Ok((
         recovered,
         summaries.into_iter().map(|(summary, _)| summary).collect(),

@@ -20,6 +20,7 @@ use super::format::{
     RECORD_HEADER_LENGTH, RecordHeader,
 };
 use super::shard_file;
+use super::watermark::Watermark;
 use crate::WritableFile;
 
 /// Length at which a file is closed early. It bounds the scan after a crash to about a second.
@@ -66,6 +67,7 @@ pub(super) struct Writer {
     /// The file whose statements are verified next.
     next_verified_number: u32,
     quota_bytes: Arc<AtomicU64>,
+    watermark: Watermark,
     responses: Vec<DiskResponse>,
     buffer: Vec<u8>,
 }
@@ -214,6 +216,7 @@ impl Writer {
         directory: Directory,
         closed_files: VecDeque<FileSummary>,
         quota_bytes: Arc<AtomicU64>,
+        watermark: Watermark,
     ) -> Self {
         Self {
             directory,
@@ -223,6 +226,7 @@ impl Writer {
             expired_files: Vec::new(),
             active_files: [None, None],
             quota_bytes,
+            watermark,
             responses: Vec::new(),
             buffer: Vec::new(),
         }
@@ -283,11 +287,14 @@ impl Writer {
                         clock_seconds,
                         cutoff_seconds,
                     } => self.expire_files(clock_seconds, cutoff_seconds),
+                    DiskRequest::MarkCaughtUp => self.watermark.incomplete_through_seconds = 0,
                     DiskRequest::Read { .. } | DiskRequest::ReadShard { .. } => {
                         unreachable!("reads go to the reader threads")
                     }
                 }
             }
+            // A busy relay is most likely to be killed during the fsync.
+            self.watermark.write_time();
             if !self.sync_writes() {
                 self.close_file();
             }
@@ -298,8 +305,10 @@ impl Writer {
                     tracing::warn!(number, %error, "cannot remove an expired segment file");
                 }
             }
+            self.watermark.write_time();
         }
         self.close_file();
+        self.watermark.write_time();
     }
 
     fn append_record(

@@ -880,3 +880,35 @@ fn disk_that_fails_every_read_takes_no_record_until_it_recovers() {
     let location = store.write_segment(&segments[1], 5).unwrap();
     assert_eq!(store.read_segment(location).as_ref(), Ok(&segments[1]));
 }
+
+#[test]
+fn only_the_store_that_a_caught_up_relay_left_is_complete() {
+    let faults: [fn(&Path) -> io::Result<()>; 6] = [
+        |_| Ok(()),
+        |path| fs::remove_dir_all(path.join("segments")),
+        |path| fs::remove_file(path.join(FIRST_FILE)),
+        |path| fs::write(path.join(FIRST_FILE), fs::read(path.join(FIRST_FILE))?),
+        |path| fs::write(path.join("segments.watermark"), [0xff; 24]),
+        |path| fs::rename(path.join("backup"), path.join("segments.watermark")),
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path();
+        // Change times have the resolution of the kernel's tick.
+        let pass_tick = || std::thread::sleep(std::time::Duration::from_millis(30));
+        let reopen_store = || TestStore::open(path).recovered.incomplete_through_seconds;
+        let created_at_seconds = reopen_store();
+        assert!(created_at_seconds > Some(0) && reopen_store() == created_at_seconds);
+        TestStore::open(path)
+            .store
+            .submit(DiskRequest::MarkCaughtUp);
+        fs::copy(path.join("segments.watermark"), path.join("backup")).unwrap();
+        pass_tick();
+        TestStore::open(path)
+            .write_segment(&create_segments(1)[0], 0)
+            .unwrap();
+        pass_tick();
+        inject_fault(path).unwrap();
+        assert_eq!(reopen_store() == Some(0), index == 0, "fault {index}");
+    }
+}

@@ -35,6 +35,8 @@ pub enum DiskRequest {
     ReadShard { token: u64, location: Location },
     /// Reads a segment. Answered by `Read`.
     Read { token: u64, location: Location },
+    /// Resets [`Recovered::incomplete_through_seconds`] to 0. It has no answer.
+    MarkCaughtUp,
     /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
     /// Answered by `Expired` if there were any.
     Expire {
@@ -158,6 +160,9 @@ pub struct Recovered {
     pub shards: Vec<(ShardSummary, Location)>,
     /// The highest recorded value of the retention clock.
     pub clock_seconds: u64,
+    /// The Unix time through which the store may lack acknowledged segments, because it was new, restored
+    /// or damaged and has not caught up since. `None` if the store cannot tell.
+    pub incomplete_through_seconds: Option<u64>,
 }
 
 /// Returns the approximate size of `part` in memory or on disk, with 400 bytes for its signed header.

@@ -137,6 +137,7 @@ impl MemoryStore {
                     .ok_or(DiskError::Corrupt);
                 Some(DiskResponse::Read { token, result })
             }
+            DiskRequest::MarkCaughtUp => None,
             DiskRequest::Expire { cutoff_seconds, .. } => {
                 let count = self
                     .records
@@ -204,6 +205,7 @@ impl MemoryStore {
                 })
                 .collect(),
             clock_seconds: self.records.back().map_or(0, |record| record.clock_seconds),
+            incomplete_through_seconds: None,
         }
     }
 

@@ -90,6 +90,7 @@ impl Archive {
     pub fn new(settings: ArchiveSettings, mut recovered: Recovered, now: Now) -> Self {
         let mut shard_index = ShardIndex::default();
         let shards = std::mem::take(&mut recovered.shards);
+        let status = rebuild_status::RebuildStatus::new(now, recovered.incomplete_through_seconds);
         let catalog = Catalog::new(settings.clone(), recovered, now);
         for (summary, location) in shards {
             // Version 0.5.0 marked spread blocks with higher indices.
@@ -111,7 +112,7 @@ impl Archive {
                 listings: Default::default(),
                 readers: Default::default(),
                 replication: Default::default(),
-                repairs: repair::Repairs::new(now, settings.repair_bytes_per_second),
+                repairs: repair::Repairs::new(status, settings.repair_bytes_per_second),
                 proxy: Default::default(),
                 accepted_peers: FxHashMap::default(),
                 shards: Shards::new(&settings),

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ChannelVerifier, Hash, Part, Rejection, RelayId, VerifiedPart};
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Now, Offer,
+    ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Offer,
     PartialReplica, ReplicaStatus, SegmentDownload, SegmentId,
 };
 
 use super::catalog::Origin;
-use super::disk::{WriteClass, measure_part};
+use super::disk::{DiskRequest, WriteClass, measure_part};
+use super::disk_queue::DiskClass;
 use super::environment::Environment;
 use super::index::Entry;
 use super::inventory::{
@@ -92,7 +93,7 @@ struct Download {
 }
 
 impl Repairs {
-    pub fn new(now: Now, bytes_per_second: u64) -> Self {
+    pub fn new(status: RebuildStatus, bytes_per_second: u64) -> Self {
         Self {
             jobs: VecDeque::new(),
             downloads: BTreeMap::new(),
@@ -103,7 +104,7 @@ impl Repairs {
             urgent_rate: RepairRate::new(bytes_per_second),
             deferred_offers: BTreeMap::new(),
             settled_blocks: RecentSet::default(),
-            status: RebuildStatus::new(now),
+            status,
         }
     }
 
@@ -492,7 +493,7 @@ impl Repairs {
         self.update_status(environment);
     }
 
-    fn update_status(&mut self, environment: &Environment) {
+    fn update_status(&mut self, environment: &mut Environment) {
         let offered = (self.jobs.iter())
             .filter(|job| !job.is_supplementary())
             .filter_map(|job| Some((job.channel, job.measure_missing()?)));
@@ -505,6 +506,9 @@ impl Repairs {
             is_synchronized,
             offered.chain(downloading),
         );
+        if self.status.poll_caught_up() {
+            (environment.catalog).request_disk(DiskClass::Current, DiskRequest::MarkCaughtUp);
+        }
     }
 
     /// Downloads segment `id` from `source`, unless it was tested recently or repair needs the slots.
