@@ -10,7 +10,7 @@ Models found them, by audits on real processes and by reading.
 | Two silent holders and a liar hide a show's end | The client sees what it sees of a killed publisher with two relays down, which must succeed |
 | A fetch returns a thief's unrevoked segment once the streamer's is lost | Both have the same valid key. A vouch or the next segment's link exposes it if one survives; otherwise nothing differs |
 | A stolen key seals a prefix, or vouches for an older key's video | The streamer's restart and recovery sign the same statements. A vouch has no trustworthy time, so only a revocation can void it. A whole copy overrides the seal |
-| A default fetch exits 1 at segments that a full spool dropped inside a broadcast | A recording that could omit them would let anyone cut a valid key's video. The error names the range before them, and `--all-branches` keeps the rest |
+| A default fetch exits 1 at segments that a full spool dropped inside a broadcast | A recording that could omit them would let anyone cut a valid key's video. [A signed resumption](bug-fetch-spans-abandoned-segments.md) has since fixed it |
 | An exported key's video cannot be fetched while every certificate has expired | Such relays take no revocations, so none can be ruled out. The error now names this cause |
 | A viewer stays `live` on its last frame for 4.8 s after a revocation | That frame's age is still proven by an unrevoked key and bounded by its arrival, so the 5 s hold |
 | A revocation freezes the picture and skips the parts in flight | Those parts are the revoked key's, and a decoder cannot continue without them before a keyframe |

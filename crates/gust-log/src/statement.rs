@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, NetworkId, Record, Rejection,
-    SessionKey, SessionRecord, Signed,
+    ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, NetworkId, Position, Record,
+    Rejection, SessionKey, SessionRecord, Signed, SignedHeader,
 };
 
 /// Most segments in one [`Vouch`], which then takes 2.3 KB.
 pub const MAX_VOUCH_LENGTH: usize = 64;
+/// The part index that makes a [`Seal`] a resumption. No segment has it, so it seals none.
+const RESUMPTION_PART: u16 = u16::MAX;
 
 /// States that a segment without a last part ends at `last`. It counts only if its key is at least
 /// as new as the segment's, and stays true when that key is revoked.
@@ -113,6 +115,22 @@ impl Statement {
             delegated_sequence: key.delegation.first_sequence,
             last,
         }))
+    }
+
+    /// Signs that relays may lack the segments before `sequence`, whose first part links to `previous_hash`.
+    /// It is encoded as a seal, which every version of the relay stores and lists. Returns `None` if `key`
+    /// has expired at `sequence`.
+    pub fn sign_resumption(key: &SessionKey, sequence: u64, previous_hash: Hash) -> Option<Self> {
+        let statement = Self::sign_seal(key, create_resumption_link(sequence, previous_hash));
+        statement
+            .verify(statement.channel())
+            .is_ok()
+            .then_some(statement)
+    }
+
+    /// Returns whether this is a resumption at `sequence`.
+    pub fn is_resumption_at(&self, sequence: u64) -> bool {
+        matches!(self, Self::Seal(seal) if seal.last.position == Position::new(sequence, RESUMPTION_PART))
     }
 
     /// Vouches for the segments whose highest parts are `links`, in as few records as their order allows.
@@ -289,6 +307,12 @@ impl StatementSet {
         })
     }
 
+    /// Returns the resumption at the segment that starts with `first`.
+    pub fn find_resumption(&self, first: &SignedHeader) -> Option<&Statement> {
+        let link = create_resumption_link(first.position.sequence, first.previous?.hash);
+        self.find_seal(link, first.serial())
+    }
+
     /// Returns the vouch of the newest key for the segment that ends at `last`, unless `floor` revokes it.
     pub fn find_vouch(&self, last: Link, floor: u64) -> Option<&Statement> {
         self.iter_naming(last)
@@ -300,5 +324,12 @@ impl StatementSet {
     fn iter_naming(&self, last: Link) -> impl Iterator<Item = &Statement> {
         self.iter_range(last.position.sequence..=last.position.sequence)
             .filter(move |statement| statement.names_segment(last))
+    }
+}
+
+fn create_resumption_link(sequence: u64, previous_hash: Hash) -> Link {
+    Link {
+        position: Position::new(sequence, RESUMPTION_PART),
+        hash: previous_hash,
     }
 }

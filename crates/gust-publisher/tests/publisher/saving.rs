@@ -500,3 +500,36 @@ fn segments_are_saved_although_the_first_ten_relays_are_full() {
     assert!(encoder.publisher.status().unsaved_segment_count <= 2);
     assert_eq!(encoder.finish_stream(), Some(Ok(())));
 }
+
+#[test]
+fn relays_get_a_resumption_after_the_segments_that_a_full_spool_dropped() {
+    for has_restart in [false, true] {
+        let mut encoder = Encoder::start_with(TestNetwork::new(8, 4), |config| {
+            config.max_spool_bytes = 2_000_000
+        });
+        encoder.stream_for(4);
+        encoder.network.set_behaviour(0..8, Behaviour::DiskFull);
+        encoder.stream_for(40);
+        let abandoned = encoder.events.iter().filter_map(|event| match event {
+            PublisherEvent::Abandoned { sequence, .. } => Some(*sequence),
+            _ => None,
+        });
+        let position = gust_log::Position::new(abandoned.max().unwrap() + 1, 0);
+        encoder.network.set_behaviour(0..8, Behaviour::Honest);
+        if has_restart {
+            encoder.restart_publisher();
+        }
+        encoder.run_for(Duration::from_secs(60));
+        let next = encoder
+            .parts
+            .iter()
+            .find(|part| part.header.position == position);
+        let holders = (encoder.network.relays.iter()).filter(|relay| {
+            relay
+                .statements
+                .find_resumption(&next.unwrap().header)
+                .is_some()
+        });
+        assert!(holders.count() >= 3);
+    }
+}

@@ -105,7 +105,10 @@ impl Locator {
             self.first_header = headers
                 .find(|header| header.broadcast == broadcast)
                 .cloned();
-            return Some(self.first_header.as_ref()?.previous?.position.sequence);
+            // Without the first segment, which a full spool may have dropped, only the listings lead further back.
+            if segment.is_some() {
+                return Some(self.first_header.as_ref()?.previous?.position.sequence);
+            }
         }
         if let Some(segment) = segment {
             self.highest_sequence = self.highest_sequence.max(sequence);

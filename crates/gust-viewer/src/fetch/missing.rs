@@ -17,6 +17,8 @@ pub(super) struct Evidence<'a> {
     pub has_home_quorum: bool,
     /// Only a revoked key signed `next`.
     pub is_next_revoked: bool,
+    /// The publisher has signed that relays may lack the segments before `next`.
+    pub is_next_resumption: bool,
     /// The lowest sequence of the range that an unrevoked key vouches for, and the first after it that none does.
     pub vouched: Option<Range<u64>>,
     /// The relays that have not denied holding the range could not have saved a segment of it.
@@ -73,6 +75,11 @@ impl Evidence<'_> {
             && self
                 .next
                 .is_none_or(|next| self.is_next_revoked || sequence < next.broadcast.first_sequence)
+    }
+
+    /// Returns whether the publisher gave the range up, and enough relays deny holding it.
+    pub fn is_abandoned(&self) -> bool {
+        self.is_next_resumption && !self.is_next_revoked && self.has_quorum && self.has_home_quorum
     }
 
     /// Returns whether one run of a publisher signed the headers on both sides, and linked them.

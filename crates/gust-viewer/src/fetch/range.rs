@@ -594,11 +594,10 @@ impl RangeFetcher {
 
     fn explain_gap(&self, now: Instant) -> MissingRange {
         let last_sequence = self.window.find_gap_end(&self.search);
-        let mut range = self
-            .collect_evidence()
-            .explain_range(self.window.cursor(), last_sequence);
+        let evidence = self.collect_evidence();
+        let mut range = evidence.explain_range(self.window.cursor(), last_sequence);
         if range.reason == MissingReason::Unreachable
-            && self.is_unsaved_tail(now, range.last_sequence)
+            && (evidence.is_abandoned() || self.is_unsaved_tail(now, range.last_sequence))
         {
             range.reason = MissingReason::NotStored;
         }

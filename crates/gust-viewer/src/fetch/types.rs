@@ -174,8 +174,8 @@ pub enum MissingReason {
     Partial,
     /// Only a revoked key indicates that they were published.
     Revoked,
-    /// They were signed at the end of an interrupted broadcast, and enough relays deny holding them. In
-    /// a range without [`Bound::LastBroadcast`], more than four such sequences are unreachable.
+    /// Enough relays deny holding them, and their publisher abandoned them or was interrupted after them. In
+    /// a range without [`Bound::LastBroadcast`], more than four before an interruption are unreachable.
     NotStored,
     /// They precede a range that starts with [`Bound::LastBroadcast`], and may belong to the same show.
     EarlierRun,

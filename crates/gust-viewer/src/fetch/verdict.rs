@@ -97,7 +97,13 @@ impl Judge<'_> {
         branch.is_revoked = !self.is_valid(id);
         branch.is_link_broken = self.breaks_link(branch);
         branch.voucher_serial = vouch.map(Statement::serial);
-        branch.statements = seal.into_iter().chain(vouch).cloned().collect();
+        let resumption = self.statements.find_resumption(branch.first_header());
+        branch.statements = seal
+            .into_iter()
+            .chain(resumption)
+            .chain(vouch)
+            .cloned()
+            .collect();
     }
 
     /// Returns the part count of the longest valid prefix, preferring one whose end is signed.

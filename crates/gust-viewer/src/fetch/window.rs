@@ -321,6 +321,12 @@ impl Window {
             previous: self.previous.as_ref(),
             next: next.map(FetchedSegment::first_header),
             is_next_revoked: next.is_some_and(|next| !judge.has_valid_prefix(next)),
+            is_next_resumption: next.is_some_and(|next| {
+                search
+                    .statements()
+                    .find_resumption(next.first_header())
+                    .is_some()
+            }),
             vouched,
             retained_from_sequence: search.answers().estimate_retained_from(),
             has_home_quorum: search.answers().has_home_quorum(),

@@ -403,11 +403,14 @@ impl Spool {
         }
         // Its acknowledgement then precedes the receipt.
         segment.sign_vouch(&self.statements, output);
-        let statements =
+        let mut statements =
             (self.statements).sign_preamble(&segment.content, segment.is_torn, self.floor);
         // No other statement names a torn segment, which is uploaded only once.
         if segment.is_torn {
             (output.events).extend(statements.iter().cloned().map(PublisherEvent::Stated));
+        }
+        if let Some(previous) = parts[0].header.previous.filter(|_| segment.follows_gap) {
+            statements.extend(self.statements.sign_resumption(sequence, previous.hash));
         }
         for connection in self.offers.take_recipients(sequence) {
             // A relay whose receipt waits lacks only the vouch.
@@ -621,11 +624,17 @@ impl Spool {
     }
 
     fn abandon_segment(&mut self, sequence: u64, reason: AbandonReason, output: &mut Output) {
-        if self
+        if let Some(segment) = self
             .segments
             .get(&sequence)
-            .is_some_and(|segment| !segment.is_saved)
+            .filter(|segment| !segment.is_saved)
         {
+            if segment.receipts.is_empty() && segment.content.has_last_part {
+                self.statements.add_resumption(segment.content.last);
+            }
+            if let Some(next) = self.segments.get_mut(&(sequence + 1)) {
+                next.follows_gap = true;
+            }
             self.lost_count += 1;
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }

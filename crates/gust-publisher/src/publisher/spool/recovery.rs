@@ -63,6 +63,14 @@ impl Spool {
             }
             self.insert_recovered(segment, output);
         }
+        // A spool that was full may have dropped its oldest segments. Those that left from between
+        // two others were lost, or were saved and may have expired since.
+        let has_lost_start = self.lost_count > 0 || self.byte_count > self.max_bytes / 2;
+        let mut previous_sequence = None;
+        for (&sequence, segment) in &mut self.segments {
+            segment.follows_gap = (previous_sequence.replace(sequence))
+                .map_or(has_lost_start, |previous| previous + 1 < sequence);
+        }
     }
 
     /// Compares the unchecked segments with the verified `head` of a home.

@@ -122,6 +122,21 @@ impl StatementQueue {
         }
     }
 
+    /// See [`Statement::sign_resumption`].
+    pub fn sign_resumption(&self, sequence: u64, previous_hash: Hash) -> Option<Statement> {
+        Statement::sign_resumption(&self.key, sequence, previous_hash)
+    }
+
+    /// Queues a resumption after the abandoned segment that ends at `last`, in place of one at that segment.
+    pub fn add_resumption(&mut self, last: Link) {
+        let sequence = last.position.sequence;
+        self.pending
+            .retain(|pending| !pending.statement.is_resumption_at(sequence));
+        if let Some(statement) = self.sign_resumption(sequence + 1, last.hash) {
+            self.queue_statement(statement);
+        }
+    }
+
     /// Makes the next [`Self::send_statements`] vouch for every recorded segment.
     pub fn request_vouch(&mut self) {
         self.is_vouch_requested = true;
@@ -245,11 +260,15 @@ impl StatementQueue {
         {
             return;
         }
+        output.statements.push(statement.clone());
+        output.emit_event(PublisherEvent::Stated(statement.clone()));
+        self.queue_statement(statement);
+    }
+
+    fn queue_statement(&mut self, statement: Statement) {
         if self.pending.len() >= MAX_PENDING_COUNT {
             self.pending.pop_front();
         }
-        output.statements.push(statement.clone());
-        output.emit_event(PublisherEvent::Stated(statement.clone()));
         self.pending.push_back(Pending {
             statement,
             requests: Vec::new(),

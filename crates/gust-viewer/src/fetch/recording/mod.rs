@@ -31,7 +31,8 @@ enum Entry {
         digest: Hash,
     },
     Statement(Statement),
-    /// The segments that the next part links to are omitted. Inside a broadcast, the previous key must be revoked.
+    /// The segments that the next part links to are omitted. Inside a broadcast, the previous key must be
+    /// revoked, or a resumption must precede the part.
     Omission,
 }
 
@@ -113,7 +114,7 @@ impl<W: Write> RecordingWriter<W> {
     }
 
     /// Declares that signed segments are omitted before the next part, which must be of another broadcast
-    /// unless the key of the previous part is revoked.
+    /// unless the key of the previous part is revoked, or a resumption precedes it.
     pub fn write_omission(&mut self) -> io::Result<()> {
         self.write_entry(&Entry::Omission)
     }
@@ -251,7 +252,9 @@ impl<R: Read> RecordingReader<R> {
                             .ok_or(RecordingError::MissingParts(header.position))?;
                         let omitted = previous.position.sequence + 1..=link.position.sequence;
                         self.contents.omissions.push(omitted);
-                        if previous.broadcast == header.broadcast {
+                        if previous.broadcast == header.broadcast
+                            && self.contents.statements.find_resumption(header).is_none()
+                        {
                             // Only the end entry checks this omission, and no publisher writes one.
                             self.may_lack_end = false;
                             self.inner_omission = self

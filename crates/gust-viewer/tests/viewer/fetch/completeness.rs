@@ -9,7 +9,9 @@ use gust_log::{
     BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload, SessionKey, Statement,
     delegate_key,
 };
-use gust_viewer::fetch::{Bound, FetchConfig, FetchItem, MissingReason};
+use gust_viewer::fetch::{
+    Bound, FetchConfig, FetchItem, MissingRange, MissingReason, RecordingReader, RecordingWriter,
+};
 use gust_wire::SegmentId;
 
 use super::model::check_seeds;
@@ -618,5 +620,51 @@ fn shards_past_retention_count_only_if_they_can_restore_a_segment() {
         }
         assert_output(&relays, LAST_SHOW, Some(expected));
         assert_output(&relays, create_bounds(0, 5), Some(expected));
+    }
+}
+
+#[test]
+fn segments_that_the_publisher_abandoned_are_named_and_the_rest_is_recorded() {
+    let key = create_session_key(&derive_key("channel", 0), 1, FIRST..=FIRST + 100);
+    let mut signed = sign_with_key(&[], &key, 0, 2, false);
+    signed.extend(sign_with_key(&signed, &key, 10, 12, true));
+    // The second broadcast loses its start, or its middle.
+    for first_index in [4, 8] {
+        let (parts, next) = (
+            [&signed[..first_index], &signed[22..]].concat(),
+            &signed[22].header,
+        );
+        let mut relays = store_on_homes(&parts, 0);
+        assert_output(&relays, create_bounds(0, 21), None);
+        let resumption =
+            Statement::sign_resumption(&key, next.position.sequence, signed[21].header.hash());
+        relays[0].statements.extend(resumption);
+        assert_output(&relays, LAST_SHOW, Some(&parts));
+        let items = start_fetch(&relays, create_bounds(0, 21)).finish_fetch();
+        assert!(items.contains(&FetchItem::Missing(MissingRange {
+            first_sequence: signed[first_index].header.position.sequence,
+            last_sequence: next.position.sequence - 1,
+            reason: MissingReason::NotStored,
+        })));
+        for has_statements in [true, false] {
+            let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+            for item in &items {
+                let FetchItem::Segment(segment) = item else {
+                    writer.write_omission().unwrap();
+                    continue;
+                };
+                if has_statements {
+                    writer.write_statements(&segment.statements).unwrap();
+                }
+                (segment.parts.iter()).for_each(|part| writer.write_part(part).unwrap());
+            }
+            let bytes = writer.finish(Vec::new()).unwrap();
+            let mut reader = RecordingReader::new(&bytes[..], next.channel).unwrap();
+            let is_valid =
+                std::iter::from_fn(|| reader.read_part().transpose()).all(|part| part.is_ok());
+            assert_eq!(is_valid, has_statements || first_index == 4);
+        }
+        silence_relays(&mut relays[2..5]);
+        assert_output(&relays, create_bounds(0, 21), None);
     }
 }

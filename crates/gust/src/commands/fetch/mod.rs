@@ -109,9 +109,13 @@ async fn stage_recording(
         download_segments(&mut fetch, sender, &mut summary).await?;
         let writer = writer.await?.with_context(describe_failure)?;
         config.records = fetch.control().to_records();
-        if let Some((sequence, sequences)) = summary.restart_sequence.zip(fetch.sequences()) {
+        if let Some((gap, sequences)) = summary.expired_gap.take().zip(fetch.sequences()) {
+            let (first, last, sequence) = (sequences.start(), gap.start() - 1, gap.end() + 1);
+            eprintln!(
+                "note: sequences {first} to {last} are left out, because a recording cannot span the expired ones after them; --from {first} --to {last} fetches those that remain"
+            );
             let expired = MissingRange {
-                first_sequence: *sequences.start(),
+                first_sequence: *gap.start(),
                 last_sequence: sequence - 1,
                 reason: MissingReason::Expired,
             };
@@ -142,7 +146,7 @@ async fn download_segments(
 ) -> anyhow::Result<()> {
     while let Some(item) = summary.await_item(fetch).await? {
         match item {
-            _ if fetch.is_outdated() || summary.restart_sequence.is_some() => break,
+            _ if fetch.is_outdated() || summary.expired_gap.is_some() => break,
             FetchItem::Segment(segment) => {
                 if let Some(follows_omission) = summary.accept_segment(&segment, fetch.control())?
                     && writer.send((segment, follows_omission)).await.is_err()

@@ -23,8 +23,8 @@ pub struct Summary {
     progress: ProgressBar,
     /// The range ends with the last show, so it names no later sequence.
     ends_with_show: bool,
-    /// The recording must start again here, because expired sequences separate it from what a relay kept longer.
-    pub restart_sequence: Option<u64>,
+    /// The recording must start again after these sequences, which separate it from what a relay kept longer.
+    pub expired_gap: Option<RangeInclusive<u64>>,
     segment_count: u64,
     payload_bytes: u64,
     has_revoked_segment: bool,
@@ -51,7 +51,7 @@ impl Summary {
         Ok(Self {
             progress,
             ends_with_show: matches!(config.bounds, Some([_, Bound::LastBroadcast])),
-            restart_sequence: None,
+            expired_gap: None,
             segment_count: 0,
             payload_bytes: 0,
             has_revoked_segment: false,
@@ -133,6 +133,10 @@ impl Summary {
         if follows_omission
             && header.broadcast == previous.broadcast
             && !control.is_revoked(previous.serial())
+            && !segment
+                .statements
+                .iter()
+                .any(|statement| statement.is_resumption_at(sequence))
         {
             ensure!(
                 self.omitted
@@ -141,7 +145,7 @@ impl Summary {
                 "sequences {first_omitted} to {} were published, but no valid segment of them was found",
                 sequence - 1
             );
-            self.restart_sequence = Some(sequence);
+            self.expired_gap = Some(first_omitted..=sequence - 1);
         }
         Ok(Some(follows_omission))
     }
