@@ -15,6 +15,8 @@ use crate::{Contact, Instant, Message, Now};
 pub trait Node {
     /// Processes one network input.
     fn handle_input(&mut self, now: Now, input: Input);
+    /// Reports bytes that completed no message. Only a client's driver calls it, and it causes no command.
+    fn handle_partial_frame(&mut self, _now: Now, _connection: ConnectionId, _byte_count: usize) {}
     /// Runs the timers that are due. Early calls are harmless. Afterwards the next timeout is
     /// later than `now`.
     fn handle_timeout(&mut self, now: Now);

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use gust_log::{Advertisement, ChannelControl, ChannelVerifier, Statement};
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher, StatementExchange};
-use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now};
+use gust_wire::{ArchiveMessage, Command, ConnectionId, Input, Instant, Message, Node, Now};
 use tokio::task::JoinHandle;
 
 use crate::random::generate_short_seed;
@@ -195,6 +195,11 @@ impl Fetch {
 impl Node for DeferredInput {
     fn handle_input(&mut self, _now: Now, input: Input) {
         self.inputs.push(input);
+    }
+
+    fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
+        self.fetcher
+            .handle_partial_frame(now, connection, byte_count);
     }
 
     fn handle_timeout(&mut self, now: Now) {

@@ -36,6 +36,8 @@ pub(super) struct Link {
     deadline: Option<Pin<Box<Sleep>>>,
     /// Set when the link has ended; it is removed at the end of the step.
     pub error: Option<TransportError>,
+    /// Bytes that were read since the driver last took this count.
+    pub received_bytes: usize,
 }
 
 enum Socket {
@@ -59,6 +61,7 @@ impl Link {
             connection: Box::new(Connection::connect(config, contact.id)?),
             deadline: Some(Box::pin(sleep(HANDSHAKE_TIMEOUT))),
             error: None,
+            received_bytes: 0,
         })
     }
 
@@ -114,6 +117,7 @@ impl Link {
             if transfer.byte_count == 0 {
                 break;
             }
+            self.received_bytes += transfer.byte_count;
         }
         Ok(())
     }

@@ -176,6 +176,10 @@ impl<N: Node> Driver<N> {
                     connection,
                     peer: link.connection.peer(),
                 });
+            let byte_count = std::mem::take(&mut link.received_bytes);
+            if byte_count > 0 && messages.is_empty() {
+                (self.node).handle_partial_frame(self.clock.now(), connection, byte_count);
+            }
             // No client has a use for a message of a later version, or a rate limit to charge.
             messages.retain(|message| !matches!(message, gust_wire::Message::Unknown));
             let received = messages.drain(..).map(|message| Input::Message {

@@ -19,6 +19,7 @@ mod node;
 mod range;
 mod recording;
 mod search;
+mod slow_link;
 mod types;
 mod verdict;
 mod window;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use gust_log::{Advertisement, ChannelControl, Rejection, RelayId};
-use gust_wire::{Command, Input, Instant, Node, Now, Outbox};
+use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Outbox};
 
 use super::range::RangeFetcher;
 use super::types::{FetchConfig, FetchItem};
@@ -78,6 +78,10 @@ impl Fetcher {
 impl Node for Fetcher {
     fn handle_input(&mut self, now: Now, input: Input) {
         self.range.handle_input(now, &mut self.outbox, input);
+    }
+
+    fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
+        self.range.handle_partial_frame(now, connection, byte_count);
     }
 
     fn handle_timeout(&mut self, now: Now) {

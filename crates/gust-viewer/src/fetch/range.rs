@@ -7,13 +7,14 @@ use gust_log::{
     Advertisement, ChannelControl, ControlRecord, Part, Rejection, RelayId, RenditionSet,
     SAVED_DOMAIN_COUNT,
 };
-use gust_wire::{ArchiveMessage, Contact, Input, Instant, Now, Outbox, SegmentId};
+use gust_wire::{ArchiveMessage, ConnectionId, Contact, Input, Instant, Now, Outbox, SegmentId};
 
 use super::confirmation::ReleaseHistory;
 use super::download::{BUSY_TIMEOUT, Downloads, Urgency};
 use super::locator::Locator;
 use super::missing::Evidence;
 use super::search::{Holder, POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
+use super::slow_link::SlowLink;
 use super::types::{
     Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
 };
@@ -31,6 +32,7 @@ pub struct RangeFetcher {
     search: Search,
     downloads: Downloads,
     window: Window,
+    slow_link: SlowLink,
     /// Present until the bounds are resolved. Meanwhile the window holds the probed sequence.
     locator: Option<Locator>,
     sequences: RangeInclusive<u64>,
@@ -47,7 +49,7 @@ pub struct RangeFetcher {
     waiting_since: Instant,
     /// When it last released a segment or received a new part.
     released_at: Instant,
-    /// When most holders were last busy.
+    /// When most holders, or the client's link, were last busy.
     busy_at: Instant,
     /// The wait for further branches of the sequence at the cursor has timed out.
     is_rival_wait_over: bool,
@@ -69,6 +71,7 @@ impl RangeFetcher {
         let mut fetcher = Self {
             downloads: Downloads::new(&config),
             window: Window::new(&sequences),
+            slow_link: SlowLink::default(),
             locator: config.bounds.map(Locator::new),
             sequences,
             earlier_run: None,
@@ -244,6 +247,7 @@ impl RangeFetcher {
     /// Processes input on a connection that the fetcher opened, and ignores any other.
     pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) {
         let now = now.instant;
+        self.slow_link.record_message(input.connection());
         match self.search.handle_input(now, outbox, input) {
             Some((index, ArchiveMessage::Data { request, part })) => {
                 match self.handle_part(now, outbox, index, request, part) {
@@ -267,6 +271,15 @@ impl RangeFetcher {
         self.update_requests(now, outbox);
     }
 
+    /// See [`gust_wire::Node::handle_partial_frame`].
+    pub fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
+        // A relay that sends slowly must not suspend the timeouts on a fast link.
+        if !self.downloads.has_fast_holder() {
+            self.slow_link
+                .record_bytes(now.instant, connection, byte_count);
+        }
+    }
+
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Now, outbox: &mut Outbox) {
         let now = now.instant;
@@ -274,10 +287,15 @@ impl RangeFetcher {
             return;
         };
         let is_late = self.excuse_own_delay(now, due_at);
-        if self.is_busy(now) {
+        let is_link_saturated = self.slow_link.is_saturated(now);
+        if is_link_saturated {
+            self.downloads.extend_timeouts(now);
+        }
+        if self.is_busy(now) || is_link_saturated {
             self.busy_at = now;
         }
-        self.search.handle_timeout(now, outbox, is_late);
+        self.search
+            .handle_timeout(now, outbox, is_late || is_link_saturated);
         self.window.invalidate_requests();
         self.enforce_rival_timeout(now, outbox);
         self.update_requests(now, outbox);
@@ -384,6 +402,7 @@ impl RangeFetcher {
                 .add_record(outbox, ControlRecord::Conflict(proof))?;
         }
         if self.window.count_parts(sequence) > part_count {
+            self.slow_link.record_needed_part();
             self.released_at = now;
         }
         Ok(is_complete)

@@ -306,6 +306,16 @@ impl Downloads {
             .for_each(|pipeline| pipeline.restart_timers(now));
     }
 
+    /// Restarts the timeouts for the next parts, but not the measurements of speed.
+    pub fn extend_timeouts(&mut self, now: Instant) {
+        (self.pipelines.iter_mut()).for_each(|pipeline| pipeline.extend_timeout(now));
+    }
+
+    /// Returns whether the latest segment of some relay shows that the client's link is not slow.
+    pub fn has_fast_holder(&self) -> bool {
+        self.pipelines.iter().any(Pipeline::is_fast)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pipelines.iter().all(Pipeline::is_empty)
     }

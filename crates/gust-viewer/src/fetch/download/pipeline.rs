@@ -13,6 +13,8 @@ use crate::fetch::search::RESPONSE_TIMEOUT;
 const QUEUE_DURATION: Duration = Duration::from_secs(1);
 /// How long a relay may keep requests waiting by saying that it is busy.
 pub const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// On a link of this rate, 200 kbit/s, five holders complete their parts within the timeouts.
+const FAST_BYTES_PER_SECOND: u32 = 25_000;
 
 #[derive(Debug)]
 pub(super) struct Pipeline {
@@ -25,6 +27,8 @@ pub(super) struct Pipeline {
     /// The time that the relay takes for a part. Until `is_measured` it is an assumption.
     part_interval: Duration,
     is_measured: bool,
+    /// Its latest segment arrived at [`FAST_BYTES_PER_SECOND`] or more, counted from the request.
+    is_fast: bool,
     /// It has left a request unanswered, so it is no longer assumed to be as fast as the best relay.
     is_suspected: bool,
     /// When the relay could start on its current segment.
@@ -60,6 +64,7 @@ impl Pipeline {
             estimate: PeerEstimate::new(Duration::ZERO),
             part_interval,
             is_measured: false,
+            is_fast: false,
             is_suspected: false,
             started_at: Instant::default(),
             progressed_at: Instant::default(),
@@ -93,6 +98,14 @@ impl Pipeline {
         if !self.is_measured && !self.is_suspected {
             self.part_interval = interval;
         }
+    }
+
+    pub fn is_fast(&self) -> bool {
+        self.is_fast
+    }
+
+    pub fn extend_timeout(&mut self, now: Instant) {
+        self.progressed_at = now;
     }
 
     pub fn request_count(&self) -> usize {
@@ -229,6 +242,8 @@ impl Pipeline {
             self.part_interval =
                 self.estimate.estimate_transfer(byte_count) / download.received_count;
             self.is_measured = true;
+            self.is_fast = now - download.requested_at
+                <= Duration::from_secs(byte_count) / FAST_BYTES_PER_SECOND;
             self.started_at = now;
             self.downloads.remove(index);
         }

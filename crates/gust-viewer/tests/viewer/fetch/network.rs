@@ -314,6 +314,13 @@ impl ModelNetwork {
             }
             if !is_active(state) {
                 state.transferred_bytes = 0;
+            } else {
+                let byte_count = self.downlink_bytes_per_ms / active_count.max(1);
+                (self.fetcher).handle_partial_frame(
+                    convert_to_now(time_ms),
+                    connection,
+                    byte_count,
+                );
             }
             true
         });

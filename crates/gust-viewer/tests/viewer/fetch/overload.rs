@@ -151,8 +151,7 @@ fn holders_behind_a_busy_proxy_are_busy_and_not_silent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_fetch_fails_on_a_link_of_50_kbit() {
+fn fetch_succeeds_on_a_link_of_50_kbit() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, &[0; 60_000]));
     relays[..5]
         .iter_mut()
@@ -163,9 +162,6 @@ fn known_issue_fetch_fails_on_a_link_of_50_kbit() {
     };
     let mut network = ModelNetwork::new(&relays, config, 0);
     network.downlink_bytes_per_ms = 6;
-    let item = network.fetch_next().unwrap();
-    assert!(
-        matches!(item, gust_viewer::fetch::FetchItem::Segment(_)),
-        "known issue"
-    );
+    network.run_until(200_000);
+    assert!(collect_parts(&network.finish_fetch()) == parts);
 }
