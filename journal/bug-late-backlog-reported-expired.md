@@ -6,4 +6,4 @@
 - **Fix:** a restarted publisher signs a [resumption](bug-fetch-spans-abandoned-segments.md) after each hole in its spool, so the
   recording spans it. Where there is none, a note says that the earlier segments are left out, and names the range that fetches them.
 - **Cost:** None beyond that of the resumption.
-- **Test:** those of the resumption. Only the tester's script, which needs libfaketime, covers the two hours.
+- **Test:** `restart_signs_a_resumption_after_a_hole_in_its_spool`. Only the tester's script, which needs libfaketime, covers the two hours.

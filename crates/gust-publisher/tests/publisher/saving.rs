@@ -533,3 +533,24 @@ fn relays_get_a_resumption_after_the_segments_that_a_full_spool_dropped() {
         assert!(holders.count() >= 3);
     }
 }
+
+#[test]
+fn restart_signs_a_resumption_after_a_hole_in_its_spool() {
+    let mut encoder = Encoder::start();
+    encoder
+        .network
+        .set_behaviour(0..20, Behaviour::OmitReceipts);
+    encoder.stream_for(4);
+    let chunk = encoder.create_chunk(1000);
+    encoder.push_chunk(chunk);
+    encoder.run_for(Duration::from_millis(400));
+    let mut headers = encoder.parts.iter().map(|part| part.header.clone());
+    let first = headers.rfind(|header| header.position.part == 0).unwrap();
+    (encoder.disk).execute_request(DiskRequest::RemoveSegment(first.position.sequence - 1));
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.restart_publisher();
+    encoder.stream_for(20);
+    let holders = (encoder.network.relays.iter())
+        .filter(|relay| relay.statements.find_resumption(&first).is_some());
+    assert!(holders.count() >= 3);
+}

@@ -5,7 +5,7 @@ mod recovery;
 mod segment;
 mod statements;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -56,6 +56,8 @@ pub(super) struct Spool {
     /// Open segments of an earlier run, until the homes show whether their files are whole.
     unchecked: Vec<SpooledSegment>,
     seal_check: SealCheck,
+    /// The segments whose predecessor relays may never hold. Their uploads carry a resumption.
+    resumed_sequences: BTreeSet<u64>,
     /// The lengths of the saved segments whose files are kept until they are spread.
     retained: BTreeMap<u64, u64>,
     retained_bytes: u64,
@@ -88,6 +90,7 @@ impl Spool {
             segments: BTreeMap::new(),
             unchecked: Vec::new(),
             seal_check: SealCheck::default(),
+            resumed_sequences: BTreeSet::new(),
             retained: BTreeMap::new(),
             retained_bytes: 0,
             offers: Offers::new(rng),
@@ -409,7 +412,9 @@ impl Spool {
         if segment.is_torn {
             (output.events).extend(statements.iter().cloned().map(PublisherEvent::Stated));
         }
-        if let Some(previous) = parts[0].header.previous.filter(|_| segment.follows_gap) {
+        if let Some(previous) = parts[0].header.previous
+            && self.resumed_sequences.contains(&sequence)
+        {
             statements.extend(self.statements.sign_resumption(sequence, previous.hash));
         }
         for connection in self.offers.take_recipients(sequence) {
@@ -632,9 +637,7 @@ impl Spool {
             if segment.receipts.is_empty() && segment.content.has_last_part {
                 self.statements.add_resumption(segment.content.last);
             }
-            if let Some(next) = self.segments.get_mut(&(sequence + 1)) {
-                next.follows_gap = true;
-            }
+            self.resumed_sequences.insert(sequence + 1);
             self.lost_count += 1;
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }
@@ -646,6 +649,7 @@ impl Spool {
             self.byte_count -= segment.content.byte_count;
             self.offers.remove_segment(sequence);
             self.statements.remove_segment(sequence, output);
+            self.resumed_sequences.remove(&sequence);
             if !self.retained.contains_key(&sequence) {
                 output.request_disk(DiskRequest::RemoveSegment(sequence));
             }

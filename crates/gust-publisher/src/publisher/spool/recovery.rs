@@ -44,6 +44,19 @@ impl Spool {
         }
         let mut contents = stored.segments.clone();
         contents.sort_by_key(|content| content.last.position);
+        // A spool that was full may have dropped its oldest segments. Those that left from between
+        // two others were lost, or were saved and may have expired since.
+        let byte_count: u64 = contents.iter().map(|content| content.byte_count).sum();
+        let has_lost_start = self.lost_count > 0 || byte_count > self.max_bytes / 2;
+        let mut previous_sequence = None;
+        self.resumed_sequences = (contents
+            .iter()
+            .map(|content| content.last.position.sequence))
+        .filter(|&sequence| {
+            (previous_sequence.replace(sequence))
+                .map_or(has_lost_start, |previous| previous + 1 < sequence)
+        })
+        .collect();
         for content in contents {
             let segment = Segment {
                 is_torn: is_torn(&content, stored),
@@ -62,14 +75,6 @@ impl Spool {
                 self.statements.add_segment(&content, output);
             }
             self.insert_recovered(segment, output);
-        }
-        // A spool that was full may have dropped its oldest segments. Those that left from between
-        // two others were lost, or were saved and may have expired since.
-        let has_lost_start = self.lost_count > 0 || self.byte_count > self.max_bytes / 2;
-        let mut previous_sequence = None;
-        for (&sequence, segment) in &mut self.segments {
-            segment.follows_gap = (previous_sequence.replace(sequence))
-                .map_or(has_lost_start, |previous| previous + 1 < sequence);
         }
     }
 

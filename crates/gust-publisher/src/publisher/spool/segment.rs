@@ -29,8 +29,6 @@ pub(super) struct Segment {
     pub is_torn: bool,
     /// A home holds a later part of its broadcast than its torn file does.
     pub is_superseded: bool,
-    /// Relays may never hold its predecessor, so its uploads carry a resumption.
-    pub follows_gap: bool,
     pub is_synced: bool,
     pub is_overdue: bool,
     pub is_saved: bool,
@@ -64,7 +62,6 @@ impl Segment {
             due_at,
             is_torn: false,
             is_superseded: false,
-            follows_gap: false,
             is_synced: false,
             is_overdue: false,
             is_saved: false,
