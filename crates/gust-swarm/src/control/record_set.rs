@@ -20,7 +20,7 @@ pub(super) const MAX_UNGRANTED_CHANNEL_COUNT: usize = 65_536;
 pub struct RecordSet {
     pub(super) tree: RecordTree,
     roster: Arc<Roster>,
-    /// The roster of the previous run, if its authority has been replaced since.
+    /// The roster of the replaced authorities, unless all of it had joined or been denied at the start.
     former_roster: Arc<Roster>,
     /// Relays that have a deny-list entry, lifted ones included.
     listed_relays: BTreeSet<PublicKey>,
@@ -63,9 +63,10 @@ impl RecordSet {
                 set.ungranted.entry(channel.into()).or_default();
             }
         }
-        if !set
+        if former_roster
+            .relays()
             .iter()
-            .any(|record| matches!(record, ControlRecord::Advertisement(_)))
+            .any(|relay| set.is_left_behind(relay))
         {
             set.former_roster = former_roster.into();
         }
@@ -78,13 +79,15 @@ impl RecordSet {
         let mut relays = self
             .former_roster
             .storage_order(channel, SEARCHED_RANK_COUNT);
-        relays.retain(|relay| {
-            self.get_register(relay.id(), RecordKind::Advertisement)
-                .is_none()
-                && !self.is_denied(relay.id())
-                && !relay.certificate.is_expired(self.expiry_time_ms)
-        });
+        relays.retain(|relay| self.is_left_behind(relay));
         relays
+    }
+
+    fn is_left_behind(&self, former: &Advertisement) -> bool {
+        self.get_register(former.id(), RecordKind::Advertisement)
+            .is_none()
+            && !self.is_denied(former.id())
+            && !former.certificate.is_expired(self.expiry_time_ms)
     }
 
     /// Stores a record that the caller has verified, and returns whether it improved the set.

@@ -185,6 +185,9 @@ fn relays_of_a_replaced_authority_are_former_holders_until_they_join_or_are_deni
     };
     records.insert_verified(ControlRecord::Denial(Signed::sign(denial, &authority)));
     assert_eq!(records.list_former_holders(get_channel(0)), former[2..]);
+    let stored = (records.iter().cloned()).chain(former.clone().map(ControlRecord::Advertisement));
+    let records = load_after_authority_change(stored.collect());
+    assert_eq!(records.list_former_holders(get_channel(0)), former[2..]);
 }
 
 #[test]
