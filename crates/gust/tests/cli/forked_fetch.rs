@@ -299,7 +299,10 @@ fn recording_starts_after_an_expired_range_inside_a_broadcast() {
     assert_failure(
         output,
         0,
-        &format!("{sequence} to {} have expired", sequence + 1),
+        &format!(
+            "--from {sequence} --to {sequence} fetches those that remain\nnote: sequences {0} to {0} have expired",
+            sequence + 1
+        ),
     );
     assert_failure(
         run_verify(&cluster, &channel, &[]),
