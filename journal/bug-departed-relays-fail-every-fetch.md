@@ -12,6 +12,25 @@
   then restarted a relay behind a partition of 30 s. The near side never saw the renewal, and a fetch called 19 saved
   segments never published, with exit 0. Any partition that outlasts a lease does the same. A rolling restart also brought
   the old failure back for an hour. A wrong answer is worse than an exit 1, so the lease is removed.
-- **What a fix needs:** a relay must issue no receipt until every side that could answer a client knows that it is back,
-  which stops saves in a partition. A denial by the authority is the only such agreement today.
-- **Open:** `known_issue_three_departed_relays_fail_the_fetch_of_a_later_show`. The error names `gust network deny`.
+- **Open:** `known_issue_three_departed_relays_fail_the_fetch_of_a_later_show`. The errors of `gust fetch`, `gust status` and
+  a rewind list the silent relays and name `gust network deny`. An exact range of vouched video is not affected.
+
+## Why no fix keeps both the promise and the answer
+
+Let S be three searched relays in three domains. In one run they have left. In another, a partition separates them and a publisher
+from everyone else at the same instant, and the publisher starts a show. Three domains acknowledge it, so it is saved.
+Nothing crosses the partition, so a client and every relay that it reaches receive the same messages in both runs, whatever was signed
+before. A default fetch that exits 0 in the first run therefore does so in the second, where it is wrong.
+
+So a client may ignore a set of relays only if that set cannot save. Every remaining choice takes saves away:
+
+| Rule | A default fetch fails with 1%, 2% or 5% of the relays down (calculated) | What can no longer save |
+|---|---|---|
+| Any 64 ranks save | 2.7%, 14%, 63% | Nothing |
+| [The first 20 ranks](bug-saves-beyond-searched-ranks.md), chosen | 0.1%, 0.7%, 7.5% | A small side of a partition in a large network |
+| The first 10 | 0.01%, 0.09%, 1.2% | Also 5% of the channels on each side of an even split |
+| A majority of the 20 must know of the show | Almost never | Any minority, and any network with half its relays down |
+
+The second rule is implemented, and it already failed one publisher test and one of 54 fault scenarios, which demanded those saves.
+The last two would stop saves in outages that the network survives today. A denial removes a relay from the
+set that can save, for every side that learns of it, which is why it is the remedy.

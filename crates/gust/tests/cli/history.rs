@@ -484,3 +484,45 @@ fn fetch_keeps_trying_beside_rewinders_that_fill_the_relays_uplinks() {
             .all(|viewer| viewer.read_events("gap").is_empty())
     );
 }
+
+#[test]
+fn default_fetch_and_status_name_three_departed_relays_and_work_once_one_is_denied() {
+    let (cluster, payload) = (Cluster::start(8, 8), generate_bytes(1, 100_000));
+    (5..8).for_each(|index| cluster.kill_relay(index));
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    publisher.feed_stdin(&payload, 100_000);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    let status = ["status", &cluster.channel, "--network", "network.toml"];
+    let fetch = [
+        "fetch",
+        &cluster.channel,
+        "--network",
+        "network.toml",
+        "--output",
+        "recording",
+    ];
+    for command in [&status[..], &fetch] {
+        let output = cluster.run(command);
+        let message = String::from_utf8_lossy(&output.stderr);
+        for (index, relay) in cluster.relays.iter().enumerate() {
+            assert_eq!(
+                message.contains(&relay.id.to_string()),
+                index >= 5,
+                "{message}"
+            );
+        }
+        assert_failure(output, 1, "gust network deny");
+    }
+    let relay_id = cluster.relays[7].id.to_string();
+    assert_success(cluster.run(&[
+        "network",
+        "deny",
+        &relay_id,
+        "--authority",
+        "cluster-authority.key",
+        "--network",
+        "network.toml",
+    ]));
+    assert_success(cluster.run(&status));
+    assert_success(cluster.run(&fetch));
+}
