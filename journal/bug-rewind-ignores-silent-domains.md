@@ -10,3 +10,6 @@
 - **Follow-up:** in 1 of 250 simulated scenarios, seed 300095, this rule stalled a rewind at a publisher's restart of 5 s, behind
   two destroyed and three colluding relays. An interruption of under 10 s without an end marker is passed again, since no standby
   starts that soon. Test: `rewind_passes_a_quick_restart_although_three_relays_are_silent`.
+- **Second follow-up:** a model reviewer doubted that, rightly: a standby starts after 5 s of silence. The rewind now uses the
+  fetch's rule: a link, and the same key or at most 4 s. That seed's rewind waits again. Test:
+  `rewind_passes_a_restart_with_three_silent_relays_only_if_no_standby_can_have_run`.

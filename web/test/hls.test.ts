@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { describeSuite, type Fixture, testPlayer } from "./support/fixture";
 import { waitUntil } from "./support/wait";
@@ -12,16 +13,28 @@ describeSuite("hls", () => {
     await waitUntil("a withdrawn segment", async () => !(await fetch(new URL("0.m4s", url))).ok);
   });
 
+  for (const [outcome, command] of [
+    ["revoked", "gust key revoke --identity identity.key"],
+    ["compromised", "gust-lab equivocate --session-key session.key"],
+  ])
+    testPlayer(
+      `withdraws the segments of a channel that is ${outcome} after its raid`,
+      async (fixture) => {
+        const { url } = await startRaidedRewind(fixture);
+        await playUntilTarget(url);
+        const isServed = async () => (await fetch(new URL("0.m4s", url))).ok;
+        assert.ok(await isServed());
+        await fixture.cluster.runCommand(`${command} --network network.toml`);
+        await waitUntil("a withdrawn segment", async () => !(await isServed()), 10_000);
+        assert.match(await (await fetch(url)).text(), /2\.mp4/);
+      },
+    );
+
   testPlayer("follows a raid once its player has reached it", async (fixture) => {
     const { url, publisher } = await startRaidedRewind(fixture);
     await publisher.stop("SIGINT");
     await sleep(4000);
-    await waitUntil("the codec init of the target", async () => {
-      const playlist = await (await fetch(url)).text();
-      for (const name of playlist.match(/\d+\.m4s/g) ?? [])
-        await (await fetch(new URL(name, url))).arrayBuffer();
-      return playlist.includes("2.mp4");
-    });
+    await playUntilTarget(url);
   });
 });
 
@@ -46,4 +59,13 @@ async function startRaidedRewind({ cluster }: Fixture) {
   );
   await gateway.waitForLog(/raid/);
   return { gateway, url, publisher };
+}
+
+async function playUntilTarget(url: string): Promise<void> {
+  await waitUntil("the codec init of the target", async () => {
+    const playlist = await (await fetch(url)).text();
+    for (const name of playlist.match(/\d+\.m4s/g) ?? [])
+      await (await fetch(new URL(name, url))).arrayBuffer();
+    return playlist.includes("2.mp4");
+  });
 }

@@ -250,27 +250,31 @@ describeSuite("playback", () => {
     await player.page.waitForURL(({ hash }) => hash.startsWith(`#gust://${target}`));
   });
 
-  testPlayer(
-    "withdraws the offer of a raid whose key is revoked",
-    async ({ cluster, player, openLink }) => {
-      const target = await cluster.generateIdentity("target.key");
-      await cluster.generateIdentity();
-      await cluster.runCommand(
-        "gust key delegate --identity identity.key --valid-for 1h --output session.key",
-      );
-      const { link, rtmpUrl } = await cluster.startPublisher("--session-key session.key");
-      cluster.startEncoder(await cluster.encodeClip(), rtmpUrl);
-      await openLink(link);
-      await player.waitForFrames();
-      await player.page.keyboard.press("k");
-      await cluster.runCommand(
-        `gust raid ${target} --force --network network.toml --session-key session.key`,
-      );
-      await player.page.locator("#raid").waitFor();
-      await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
-      await player.page.locator("#raid").waitFor({ state: "hidden" });
-    },
-  );
+  for (const [outcome, command] of [
+    ["revoked", "gust key revoke --identity identity.key"],
+    ["compromised", "gust-lab equivocate --session-key session.key"],
+  ])
+    testPlayer(
+      `withdraws the offer of a raid whose key is ${outcome}`,
+      async ({ cluster, player, openLink }) => {
+        const target = await cluster.generateIdentity("target.key");
+        await cluster.generateIdentity();
+        await cluster.runCommand(
+          "gust key delegate --identity identity.key --valid-for 1h --output session.key",
+        );
+        const { link, rtmpUrl } = await cluster.startPublisher("--session-key session.key");
+        cluster.startEncoder(await cluster.encodeClip(), rtmpUrl);
+        await openLink(link);
+        await player.waitForFrames();
+        await player.page.keyboard.press("k");
+        await cluster.runCommand(
+          `gust raid ${target} --force --network network.toml --session-key session.key`,
+        );
+        await player.page.locator("#raid").waitFor();
+        await cluster.runCommand(`${command} --network network.toml`);
+        await player.page.locator("#raid").waitFor({ state: "hidden" });
+      },
+    );
 
   testPlayer("offers a raid to a viewer who has paused", async ({ cluster, player, openLink }) => {
     const target = await cluster.generateIdentity("target.key");

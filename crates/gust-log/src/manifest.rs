@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
-use crate::{MAX_RENDITION_COUNT, Rejection};
+use crate::{MAX_RENDITION_COUNT, PartHeader, Rejection, RenditionSet, Signed};
 
 /// The first bytes of a manifest. No MP4 init starts with them. The format version follows.
 const MAGIC: &[u8; 8] = b"GUSTREND";
@@ -54,6 +54,28 @@ impl Manifest {
             Rejection::Malformed("the rendition manifest is invalid"),
         )?;
         Ok(manifest)
+    }
+
+    /// Returns whether the publisher has left out video rendition `index` in the part of `header`. It marks
+    /// that by an empty slice with the keyframe flag.
+    pub fn is_omitted(&self, index: usize, header: &Signed<PartHeader>) -> bool {
+        index < header.rendition_count()
+            && self
+                .renditions
+                .get(index)
+                .is_some_and(|rendition| rendition.height > 0)
+            && header.is_rendition_keyframe(index)
+            && header.measure_payload(RenditionSet::from_index(index))
+                == header.measure_payload(RenditionSet::EMPTY)
+    }
+
+    /// Returns whether video rendition `index` has nothing but the audio in the part of `header`.
+    pub fn lacks_picture(&self, index: usize, header: &Signed<PartHeader>) -> bool {
+        let measure_slice = |index| header.measure_payload(RenditionSet::from_index(index));
+        let audio_index = self.find_lowest_video() + 1;
+        index < audio_index
+            && audio_index < header.rendition_count()
+            && measure_slice(index) == measure_slice(audio_index)
     }
 
     /// Returns the index of the rendition called `name`, in any letter case.

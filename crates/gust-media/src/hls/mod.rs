@@ -197,6 +197,12 @@ impl HlsGateway {
         self.update_variants(|variant| variant.playlist.discard_segments());
     }
 
+    /// Returns whether video of `channel` is still served.
+    pub fn holds_channel(&self, channel: ChannelId) -> bool {
+        let variants = self.variants.borrow();
+        (variants.iter()).any(|variant| variant.playlist.has_revoked(channel, u64::MAX))
+    }
+
     /// Stops serving what depends on a key of `channel` below `floor`, and everything before that.
     pub fn remove_revoked(&mut self, channel: ChannelId, floor: u64) {
         self.update_variants(|variant| variant.playlist.remove_revoked(channel, floor));

@@ -12,6 +12,8 @@ use crate::mp4::{Codec, InitSegment, Run, Sample, Track};
 
 /// Audio has stopped once this much video has passed without it. Encoders interleave more tightly.
 const AUDIO_TIMEOUT: Duration = Duration::from_secs(1);
+/// A shorter time before a fragment's first picture is the offset between its tracks.
+const MIN_PAUSE_DURATION: Duration = Duration::from_millis(200);
 /// HLS players bridge a shorter hole in the audio by themselves.
 const MIN_SILENCE_MS: u64 = 100;
 /// Bounds the silence in one fragment to about 20 s.
@@ -76,6 +78,9 @@ impl PlayerAdapter {
             .video
             .filter(|run| Some(run.track_id) == init.video.as_ref().map(|track| track.id));
         fragment.init = init.clone();
+        if self.is_for_browser {
+            exclude_pause(&mut fragment);
+        }
         if let Some(track) = &init.audio {
             self.fill_audio(&mut fragment, track);
         }
@@ -129,11 +134,6 @@ impl PlayerAdapter {
         let Some((adapter, track)) = self.video.as_mut().zip(init.video.as_ref()) else {
             return;
         };
-        // Before its first picture, a fragment without audio only prolongs the previous one.
-        if let (Some(run), None) = (&fragment.video, &fragment.audio) {
-            let start = Duration::from_secs(run.start) / track.timescale;
-            fragment.time.start = start.clamp(fragment.time.start, fragment.time.end);
-        }
         let audio_end = (self.audio_end.zip(init.audio.as_ref()))
             .map(|(end, audio)| track.convert_time(end, audio));
         fragment.video = adapter.adapt_run(fragment.video.take(), audio_end);
@@ -195,6 +195,19 @@ impl PlayerAdapter {
             self.audio_end = Some(run.get_end());
             fragment.audio = Some(run);
         }
+    }
+}
+
+/// Starts `fragment` at its first picture, or else its first audio, if a pause precedes that. The pause
+/// only prolongs the previous picture, which is older than the fragment's capture time.
+fn exclude_pause(fragment: &mut Fragment) {
+    let video = fragment.video.as_ref().zip(fragment.init.video.as_ref());
+    let audio = fragment.audio.as_ref().zip(fragment.init.audio.as_ref());
+    if let Some((run, track)) = video.or(audio)
+        && let start = Duration::from_secs(run.start) / track.timescale
+        && (audio.is_none() || start >= fragment.time.start + MIN_PAUSE_DURATION)
+    {
+        fragment.time.start = start.clamp(fragment.time.start, fragment.time.end);
     }
 }
 

@@ -106,6 +106,8 @@ struct SecondaryTrack {
     format: Option<TrackFormat>,
     /// No cut before this time waits for the track.
     ignored_until_ms: u64,
+    /// A cut was published without its pictures, and it has had no timely keyframe since.
+    is_omitted: bool,
 }
 
 #[derive(Debug)]
@@ -217,6 +219,7 @@ impl RenditionMuxer {
                         return;
                     }
                     track.ignored_until_ms = span.end_ms + RETRY_INTERVAL_MS;
+                    track.is_omitted = true;
                     warnings.add_warning(TransmuxWarning::LateRendition(source.describe_track()));
                 }
                 let recovered =
@@ -266,7 +269,9 @@ impl RenditionMuxer {
             .collect();
         let renditions = Vec::from_iter(self.members.iter().map(|(member, _)| RenditionChunk {
             data: match member {
-                Member::Secondary(source) => fragments.remove(source).unwrap_or_default(),
+                Member::Secondary(source) if !self.tracks[source].is_omitted => {
+                    fragments.remove(source).unwrap_or_default()
+                }
                 _ => Bytes::new(),
             },
             is_keyframe: false,
@@ -313,6 +318,9 @@ impl RenditionMuxer {
         let continued: Vec<Member> = (self.members.iter().map(|(member, _)| *member))
             .filter(|_| cut.is_keyframe && !is_video_sync)
             .collect();
+        let was_omitted: Vec<_> = (self.tracks.iter())
+            .filter_map(|(&source, track)| track.is_omitted.then_some(source))
+            .collect();
         let take_run = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
             let span = span.or_else(|| track.find_paused_span(cut.media_time))?;
             Some((source, track.take_run(span)?))
@@ -321,7 +329,9 @@ impl RenditionMuxer {
             self.tracks.iter_mut().filter_map(take_run).collect();
         let is_sync = |member: &Member| match member {
             Member::Main => cut.is_keyframe,
-            Member::Secondary(_) if continued.contains(member) => true,
+            Member::Secondary(source) if continued.contains(member) => {
+                !was_omitted.contains(source)
+            }
             Member::Secondary(source) => runs.get(source).is_some_and(|run| {
                 let lag = cut
                     .media_time
@@ -358,15 +368,21 @@ impl RenditionMuxer {
         if self.members.is_empty() {
             return chunk;
         }
+        for (&source, track) in &mut self.tracks {
+            track.is_omitted &= !is_sync(&Member::Secondary(source));
+        }
+        // With its audio alone, such a track would look like a still picture. See `Manifest::is_omitted`.
+        let is_omitted = |member: &Member| matches!(member, Member::Secondary(source) if self.tracks[source].is_omitted);
         let main_data = std::mem::take(&mut chunk.data);
         chunk.renditions = (self.members.iter())
             .map(|(member, _)| RenditionChunk {
                 data: match member {
+                    _ if is_omitted(member) => Bytes::new(),
                     Member::Main => main_data.clone(),
                     Member::Secondary(source) => encode_runs(runs.get(source)),
                     Member::Audio => encode_runs(None),
                 },
-                is_keyframe: is_sync(member),
+                is_keyframe: is_sync(member) || is_omitted(member),
             })
             .collect();
         MediaChunk {

@@ -164,3 +164,24 @@ fn a_track_that_is_sent_3_s_late_plays_beside_the_other() {
         }
     }
 }
+
+#[test]
+fn a_fragment_after_a_pause_of_the_encoder_does_not_cover_the_pause() {
+    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+    for mut tag in read_tags(&encode_clip("-bf 0")) {
+        tag.timestamp_ms += 8000 * u32::from(tag.timestamp_ms >= 1500);
+        let now = start + Duration::from_millis(tag.timestamp_ms.into());
+        transmuxer.handle_timeout(now);
+        transmuxer.push_tag(tag, now).unwrap();
+    }
+    let chunks: Vec<_> = std::iter::from_fn(|| transmuxer.poll_chunk()).collect();
+    let (mut assembler, mut adapter) = (
+        FragmentAssembler::default(),
+        PlayerAdapter::for_browser(true),
+    );
+    let resumed = (split_into_parts(&chunks).into_iter())
+        .flat_map(|part| assembler.push_part(part).unwrap())
+        .filter_map(|fragment| adapter.adapt_fragment(fragment))
+        .find(|fragment| fragment.time.end.as_secs() >= 9);
+    assert!(resumed.unwrap().time.start.as_secs() >= 9);
+}

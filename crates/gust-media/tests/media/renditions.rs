@@ -273,3 +273,22 @@ fn a_track_at_half_of_real_speed_is_left_out() {
         Some(TransmuxWarning::LateRendition(_))
     ));
 }
+
+#[test]
+fn a_stopped_track_is_marked_as_omitted_until_the_manifest_changes() {
+    let mut tags = create_multitrack(&["-s 80x46"]);
+    tags.retain(|tag| tag.kind != TagKind::Video || tag.body[0] < 0x80 || tag.timestamp_ms < 1200);
+    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+    let mut checked_count = 0;
+    for tag in tags {
+        let elapsed = Duration::from_millis(tag.timestamp_ms.into());
+        transmuxer.push_tag(tag, start + elapsed).unwrap();
+        while let Some(chunk) = transmuxer.poll_chunk() {
+            if chunk.media_time.as_millis() >= 1400 && list_names(&chunk)[1] == "46p" {
+                assert!(chunk.renditions[1].is_keyframe && chunk.renditions[1].data.is_empty());
+                checked_count += 1;
+            }
+        }
+    }
+    assert!(checked_count > 0);
+}

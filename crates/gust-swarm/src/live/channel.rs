@@ -68,6 +68,10 @@ impl Channel {
         {
             self.refer_subscribers(scope, ReferralReason::Full);
         }
+        // Its viewers would take the silence of an expired or denied relay for the streamer's.
+        if !scope.context.control.is_member(scope.context.now) {
+            self.refer_subscribers(scope, ReferralReason::Unsynchronized);
+        }
         if let Some(feed) = &self.feed {
             self.balancer.regroup_viewers(scope, feed);
         }
@@ -128,8 +132,11 @@ impl Channel {
             scope
                 .context
                 .send_channel_records(connection, scope.channel);
+            if let Some(notice) = scope.find_past_raid().cloned() {
+                scope.send_control(connection, LiveMessage::PastRaid(notice));
+            }
             if let Some(feed) = self.feed() {
-                feed.send_notices(scope, connection);
+                feed.repeat_backlog(scope, connection);
             }
             scope.subscribers.insert(
                 now,

@@ -12,6 +12,7 @@ mod feed;
 mod header_batch;
 mod load;
 mod memberships;
+mod past_raids;
 mod peer_loads;
 mod placement;
 mod referral;

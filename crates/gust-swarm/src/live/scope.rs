@@ -1,10 +1,11 @@
 //! What a channel borrows from the rest of the relay during a call.
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, TierShape};
+use gust_log::{Advertisement, ChannelId, Delegated, HOME_COUNT, RaidNotice, RelayId, TierShape};
 use gust_wire::{ConnectionId, Instant, LiveMessage, Message, Priority};
 
 use super::header_batch::HeaderBatch;
 use super::load::Load;
+use super::past_raids::PastRaids;
 use super::peer_loads::PeerLoads;
 use super::placement::Placement;
 use super::subscribers::Subscribers;
@@ -17,6 +18,7 @@ pub(super) struct Scope<'a> {
     pub context: &'a mut Context,
     pub header_batch: &'a mut HeaderBatch,
     pub load: &'a mut Load,
+    pub past_raids: &'a mut PastRaids,
     pub peer_loads: &'a mut PeerLoads,
     pub placement: &'a mut Placement,
     pub subscribers: &'a mut Subscribers,
@@ -53,6 +55,10 @@ impl Scope<'_> {
     /// Returns the channel's revocation floor.
     pub fn get_floor(&self) -> u64 {
         self.context.control.records().floor(self.channel)
+    }
+
+    pub fn find_past_raid(&self) -> Option<&Delegated<RaidNotice>> {
+        self.past_raids.find_notice(self.channel, self.get_floor())
     }
 
     /// Sends `message` to every subscriber.

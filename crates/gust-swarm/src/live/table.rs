@@ -10,6 +10,7 @@ use super::channel::Channel;
 use super::feed::Feed;
 use super::header_batch::HeaderBatch;
 use super::load::{Load, Usage};
+use super::past_raids::PastRaids;
 use super::peer_loads::PeerLoads;
 use super::placement::Placement;
 use super::scope::Scope;
@@ -23,6 +24,7 @@ pub(super) struct ChannelTable {
     /// One for each feed.
     timers: BTreeSet<(Instant, ChannelId)>,
     header_batch: HeaderBatch,
+    past_raids: PastRaids,
     pub load: Load,
     pub peer_loads: PeerLoads,
 }
@@ -43,6 +45,7 @@ impl ChannelTable {
             entries: FxHashMap::default(),
             timers: BTreeSet::new(),
             header_batch: HeaderBatch::default(),
+            past_raids: PastRaids::default(),
             load,
             peer_loads: PeerLoads::default(),
         }
@@ -93,6 +96,7 @@ impl ChannelTable {
             context,
             header_batch: &mut self.header_batch,
             load: &mut self.load,
+            past_raids: &mut self.past_raids,
             peer_loads: &mut self.peer_loads,
             placement: &mut entry.placement,
             subscribers: &mut entry.subscribers,

@@ -87,12 +87,7 @@ impl Evidence<'_> {
         self.previous
             .zip(self.next)
             .is_some_and(|(previous, next)| {
-                next.previous == Some(previous.link())
-                    && !previous.flags.is_end
-                    && !self.is_next_revoked
-                    && (next.delegation_hash == previous.delegation_hash
-                        || next.position.sequence
-                            <= previous.position.sequence + LIVE_SEQUENCE_COUNT)
+                !self.is_next_revoked && is_direct_continuation(previous, next)
             })
     }
 
@@ -140,4 +135,13 @@ impl Evidence<'_> {
             MissingReason::Unreachable
         }
     }
+}
+
+/// Returns whether `next` links to `previous`, with the same key or too soon for another encoder's
+/// broadcast between them.
+pub fn is_direct_continuation(previous: &SignedHeader, next: &SignedHeader) -> bool {
+    next.previous == Some(previous.link())
+        && !previous.flags.is_end
+        && (next.delegation_hash == previous.delegation_hash
+            || next.position.sequence <= previous.position.sequence + LIVE_SEQUENCE_COUNT)
 }

@@ -26,6 +26,7 @@ mod window;
 
 pub use branches::is_link_broken;
 pub use exchange::StatementExchange;
+pub(crate) use missing::is_direct_continuation;
 pub use node::Fetcher;
 pub use range::RangeFetcher;
 pub use recording::{

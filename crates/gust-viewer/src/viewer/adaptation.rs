@@ -54,6 +54,14 @@ pub(super) struct Backlog {
     pub round_trip: Duration,
 }
 
+/// How long a step down waits for a keyframe, instead of skipping to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum KeyframeWait {
+    None,
+    UntilDeadline,
+    Unlimited,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Adaptation {
     /// The bytes of each rendition between two capture times.
@@ -292,12 +300,11 @@ impl Adaptation {
         Some(due_at).filter(|&due_at| due_at > now)
     }
 
-    /// Makes a step down without its keyframe if that is overdue, or unless play `may_wait`. Otherwise
-    /// returns the deadline.
+    /// Makes a step down without its keyframe once `wait` is over. Otherwise returns the deadline.
     pub fn enforce_step_down(
         &mut self,
         now: Instant,
-        may_wait: bool,
+        wait: KeyframeWait,
         renditions: &mut Renditions,
     ) -> Option<Instant> {
         let (index, deadline) = self.overload.take()?;
@@ -305,7 +312,12 @@ impl Adaptation {
             .next_index()
             .filter(|_| renditions.is_auto() && renditions.index() == index)
         {
-            Some(_) if may_wait && now < deadline => self.overload = Some((index, deadline)),
+            Some(_)
+                if wait == KeyframeWait::Unlimited
+                    || wait == KeyframeWait::UntilDeadline && now < deadline =>
+            {
+                self.overload = Some((index, deadline))
+            }
             Some(lower) => renditions.switch_now(lower),
             None => {}
         }

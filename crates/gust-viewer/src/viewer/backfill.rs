@@ -17,6 +17,7 @@ use super::revoked_range::RevokedRange;
 use super::timeline::{HOLE_TIMEOUT, Timeline};
 use crate::fetch::{
     FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason, RangeFetcher,
+    is_direct_continuation,
 };
 use crate::{GapReason, StallReason, StartAt, ViewerEvent, ViewerWarning};
 
@@ -26,8 +27,6 @@ const SAVED_SEQUENCES: u64 = 2;
 const VOUCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time for relays that store an earlier broadcast to show the head of a running one.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
-/// A standby encoder takes over no sooner than this many seconds after an outage.
-const MIN_TAKEOVER_SEQUENCES: u64 = 10;
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
 const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
@@ -366,6 +365,8 @@ impl Backfill {
             }
             let successor = fetch.fetcher.find_successor();
             let is_successor_start = successor.map(|next| next.is_broadcast_start());
+            let is_continued = (timeline.last_header().zip(successor))
+                .is_some_and(|(last, next)| is_direct_continuation(last, next));
             let may_have_rest = (successor.and_then(|next| next.previous))
                 .is_none_or(|link| Some(link.position) >= timeline.get_first_missing());
             let item = fetch.fetcher.poll_item(now, &mut pool.outbox)?;
@@ -414,7 +415,7 @@ impl Backfill {
                 let may_hide_broadcast = !is_conclusive
                     && timeline.is_rewinding()
                     && timeline.has_released()
-                    && !is_quick_restart(&hole, timeline);
+                    && !is_continued;
                 let is_final = if may_hide_broadcast && is_tail && timeline.has_reached_end() {
                     fetch.is_inconclusive = true;
                     if self.timer.record_inconclusive_end(now.instant, timeline) {
@@ -606,13 +607,6 @@ fn is_explained(
         _ => false,
     };
     is_absent && (timeline.is_rewinding() || timeline.find_running_head(now).is_none())
-}
-
-/// Returns whether `hole` interrupts a show too briefly for another encoder's broadcast.
-fn is_quick_restart(hole: &MissingRange, timeline: &Timeline) -> bool {
-    timeline.last_header().is_some_and(|last| {
-        !last.flags.is_end && hole.last_sequence < last.position.sequence + MIN_TAKEOVER_SEQUENCES
-    })
 }
 
 /// Skips `hole`, but no part that is held. Unless a saved segment follows (`has_successor`), the head

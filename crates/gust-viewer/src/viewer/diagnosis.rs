@@ -164,7 +164,7 @@ impl Diagnosis {
     /// Reports the reason if it has changed, with a warning if the user can act on it.
     pub fn update_reason(&mut self, now: Now, evidence: &Evidence, events: &mut EventQueue) {
         let pool = evidence.pool;
-        if pool.is_isolated(now.instant) {
+        if is_isolated(now, pool) {
             self.isolated_at = now.instant;
         }
         let is_carried = pool
@@ -243,7 +243,7 @@ impl Diagnosis {
             {
                 StallReason::WrongClock
             }
-            _ if pool.is_isolated(now.instant) => {
+            _ if is_isolated(now, pool) => {
                 if self.has_busy_relay(now.instant) {
                     StallReason::RelaysBusy
                 } else if state == ViewerState::Starting {
@@ -290,7 +290,11 @@ impl Diagnosis {
             StallReason::Delayed
         } else if timeline.is_awaiting_old_keyframe(now) {
             StallReason::AwaitingKeyframe
-        } else if !is_awaiting {
+        } else if !is_awaiting
+            || last_part.is_none()
+                && timeline.is_feed_useless(now)
+                && !self.has_busy_relay(now.instant)
+        {
             StallReason::Delayed
         } else if last_part.is_some() {
             StallReason::SlowConnection
@@ -346,6 +350,18 @@ impl Diagnosis {
             _ => StallReason::RelaysBusy,
         })
     }
+}
+
+/// Returns whether no member of the network answers. A relay whose certificate has expired gets no video.
+fn is_isolated(now: Now, pool: &Pool) -> bool {
+    !pool.links.iter().any(|link| {
+        let relay_ms = now
+            .unix_ms
+            .saturating_add_signed(link.get_clock_offset_ms(now).unwrap_or(0));
+        link.is_responsive(now.instant)
+            && !(link.advertisement.as_ref())
+                .is_some_and(|relay| relay.certificate.is_expired(relay_ms))
+    })
 }
 
 /// Returns the seconds by which the nearest relay clock is ahead, if every one is out of tolerance.

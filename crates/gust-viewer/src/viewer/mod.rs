@@ -97,13 +97,23 @@ impl Viewer {
     ///
     /// If a file or pipe follows a raid after a backlog, [`StartAt::Live`] starts at the time of the raid.
     pub fn watch(&mut self, now: Now, channel: ChannelId, start: StartAt) {
-        let late_sequence = (self.session.as_ref())
-            .filter(|_| start == StartAt::Live && !self.pool.config.playback.is_player())
-            .and_then(|session| session.raids().find_late_sequence(now.instant, channel));
-        let start = late_sequence.map_or(start, StartAt::Sequence);
-        self.start_session(now, channel, start, false);
-        if let Some(session) = &mut self.session {
-            session.raids_mut().followed_sequence = late_sequence;
+        let raids = self.session.as_ref().map(Session::raids);
+        let raid_sequence = raids.and_then(|raids| match start {
+            StartAt::Live if !self.pool.config.playback.is_player() => {
+                raids.find_late_sequence(now.instant, channel)
+            }
+            StartAt::Sequence(_) => raids.find_reported_sequence(channel),
+            _ => None,
+        });
+        let late_sequence = raid_sequence.filter(|_| start == StartAt::Live);
+        self.start_session(
+            now,
+            channel,
+            late_sequence.map_or(start, StartAt::Sequence),
+            false,
+        );
+        if let Some((session, sequence)) = self.session.as_mut().zip(raid_sequence) {
+            session.record_late_raid(sequence);
         }
     }
 

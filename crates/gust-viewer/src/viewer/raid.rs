@@ -175,6 +175,12 @@ impl Raids {
         (is_late && now - reported_at < MAX_RAID_DELAY).then_some(raid.notice.sequence)
     }
 
+    /// The same for a raid that was reported at any time.
+    pub fn find_reported_sequence(&self, target: ChannelId) -> Option<u64> {
+        let raid = self.current.as_ref()?;
+        (raid.reported_at.is_some() && raid.target() == target).then_some(raid.notice.sequence)
+    }
+
     /// Takes what `message` says about the target.
     pub fn observe_message(
         &mut self,

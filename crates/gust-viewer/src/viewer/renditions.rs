@@ -293,6 +293,8 @@ impl Renditions {
             overlaps_until,
         }) = self.switch
             && part.header.is_rendition_keyframe(index)
+            // During a long still picture, only the audio can start at a keyframe.
+            && !self.manifest().is_some_and(|manifest| manifest.lacks_picture(index, &part.header))
         {
             let is_held = part.renditions().contains(index);
             match overlaps_until {
@@ -301,6 +303,15 @@ impl Renditions {
                 None => self.switch_now(index),
             }
         }
+    }
+
+    /// Returns whether the publisher has left the playing rendition out of `part`, the next to play. Play
+    /// then continues only at a keyframe.
+    pub fn check_omission(&mut self, part: &Part) -> bool {
+        let is_omitted =
+            (self.manifest()).is_some_and(|manifest| manifest.is_omitted(self.index, &part.header));
+        self.needs_keyframe |= is_omitted;
+        is_omitted
     }
 
     /// Describes the rendition of `part` that plays.

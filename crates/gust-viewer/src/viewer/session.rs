@@ -118,8 +118,10 @@ impl Session {
         &self.raids
     }
 
-    pub fn raids_mut(&mut self) -> &mut Raids {
-        &mut self.raids
+    /// Makes the session stand for one that joined live at `sequence`, the time of a raid.
+    pub fn record_late_raid(&mut self, sequence: u64) {
+        self.raids.followed_sequence = Some(sequence);
+        self.timeline.starts_at_keyframe = true;
     }
 
     pub fn liveness(&self) -> &Liveness {

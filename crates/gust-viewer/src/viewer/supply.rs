@@ -9,7 +9,7 @@ use gust_log::{Advertisement, ChannelId, Position, RenditionSet, VerifiedPart};
 use gust_wire::{ConnectionId, Instant, Now, ReferralReason, SubscriptionMode};
 
 use self::thinning::Thinning;
-use super::adaptation::Adaptation;
+use super::adaptation::{Adaptation, KeyframeWait};
 use super::backfill::Backfill;
 use super::challenge::Challenger;
 use super::context::Context;
@@ -159,12 +159,16 @@ impl Supply {
         pool: &mut Pool,
         timeline: &mut Timeline,
     ) -> Option<Instant> {
-        // The picture of a player with under a second of buffer would freeze for longer than the gap lasts.
-        let may_wait = timeline.has_released()
-            && (timeline.playback() != Playback::Reported || timeline.is_lossless());
+        let wait = match timeline.playback() {
+            _ if !timeline.has_released() => KeyframeWait::None,
+            _ if timeline.is_lossless() => KeyframeWait::Unlimited,
+            // The picture of a player with under a second of buffer would freeze for longer than the gap lasts.
+            Playback::Reported => KeyframeWait::None,
+            _ => KeyframeWait::UntilDeadline,
+        };
         let deadline =
             self.adaptation
-                .enforce_step_down(now.instant, may_wait, &mut timeline.renditions);
+                .enforce_step_down(now.instant, wait, &mut timeline.renditions);
         if self.adaptation.take_reconnect() {
             self.delivery.reconnect_suppliers(now, pool);
         }
@@ -287,7 +291,7 @@ impl Supply {
             && self.adaptation.handle_limit(
                 now.instant,
                 first_index,
-                is_stalled,
+                is_stalled && !(timeline.is_lossless() && timeline.has_released()),
                 &mut timeline.renditions,
             )
         {

@@ -1031,17 +1031,24 @@ fn recording_with_a_wrong_clock_that_starts_without_relays_gets_the_video_since(
 }
 
 #[test]
-fn rewind_passes_a_quick_restart_although_three_relays_are_silent() {
-    let mut parts = Vec::new();
-    append_broadcast(&mut parts, &create_key(1), 0..=4, false);
-    append_broadcast(&mut parts, &create_key(2), 10..=14, true);
-    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
-    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
-        relay.parts = parts.clone();
-        relay.archive = (index < 2).then(|| parts.clone());
+fn rewind_passes_a_restart_with_three_silent_relays_only_if_no_standby_can_have_run() {
+    for (serial, first_second, expected_count) in [(2, 8, 50), (1, 10, 50), (2, 10, 25)] {
+        let mut parts = Vec::new();
+        append_broadcast(&mut parts, &create_key(1), 0..=4, false);
+        append_broadcast(
+            &mut parts,
+            &create_key(serial),
+            first_second..=first_second + 4,
+            true,
+        );
+        let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+        for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+            relay.parts = parts.clone();
+            relay.archive = (index < 2).then(|| parts.clone());
+        }
+        show.harness.run_for(10_000);
+        assert_eq!(show.harness.list_plays().len(), expected_count);
     }
-    show.harness.run_for(10_000);
-    assert_eq!(show.harness.list_plays().len(), parts.len());
 }
 
 #[test]
@@ -1058,9 +1065,8 @@ fn recording_that_starts_late_in_an_outage_gets_the_video_since() {
     }
 }
 
-#[test]
-fn recording_that_starts_in_an_outage_begins_at_the_preceding_keyframe() {
-    let (key, original) = (create_key(1), create_broadcast(&create_key(1), 0..=50));
+/// Signs the `original` parts again, with a keyframe every 8 s.
+pub fn sign_sparse_keyframes(key: &SessionKey, original: &[Part]) -> Vec<Part> {
     let mut writer = LogWriter::new(original[0].header.broadcast, None);
     let sign_part = |part: &Part| {
         let draft = PartDraft {
@@ -1072,9 +1078,14 @@ fn recording_that_starts_in_an_outage_begins_at_the_preceding_keyframe() {
             },
             capture_time_ms: part.header.capture_time_ms,
         };
-        writer.append_part(&key, draft).unwrap()
+        writer.append_part(key, draft).unwrap()
     };
-    let parts: Vec<_> = original.iter().map(sign_part).collect();
+    original.iter().map(sign_part).collect()
+}
+
+#[test]
+fn recording_that_starts_in_an_outage_begins_at_the_preceding_keyframe() {
+    let parts = sign_sparse_keyframes(&create_key(1), &create_broadcast(&create_key(1), 0..=50));
     for end_ms in [25_000, 40_000] {
         let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Live);
         show.pause_relays(0..5, end_ms);

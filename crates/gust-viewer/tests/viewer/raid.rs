@@ -7,6 +7,7 @@ use gust_wire::{ControlMessage, LiveMessage};
 
 use crate::delivery::append_end;
 use crate::harness::{BASE, Harness, create_key, create_parts, create_revocation, get_channel};
+use crate::lossless::sign_sparse_keyframes;
 
 /// Starts a live viewer whose relays also carry the returned channel.
 fn start_with_target() -> (Harness, ChannelId) {
@@ -303,4 +304,56 @@ fn past_raid_moves_only_a_viewer_that_was_watching_when_it_was_signed() {
             assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
         }
     }
+}
+
+#[test]
+fn raid_that_is_followed_from_a_sequence_leads_to_the_next_raid() {
+    let (mut harness, target) = start_with_target();
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.run_for(20_000);
+    let key = harness.relays[0].keys.last().unwrap();
+    let notice = LiveMessage::PastRaid(key.sign_record(RaidNotice {
+        channel: target,
+        delegation_hash: key.delegation.hash(),
+        sequence: BASE + 28,
+        target: get_channel(),
+    }));
+    for relay in &mut harness.relays {
+        relay.parts.retain(|part| part.header.channel == target);
+        (relay.archive, relay.notices) = (Some(relay.parts.clone()), vec![notice.clone()]);
+    }
+    (harness.viewer).watch(harness.now(), target, StartAt::Sequence(BASE + 24));
+    harness.run_for(5000);
+    assert!(
+        harness
+            .find_event(&ViewerEvent::Raid {
+                target: get_channel()
+            })
+            .is_some()
+    );
+}
+
+#[test]
+fn late_raid_starts_at_the_keyframe_before_its_notice() {
+    let (mut harness, target) = start_with_target();
+    let key = harness.relays[0].keys.last().unwrap();
+    let parts = sign_sparse_keyframes(key, &create_stream(key, BASE..=BASE + 60, 0));
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(1000);
+    harness.send_from(0, create_notice(BASE + 26, target));
+    harness.run_for(15_000);
+    harness.viewer.set_paused(harness.now(), false);
+    harness.run_for(500);
+    assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+    for relay in &mut harness.relays {
+        (relay.archive, relay.parts) = (Some(parts.clone()), parts.clone());
+    }
+    harness.events.clear();
+    harness.viewer.watch(harness.now(), target, StartAt::Live);
+    harness.run_for(3000);
+    assert_eq!(
+        harness.list_plays()[0].1.part.header.position.sequence,
+        BASE + 24
+    );
+    assert_eq!(harness.list_gaps(), []);
 }

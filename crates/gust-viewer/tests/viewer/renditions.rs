@@ -454,3 +454,95 @@ fn step_up_that_overloads_the_link_closes_the_connection_with_its_parts() {
         (vec![1], vec![])
     );
 }
+
+/// Replaces the stream of a player of three renditions by one with keyframes every 8 s, whose slices
+/// `edit_chunk` changes, given their index and time.
+fn set_sparse_keyframes(
+    harness: &mut Harness,
+    edit_chunk: impl Fn(&mut RenditionChunk, usize, u64),
+) {
+    let init = harness.relays[0].parts[0].init.clone();
+    harness.set_parts(&crate::harness::create_parts(1, 0..=9, 0));
+    harness.set_drafts((10_000..70_000).step_by(200).map(|time_ms| {
+        let mut chunks = [720, 360, 1].map(|length| RenditionChunk {
+            data: vec![0; length].into(),
+            is_keyframe: time_ms % 8000 == 0,
+        });
+        for (index, chunk) in chunks.iter_mut().enumerate() {
+            edit_chunk(chunk, index, time_ms);
+        }
+        PartDraft {
+            init: init.clone(),
+            flags: PartFlags {
+                is_keyframe: chunks.iter().all(|chunk| chunk.is_keyframe),
+                is_last: time_ms % 1000 == 800,
+                ..Default::default()
+            },
+            payload: Payload::take_renditions(&mut chunks),
+            capture_time_ms: BASE * 1000 + time_ms,
+        }
+    }));
+}
+
+#[test]
+fn rendition_that_the_publisher_omits_is_a_gap() {
+    let mut harness = create_player(&[720, 360, 0], "360p".into());
+    set_sparse_keyframes(&mut harness, |chunk, index, time_ms| {
+        if index == 1 && (25_000..32_000).contains(&time_ms) {
+            (chunk.data, chunk.is_keyframe) = (Default::default(), true);
+        }
+    });
+    harness.watch_for(14_000);
+    let gaps = harness.list_gaps().into_iter();
+    let seconds = gaps.map(|gap| (gap.first.sequence - BASE, gap.last.sequence - BASE));
+    assert_eq!(seconds.collect::<Vec<_>>(), [(25, 31)]);
+    assert!(harness.has_state(ViewerState::Stalled));
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn switch_waits_for_a_picture_during_a_long_still() {
+    let mut harness = create_player(&[720, 360, 0], "360p".into());
+    set_sparse_keyframes(&mut harness, |chunk, _, time_ms| {
+        if (22_000..28_000).contains(&time_ms) {
+            (chunk.data, chunk.is_keyframe) = (vec![0].into(), true);
+        }
+    });
+    harness.watch_for(3000);
+    harness.viewer.set_rendition(harness.now(), "720p".into());
+    harness.run_for(8000);
+    assert_eq!(list_played(&harness), [1]);
+    harness.run_for(2000);
+    assert_eq!(list_played(&harness), [1, 0]);
+}
+
+#[test]
+fn replay_near_the_live_edge_steps_down_without_a_gap() {
+    let parts = create_player(&[720, 360, 0], RenditionChoice::Auto)
+        .relays
+        .remove(0)
+        .parts;
+    let mut harness = Harness::new(5, |config| {
+        (config.playback, config.rendition) = (Playback::Reported, RenditionChoice::Auto)
+    });
+    harness.set_parts(&parts);
+    set_sparse_keyframes(&mut harness, |_, _, _| {});
+    for relay in &mut harness.relays {
+        relay.filter = Some(Box::new(|message| {
+            let delay_ms = match &message {
+                Message::Live(LiveMessage::Part(part)) if part.renditions().contains(0) => part
+                    .header
+                    .capture_time_ms
+                    .saturating_sub(BASE * 1000 + 25_000),
+                _ => 0,
+            };
+            vec![(delay_ms, message)]
+        }));
+    }
+    (harness.viewer).watch(harness.now(), get_channel(), StartAt::Sequence(BASE + 16));
+    harness.run_for(25_000);
+    assert_eq!(
+        (list_played(&harness)[..2].to_vec(), harness.list_gaps()),
+        (vec![0, 1], Vec::new())
+    );
+}

@@ -1,6 +1,7 @@
 //! The stated reason for no video, and the range that can be played.
 
-use gust_log::{PartDraft, PartFlags, Payload};
+use gust_log::fixtures::derive_key;
+use gust_log::{PartDraft, PartFlags, Payload, Signed};
 use gust_viewer::{AvailableRange, Playback, StallReason, ViewerEvent, ViewerState};
 use gust_wire::{LiveMessage, Message, Node, ReferralReason};
 
@@ -249,4 +250,31 @@ fn three_blocking_relays_do_not_show_that_a_channel_is_not_admitted() {
         let expected = Vec::from_iter((!is_live).then_some(StallReason::NotLiveYet));
         assert_eq!(list_reasons(&harness), expected);
     }
+}
+
+#[test]
+fn stale_feed_is_not_blamed_on_idle_relays() {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Streamed);
+    for _ in 0..100 {
+        for relay in &mut harness.relays {
+            relay.feed_delay_ms += 200;
+        }
+        harness.run_for(300);
+    }
+    assert_eq!(harness.viewer.stall_reason(), Some(StallReason::Delayed));
+}
+
+#[test]
+fn silence_of_expired_relays_is_not_the_streamers() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Streamed);
+    harness.set_parts(&create_parts(1, 0..=24, 0));
+    for (relay, index) in harness.relays.iter_mut().zip(0..) {
+        let mut entry = relay.advertisement.content().clone();
+        let mut certificate = entry.certificate.content().clone();
+        certificate.expires_at_seconds = BASE + 25;
+        entry.certificate = Signed::sign(certificate, &derive_key("authority", 0));
+        relay.advertisement = Signed::sign(entry, &derive_key("relay", index));
+    }
+    harness.watch_for(20_000);
+    assert_eq!(list_reasons(&harness), [StallReason::Unreachable]);
 }

@@ -1,5 +1,6 @@
 //! `gust verify`: checks a recording or a conflict proof against a channel's identity key.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
 use std::path::PathBuf;
@@ -259,6 +260,7 @@ fn read_recording(
     let mut reader = RecordingReader::new(input, channel).map_err(classify_error)?;
     let (mut next_position, mut index) = (None, 0);
     let (mut names, mut is_found) = (Vec::new(), !matches!(choice, RenditionChoice::Name(_)));
+    let (mut manifest, mut omitted_sequences) = (None, BTreeSet::new());
     while let Some(part) = reader.read_part().map_err(classify_error)? {
         let Some(writer) = &mut writer else { continue };
         let position = part.header.position;
@@ -269,12 +271,17 @@ fn read_recording(
             writer.handle_gap();
         }
         if let Some(init) = &part.init {
-            let manifest = Manifest::from_init(init).ok().flatten();
+            manifest = Manifest::from_init(init).ok().flatten();
             let found = (manifest.as_ref()).and_then(|manifest| choice.find_index(manifest));
             (index, is_found) = (found.unwrap_or(0), is_found || found.is_some());
-            if let Some(manifest) = manifest {
-                names = Vec::from_iter(manifest.renditions.into_iter().map(|entry| entry.name));
+            if let Some(manifest) = &manifest {
+                names = Vec::from_iter(manifest.renditions.iter().map(|entry| entry.name.clone()));
             }
+        }
+        if (manifest.as_ref()).is_some_and(|manifest| manifest.is_omitted(index, &part.header)) {
+            omitted_sequences.insert(position.sequence);
+            writer.handle_gap();
+            continue;
         }
         writer
             .write_part(PlayedPart::from_rendition(&part, index))
@@ -285,6 +292,12 @@ fn read_recording(
             "--rendition names none of the recording's renditions, which are [{}]",
             names.join(", ")
         )));
+    }
+    if let Some((first, last)) = omitted_sequences.first().zip(omitted_sequences.last()) {
+        eprintln!(
+            "note: the output has a gap: the publisher left this rendition out of {} segments from {first} to {last}",
+            omitted_sequences.len()
+        );
     }
     Ok(reader.into_contents())
 }

@@ -584,11 +584,8 @@ impl Feed {
             .forward_notice(scope, notice, self.window.head().map(|head| head.position))
     }
 
-    /// Sends the notices that a new subscriber needs before it acts on the head.
-    pub fn send_notices(&self, scope: &mut Scope, connection: ConnectionId) {
-        if let Some(notice) = self.raids.find_newest_notice() {
-            scope.send_control(connection, LiveMessage::PastRaid(notice.clone()));
-        }
+    /// Sends the current backlog notice to a new subscriber.
+    pub fn repeat_backlog(&self, scope: &mut Scope, connection: ConnectionId) {
         if let Some(notice) = self.backlog.find_notice(scope) {
             scope.send_control(connection, LiveMessage::Backlog(notice.clone()));
         }

@@ -16,8 +16,6 @@ const WARM_DURATION: Duration = Duration::from_secs(8);
 pub(super) struct Raids {
     /// The newest forwarded notice.
     notice: Option<Delegated<RaidNotice>>,
-    /// The newest one from before a subscription to an upstream.
-    past_notice: Option<Delegated<RaidNotice>>,
     /// The announced viewers, and when they should have arrived.
     expected_viewers: Option<(usize, Instant)>,
 }
@@ -36,10 +34,9 @@ impl Raids {
             .take_if(|(_, deadline)| now >= *deadline);
     }
 
-    /// Forgets the notices of keys below `floor`.
+    /// Forgets the notice if its key is below `floor`.
     pub fn remove_revoked(&mut self, floor: u64) {
         self.notice.take_if(|notice| notice.serial() < floor);
-        self.past_notice.take_if(|notice| notice.serial() < floor);
     }
 
     /// Returns the newest notice if a subscriber that continues at `position` may have missed it.
@@ -62,28 +59,29 @@ impl Raids {
             return Err(Rejection::Replayed);
         }
         self.notice = Some(notice.clone());
+        scope
+            .past_raids
+            .insert_notice(notice.clone(), scope.get_floor());
         scope.broadcast_control(LiveMessage::Raid(notice));
         Ok(true)
     }
 
     /// Forwards an upstream's newest `notice`, of any age, if it is new.
     pub fn forward_past_notice(
-        &mut self,
+        &self,
         scope: &mut Scope,
         notice: Delegated<RaidNotice>,
     ) -> Result<(), Rejection> {
-        if Some(notice.sequence) > self.find_newest_notice().map(|known| known.sequence)
+        if Some(notice.sequence) > scope.find_past_raid().map(|known| known.sequence)
             && notice.sequence <= scope.context.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
             && self.check_notice(scope, &notice)?
         {
-            self.past_notice = Some(notice.clone());
+            scope
+                .past_raids
+                .insert_notice(notice.clone(), scope.get_floor());
             scope.broadcast_control(LiveMessage::PastRaid(notice));
         }
         Ok(())
-    }
-
-    pub fn find_newest_notice(&self) -> Option<&Delegated<RaidNotice>> {
-        (self.notice.iter().chain(&self.past_notice)).max_by_key(|notice| notice.sequence)
     }
 
     /// Returns whether `notice` is newer than the forwarded one, after verifying it.

@@ -405,7 +405,40 @@ fn viewer_that_returns_at_the_live_edge_is_told_of_a_past_raid() {
                 .get_live_messages(returned)
                 .any(|message| *message == expected)
         );
+        network.close_client(returned);
     }
+    for client in encoder.links.into_iter().chain([connected]) {
+        network.close_client(client);
+    }
+    network.run_for(Duration::from_secs(120));
+    assert_eq!(network.count_carriers(), 0);
+    let returned = network.add_viewer(10);
+    network.run_for(Duration::from_secs(2));
+    let expected = LiveMessage::PastRaid(notice);
+    assert!(
+        network
+            .get_live_messages(returned)
+            .any(|message| *message == expected)
+    );
+}
+
+#[test]
+fn relay_whose_certificate_expires_refers_its_viewers() {
+    let mut network = TestNetwork::with_settings(5, |settings| {
+        let mut entry = settings.advertisement.content().clone();
+        let mut certificate = entry.certificate.content().clone();
+        certificate.expires_at_seconds = FIRST_SEQUENCE + 3;
+        entry.certificate = gust_log::Signed::sign(certificate, &derive_key("authority", 0));
+        entry.serial += 1;
+        settings.advertisement = gust_log::Signed::sign(entry, &settings.key);
+    });
+    let mut encoder = network.add_encoder(0..5, 0);
+    let viewer = network.add_viewer(4);
+    network.stream_for(&mut encoder, 2);
+    assert!(!network.get_parts(viewer).is_empty());
+    network.stream_for(&mut encoder, 4);
+    let reason = network.get_referral(viewer).map(|(reason, _)| reason);
+    assert_eq!(reason, Some(ReferralReason::Unsynchronized));
 }
 
 #[test]

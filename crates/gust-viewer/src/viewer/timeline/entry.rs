@@ -108,8 +108,7 @@ impl Timeline {
     /// be decoded. Returns whether the position moved.
     pub fn enter_at_keyframe(&mut self, header: &SignedHeader) -> bool {
         let keyframe = get_keyframe(header);
-        let has_moved = self.playback == Playback::Lossless
-            && !self.is_rewinding
+        let has_moved = self.starts_at_keyframe
             && !self.has_released()
             && self.uncovered.or(self.next) == Some(header.position)
             && !self.renditions.is_keyframe(header)

@@ -61,6 +61,8 @@ pub(super) struct Timeline {
     pub display: Box<Display>,
     pub pace: Pace,
     pub renditions: Box<Renditions>,
+    /// The session goes back to the keyframe before its first position.
+    pub starts_at_keyframe: bool,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
     margin_ms: u16,
     /// The session's state is `Live`.
@@ -139,6 +141,7 @@ impl Timeline {
                 config.resolve_rendition(),
                 start != StartAt::Live,
             )),
+            starts_at_keyframe: playback == Playback::Lossless && start == StartAt::Live,
             margin_ms: 0,
             is_live: false,
         }
@@ -262,6 +265,10 @@ impl Timeline {
         if !self.renditions.prepare_release(now.instant, &part) {
             return self.skip_to(header.next_position(), GapReason::Late);
         }
+        if self.renditions.check_omission(&part) {
+            (self.advanced_at, self.released_at) = (now.instant, now.instant);
+            return self.skip_omitted(header, events);
+        }
         if !self.renditions.is_playable(&part) {
             return;
         }
@@ -315,6 +322,14 @@ impl Timeline {
         self.record_serial(now.instant, &play);
         self.advance_past(header);
         events.push(ViewerEvent::Play(play));
+    }
+
+    /// Skips the part of `header`, which the publisher signed without the playing rendition.
+    fn skip_omitted(&mut self, header: VerifiedHeader, events: &mut EventQueue) {
+        self.skip_to(header.next_position(), GapReason::Unavailable);
+        if header.flags.is_end {
+            self.skip_end(header, events);
+        }
     }
 
     /// Declares the skips so far, which include the end marker `end`, so that the session ends without it.

@@ -1,10 +1,13 @@
 //! `--hls`: serves the verified stream to players on this machine.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use futures_util::future::select_all;
 use gust_log::ChannelId;
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
-use gust_viewer::{StartAt, ViewerEvent, ViewerState};
+use gust_net::client::Watcher;
+use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
 
 use crate::listener::spawn_http_server;
 use crate::shutdown::ShutdownSignal;
@@ -26,6 +29,8 @@ pub struct HlsOutput {
     last_sequence: u64,
     /// The target of a raid that is not followed yet, and when it was reported.
     raid: Option<(ChannelId, Instant)>,
+    /// Paused watchers that receive the records of the channels which raids have left, while their video is served.
+    previous_channels: Vec<(ChannelId, Watcher)>,
 }
 
 impl HlsOutput {
@@ -48,6 +53,7 @@ impl HlsOutput {
             channel: None,
             last_sequence: 0,
             raid: None,
+            previous_channels: Vec::new(),
         })
     }
 
@@ -83,7 +89,26 @@ impl HlsOutput {
             ViewerEvent::State(ViewerState::Ended) => self.gateway.end_stream(),
             _ => {}
         }
+        (self.previous_channels).retain(|&(channel, _)| {
+            Some(channel) != self.channel && self.gateway.holds_channel(channel)
+        });
         replay_start
+    }
+
+    /// Withdraws the video of the previous channels when their keys are revoked or compromised. Cancel-safe.
+    pub async fn apply_previous_record(&mut self) {
+        if self.previous_channels.is_empty() {
+            return std::future::pending().await;
+        }
+        let events = (self.previous_channels.iter_mut())
+            .map(|(channel, watcher)| Box::pin(async { (*channel, watcher.next_event().await) }));
+        let (channel, event) = select_all(events).await.0;
+        let floor = match event {
+            ViewerEvent::Revocation(record) => record.version(),
+            ViewerEvent::State(ViewerState::Compromised) => u64::MAX,
+            _ => return,
+        };
+        self.gateway.remove_revoked(channel, floor);
     }
 
     /// Returns whether a rewind must wait for its players.
@@ -102,20 +127,37 @@ impl HlsOutput {
         self.raid = Some((target, Instant::now()));
     }
 
-    /// Returns the raid to follow, once players have requested a rewind's segments. Until then the viewer
-    /// must keep receiving their channel's revocations.
-    pub fn poll_raid(&mut self) -> Option<(ChannelId, StartAt)> {
-        let (target, reported_at) = self.raid.take_if(|_| !self.gateway.has_backlog())?;
-        self.channel = None;
+    /// Returns the raid to follow, once players have requested a rewind's segments. A watcher with `config`
+    /// then takes over the records of the channel that is left.
+    pub fn poll_raid(
+        &mut self,
+        config: &ViewerConfig,
+    ) -> std::io::Result<Option<(ChannelId, StartAt)>> {
+        let Some((target, reported_at)) = self.raid.take_if(|_| !self.gateway.has_backlog()) else {
+            return Ok(None);
+        };
+        if let Some(channel) = self.channel.take() {
+            // A paused rewind downloads no media.
+            let mut watcher = Watcher::new(config.clone())?;
+            watcher.set_paused(true);
+            watcher.watch(channel, StartAt::Sequence(0));
+            self.previous_channels.push((channel, watcher));
+        }
         self.gateway.handle_gap();
-        Some(match reported_at.elapsed() < MAX_RAID_DELAY {
+        Ok(Some(match reported_at.elapsed() < MAX_RAID_DELAY {
             true => (target, StartAt::Live),
             false => (target, StartAt::Sequence(self.last_sequence)),
-        })
+        }))
     }
 
     /// Keeps serving while players fetch the last segments.
-    pub async fn drain_players(&self, shutdown: &mut ShutdownSignal) {
-        let _ = tokio::time::timeout(DRAIN_DURATION, shutdown.recv()).await;
+    pub async fn drain_players(&mut self, shutdown: &mut ShutdownSignal) {
+        let mut drained = pin!(tokio::time::timeout(DRAIN_DURATION, shutdown.recv()));
+        loop {
+            tokio::select! {
+                _ = &mut drained => return,
+                () = self.apply_previous_record() => {}
+            }
+        }
     }
 }

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
+use futures_util::future::OptionFuture;
 use gust_log::{ChannelId, MAX_SEQUENCE};
 use gust_net::client::{RevocationCache, Watcher};
 use gust_viewer::{Playback, RenditionChoice, StartAt, ViewerEvent, ViewerState};
@@ -86,7 +87,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         RenditionChoice::Auto | RenditionChoice::AutoWithLower
     ) && config.playback != Playback::Lossless;
     let mut codec_lock = is_switching.then(CodecLock::default);
-    let mut watcher = Watcher::new(config)?;
+    let mut watcher = Watcher::new(config.clone())?;
     if let Some(cache) = open_peer_cache(&link.network) {
         watcher.set_peer_cache(cache);
     }
@@ -97,12 +98,15 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     watcher.watch(link.channel, args.from.unwrap_or_default());
     let mut raid = None;
     loop {
-        if let Some((target, start)) = raid.take().or_else(|| hls.as_mut()?.poll_raid()) {
+        if let Some(hls) = &mut hls {
+            raid = hls.poll_raid(&config)?;
+        }
+        if let Some((target, start)) = raid.take() {
             output.handle_gap();
             restore_revocations(&mut watcher, revocations.as_ref(), target);
             watcher.watch(target, start);
         }
-        if let Some(hls) = hls.as_ref().filter(|hls| hls.is_finished()) {
+        if let Some(hls) = hls.as_mut().filter(|hls| hls.is_finished()) {
             hls.drain_players(&mut shutdown).await;
             break output.check_file()?;
         }
@@ -115,6 +119,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
                 WriteOutcome::ReaderClosed => break,
             },
             () = tokio::time::sleep(hls::REQUEST_POLL_INTERVAL), if is_hls_full => continue,
+            Some(()) = OptionFuture::from(hls.as_mut().map(HlsOutput::apply_previous_record)) => continue,
             () = shutdown.recv() => break output.close().await?,
         };
         reporter.report_event(&event, &watcher)?;
