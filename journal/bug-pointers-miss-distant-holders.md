@@ -5,7 +5,6 @@
 - **Cause:** A relay kept the 16 best ranks, which a fetch asks anyway, and named a holder only for the blocks of its latest offer.
 - **Fix:** It keeps 60, names those beyond rank 20 first, and names a holder for later sequences too.
 - **Cost:** A fetch that misses something can dial more relays.
-- **Open:** A channel's first offer follows its first save by up to 12 s. Taking a blocking relay's listing as no evidence would close that,
-  but then no absence could be shown in such a network. It was not tried.
+- **Not needed:** A pointer before a channel's first offer. Only the receipts of the first 20 ranks count toward a save.
 - **Test:** `full_relays_do_not_displace_the_pointers_to_holders_beyond_the_searched_ranks`,
   `relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks`.

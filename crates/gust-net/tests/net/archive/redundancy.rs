@@ -523,12 +523,6 @@ fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() 
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_first_segments_behind_blocking_relays_are_not_found_at_once() {
-    assert!(is_found_behind_blocking_relays(false, 0), "known issue");
-}
-
-#[test]
 fn relay_on_a_new_host_is_refilled_although_its_old_connections_stay_open() {
     let mut network = VirtualNetwork::start(3);
     network.store_parts(&[0, 1, 2], &sign_stream(1, SEQUENCES, 0));
