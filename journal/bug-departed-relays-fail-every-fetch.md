@@ -31,6 +31,6 @@ So a client may ignore a set of relays only if that set cannot save. Every remai
 | The first 10 | 0.01%, 0.09%, 1.2% | Also 5% of the channels on each side of an even split |
 | A majority of the 20 must know of the show | Almost never | Any minority, and any network with half its relays down |
 
-The second rule is implemented, and it already failed one publisher test and one of 54 fault scenarios, which demanded those saves.
+The second rule is implemented, and it already failed two tests and one of 54 fault scenarios, which demanded those saves.
 The last two would stop saves in outages that the network survives today. A denial removes a relay from the
 set that can save, for every side that learns of it, which is why it is the remedy.

@@ -13,4 +13,5 @@
   A domain with little weight may have none of those ranks, and then cannot stand in for a large one. 0.5.0 publishers keep the bug.
 - **Test:** `tests/regressions/saves-beyond-searched-ranks.py`, and
   `a_start_with_27_of_30_relays_paused_stores_within_8_s_and_saves_only_on_searched_ranks`, whose predecessor demanded the unsafe save.
+  So did `every_command_works_while_27_of_30_relays_are_paused`, whose survivors are now the last that can save.
   So did the checker in seed 681, whose deadline for a save now runs while three domains of those ranks are in reach.

@@ -24,7 +24,7 @@ def run_overlap() -> tuple[bool, str]:
         link, network.binary = Link(network, 20_000, 20_000), network.directory / "remote-gust"
         network.binary.write_text(f'#!/bin/sh\nexec {" ".join(link.prefix)} {GUST} "$@"\n')
         network.binary.chmod(0o755)
-        thief = network.start_publisher(15 if IS_CONTROL else 30, 20_000, "--session-key", leaked_key, environment=network.create_home("thief"))
+        thief = network.start_publisher(10 if IS_CONTROL else 30, 20_000, "--session-key", leaked_key, environment=network.create_home("thief"))
         network.binary = GUST
         wait_until(thief.list_saved, 30, "the thief saves a segment")
         run_command("tc qdisc replace dev uplink root pfifo limit 0", link.prefix)

@@ -1,6 +1,6 @@
 //! `gust publish` through restarts, outages and revocations.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
+use gust_log::{RankKey, RelayCertificate, SEARCHED_RANK_COUNT, Signed, compute_storage_order};
 use gust_net::client::Publication;
 use gust_net::files::TomlFile;
 use gust_net::{Clock, DriverOptions, SystemClock};
@@ -376,7 +377,24 @@ fn the_printed_link_opens_the_player_and_carries_the_advertised_browser_urls() {
 #[test]
 fn every_command_works_while_27_of_30_relays_are_paused() {
     let cluster = Cluster::start(30, 3);
-    (3..30).for_each(|index| cluster.signal_relay(index, Signal::STOP));
+    let keys = Vec::from_iter(cluster.relays.iter().map(|relay| {
+        let path = PathBuf::from(&relay.config).with_file_name("certificate.toml");
+        RankKey::from(
+            Signed::<RelayCertificate>::read_file(&path)
+                .unwrap()
+                .content(),
+        )
+    }));
+    // The last relay of each domain that can save keeps running.
+    let order = compute_storage_order(cluster.channel.parse().unwrap(), &keys, SEARCHED_RANK_COUNT);
+    let survivors = BTreeMap::from_iter(
+        order
+            .into_iter()
+            .map(|index| (&cluster.relays[index].domain, index)),
+    );
+    for index in (0..30).filter(|index| survivors.values().all(|survivor| survivor != index)) {
+        cluster.signal_relay(index, Signal::STOP);
+    }
     let publisher = cluster.spawn_publisher("publisher", SYNTHETIC);
     wait_until("a saved segment", Duration::from_secs(15), || {
         !publisher.read_events("saved").is_empty()
