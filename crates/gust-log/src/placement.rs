@@ -11,7 +11,7 @@ pub const HOME_COUNT: usize = 5;
 /// Certified domains whose receipts make a segment saved.
 pub const SAVED_DOMAIN_COUNT: usize = 3;
 /// Ranks of the storage order that a client asks before it calls a segment absent. Only their receipts
-/// count toward a save.
+/// count toward a save. Each relay that blocks the channel adds one.
 pub const SEARCHED_RANK_COUNT: usize = 20;
 /// Largest weight that affects ranks. Inflated claims would otherwise capture the top ranks.
 pub const MAX_RANK_WEIGHT_MBIT: u32 = 1000;

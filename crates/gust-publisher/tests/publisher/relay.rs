@@ -310,6 +310,7 @@ impl TestNetwork {
                     rebuilding_through_sequence: Default::default(),
                     save_ages_seconds: Default::default(),
                     started_at_sequence: Default::default(),
+                    is_blocked: None,
                 }))
                 .into()
             }

@@ -554,3 +554,13 @@ fn restart_signs_a_resumption_after_a_hole_in_its_spool() {
         .filter(|relay| relay.statements.find_resumption(&first).is_some());
     assert!(holders.count() >= 3);
 }
+
+#[test]
+fn channel_that_the_first_ranks_block_is_saved_on_later_ones() {
+    let mut network = TestNetwork::new(30, 5);
+    network.set_behaviour(0..25, Behaviour::NotAdmitting);
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.stream_for(10);
+    assert!(encoder.publisher.status().saved_through.is_some());
+    encoder.assert_lossless_finish();
+}

@@ -107,10 +107,11 @@ fn create_listing(
         rebuilding_through_sequence: None,
         save_ages_seconds: None,
         started_at_sequence: None,
+        is_blocked: Some(environment.placement.is_blocked(control, channel)),
     };
     (listing.pointers).extend(control.records().list_former_holders(channel));
     listing.pointers.truncate(MAX_LISTING_POINTERS);
-    if environment.placement.is_blocked(control, channel) {
+    if listing.is_blocked == Some(true) {
         return listing;
     }
     let (first_sequence, mut last_sequence) = sequences.into_inner();

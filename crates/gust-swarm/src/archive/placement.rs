@@ -135,8 +135,8 @@ impl Placement {
         }
     }
 
-    /// Returns the relays whose announcements overlap `sequences`, and then those that may have stored
-    /// them since. If a listing cannot name all, the ranks that a client asks anyway come last in each group.
+    /// Returns the relays whose announcements overlap `sequences`, and then the channel's other
+    /// holders. If a listing cannot name all, the ranks that a client asks anyway come last in each group.
     pub fn find_holders(
         &self,
         now: Instant,
@@ -145,12 +145,13 @@ impl Placement {
         sequences: &RangeInclusive<u64>,
     ) -> Vec<Advertisement> {
         let pointers = self.pointers.get(&channel).into_iter().flatten();
-        let (overlapping, earlier): (Vec<_>, Vec<_>) = pointers
-            .filter(|pointer| {
-                now < pointer.expires_at && pointer.sequences.start() <= sequences.end()
-            })
-            .partition(|pointer| sequences.start() <= pointer.sequences.end());
-        (overlapping.into_iter().chain(earlier))
+        let (overlapping, others): (Vec<_>, Vec<_>) = pointers
+            .filter(|pointer| now < pointer.expires_at)
+            .partition(|pointer| {
+                pointer.sequences.start() <= sequences.end()
+                    && sequences.start() <= pointer.sequences.end()
+            });
+        (overlapping.into_iter().chain(others))
             .filter_map(|pointer| roster.get(pointer.holder).cloned())
             .collect()
     }

@@ -188,6 +188,7 @@ impl Relay {
                     rebuilding_through_sequence: None,
                     save_ages_seconds: None,
                     started_at_sequence: None,
+                    is_blocked: None,
                     is_synchronized: true,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]

@@ -128,6 +128,9 @@ pub struct Listing {
     /// The Unix time at which the relay's process started.
     #[serde(default, deserialize_with = "crate::decode_appended")]
     pub started_at_sequence: Option<u64>,
+    /// The relay does not carry the channel, so a further rank is searched in its place.
+    #[serde(default, deserialize_with = "crate::decode_appended")]
+    pub is_blocked: Option<bool>,
 }
 
 impl Listing {

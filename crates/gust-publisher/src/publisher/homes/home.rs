@@ -25,6 +25,8 @@ pub(in crate::publisher) struct Home {
     pub reputation: Reputation,
     /// Index in the storage order.
     rank: usize,
+    /// The relays of lower rank that refuse the channel.
+    blocking_count: usize,
     opened_at: Instant,
     accepted_at: Option<Instant>,
     needed_at: Instant,
@@ -56,6 +58,7 @@ impl Home {
             connection,
             reputation,
             rank,
+            blocking_count: 0,
             opened_at,
             accepted_at: None,
             needed_at: now,
@@ -106,7 +109,7 @@ impl Home {
 
     /// Returns whether a fetch asks the relay. A later rank carries the stream, but cannot save it.
     pub fn is_searched(&self) -> bool {
-        self.rank < SEARCHED_RANK_COUNT
+        self.rank < SEARCHED_RANK_COUNT + self.blocking_count
     }
 
     pub fn is_substitute(&self) -> bool {
@@ -206,8 +209,8 @@ impl Home {
         }
     }
 
-    pub(super) fn set_rank(&mut self, rank: usize) {
-        self.rank = rank;
+    pub(super) fn set_rank(&mut self, rank: usize, blocking_count: usize) {
+        (self.rank, self.blocking_count) = (rank, blocking_count);
     }
 
     pub(super) fn needed_at(&self) -> Instant {

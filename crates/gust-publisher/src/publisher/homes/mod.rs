@@ -60,6 +60,8 @@ pub(super) struct Homes {
     reputations: BTreeMap<RelayId, Reputation>,
     /// The relays of `order` that have ever accepted the channel.
     acceptors: BTreeSet<RelayId>,
+    /// The relays of `order` whose latest answer was that they do not admit it.
+    blockers: BTreeSet<RelayId>,
     extra_count: usize,
     extra_until: Instant,
     /// When the network was last in reach, unless it has never been.
@@ -78,6 +80,7 @@ impl Homes {
             needed: Vec::new(),
             reputations: BTreeMap::new(),
             acceptors: BTreeSet::new(),
+            blockers: BTreeSet::new(),
             extra_count: 0,
             extra_until: Instant::default(),
             reachable_at: None,
@@ -193,6 +196,7 @@ impl Homes {
             home.accept(now);
             let relay = home.relay.id();
             self.acceptors.insert(relay);
+            self.blockers.remove(&relay);
         }
     }
 
@@ -225,6 +229,9 @@ impl Homes {
         if let Some(relay) = relay {
             let rank = self.find_rank(relay);
             self.dialer.record_failure(now, relay, rank, failure);
+            if failure == LinkFailure::NotAdmitted {
+                self.blockers.insert(relay);
+            }
         }
     }
 
@@ -271,8 +278,12 @@ impl Homes {
         for index in 0..self.links.len() {
             // The first answers to a lookup may have omitted the relays that rank above it.
             let rank = self.find_rank(self.links[index].relay.id());
+            let blocking_count = self.order[..rank]
+                .iter()
+                .filter(|relay| self.blockers.contains(relay))
+                .count();
             let home = &mut self.links[index];
-            home.set_rank(rank);
+            home.set_rank(rank, blocking_count);
             // Its certified domain may have changed.
             if let Some(relay) = order.get(rank).filter(|relay| relay.replaces(&home.relay)) {
                 home.relay = relay.clone();
@@ -294,6 +305,7 @@ impl Homes {
         self.remove_links(now, is_surplus, &mut output.outbox);
         self.dialer.retain_failures(|id| self.order.contains(&id));
         self.reputations.retain(|id, _| self.order.contains(id));
+        self.blockers.retain(|id| self.order.contains(id));
         self.acceptors.retain(|id| self.order.contains(id));
         is_sufficient
     }

@@ -34,6 +34,16 @@ impl<'a> Answers<'a> {
         }
     }
 
+    /// Returns how many ranks may have saved a segment. Those that block the channel do not count toward the limit.
+    pub(super) fn compute_search_depth(self) -> usize {
+        WIDE_SEARCH_DEPTH
+            + self
+                .holders
+                .iter()
+                .filter(|holder| holder.is_blocking)
+                .count()
+    }
+
     pub fn is_searching(self) -> bool {
         self.holders.iter().any(Holder::is_searching)
     }
@@ -238,7 +248,7 @@ impl<'a> Answers<'a> {
             listing.shows_absence_of(*sequences.start())
                 || listing.started_at_sequence <= Some(*sequences.start())
         };
-        let relays = self.order.iter().take(WIDE_SEARCH_DEPTH);
+        let relays = self.order.iter().take(self.compute_search_depth());
         let current = relays.filter_map(|relay| {
             let holder = self.find_holder(relay);
             match holder.and_then(|holder| holder.find_full_answer(sequences, &is_needed)) {

@@ -34,6 +34,10 @@ pub struct Holder {
     pub(super) state: HolderState,
     pub(super) is_awaiting_relays: bool,
     pub(super) has_named_order: bool,
+    /// The length of the storage order that it was last asked for.
+    pub(super) order_length: usize,
+    /// Its latest listing said that it does not carry the channel.
+    pub(super) is_blocking: bool,
     /// The pending query only repeats an earlier one, so the search does not wait for it.
     pub(super) is_polled: bool,
     /// Repeated queries since the search last started.
@@ -161,6 +165,8 @@ impl Holder {
             state: HolderState::Failed,
             is_awaiting_relays: false,
             has_named_order: false,
+            order_length: 0,
+            is_blocking: false,
             is_polled: false,
             poll_count: 0,
             has_reconnected: false,
@@ -216,6 +222,7 @@ impl Holder {
         count: usize,
     ) {
         if !std::mem::replace(&mut self.is_awaiting_relays, true) {
+            self.order_length = count;
             let (query, count) = (
                 RelayQuery::StorageOrder { channel, offset: 0 },
                 count as u16,
@@ -365,6 +372,7 @@ impl Holder {
             .round_trip
             .min(now - self.queried_at.max(self.connected_at));
         listing.pointers.truncate(MAX_LISTING_POINTERS);
+        self.is_blocking = listing.is_blocked == Some(true);
         self.listing = Some(listing);
         true
     }

@@ -154,9 +154,14 @@ impl Search {
         }
         self.update_proxy_connections(outbox);
         let depth = match self.is_wide {
-            true => WIDE_SEARCH_DEPTH.max(self.width),
+            true => self.answers().compute_search_depth().max(self.width),
             false => HOME_COUNT,
         };
+        if self.answers().compute_search_depth() > WIDE_SEARCH_DEPTH
+            && self.order.len() >= WIDE_SEARCH_DEPTH
+        {
+            self.extend_order(now, outbox);
+        }
         let is_asked = |relay: &&Advertisement| {
             self.answers()
                 .find_holder(relay)
@@ -549,6 +554,20 @@ impl Search {
         self.width = width;
         for holder in &mut self.holders {
             if holder.origin == Origin::Bootstrap && holder.is_usable() && holder.relay.is_some() {
+                holder.request_order(now, outbox, self.config.channel, MAX_RELAYS_PER_MESSAGE);
+            }
+        }
+    }
+
+    /// Asks the introducers for the ranks beyond those that they have named.
+    fn extend_order(&mut self, now: Instant, outbox: &mut Outbox) {
+        for holder in &mut self.holders {
+            if holder.origin == Origin::Bootstrap
+                && holder.is_usable()
+                && holder.proxy.is_none()
+                && holder.order_length < MAX_RELAYS_PER_MESSAGE
+            {
+                holder.has_named_order = false;
                 holder.request_order(now, outbox, self.config.channel, MAX_RELAYS_PER_MESSAGE);
             }
         }

@@ -668,3 +668,16 @@ fn segments_that_the_publisher_abandoned_are_named_and_the_rest_is_recorded() {
         assert_output(&relays, create_bounds(0, 21), None);
     }
 }
+
+#[test]
+fn search_asks_a_further_rank_for_each_relay_that_blocks_the_channel() {
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 3, true));
+    (relays[..5].iter_mut()).for_each(|relay| relay.behaviour = Behaviour::Block);
+    (relays[22..].iter_mut()).for_each(|relay| relay.store_parts(&parts));
+    for expected in [Some(parts), None] {
+        let mut config = configure_fetch(FIRST..=FIRST + 2);
+        config.bootstrap.truncate(2);
+        assert!(collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch()) == expected);
+        silence_relays(&mut relays[22..]);
+    }
+}

@@ -39,6 +39,8 @@ pub enum Behaviour {
     Busy {
         delay_ms: u64,
     },
+    /// Does not carry the channel.
+    Block,
     /// Replaces payloads.
     Alter,
     /// Holds its segments only as shards.
@@ -197,6 +199,7 @@ impl ModelRelay {
                     rebuilding_through_sequence: self.rebuilding_through_sequence,
                     save_ages_seconds: None,
                     started_at_sequence: Some(self.started_at_sequence),
+                    is_blocked: Some(self.behaviour == Behaviour::Block),
                     is_synchronized,
                 };
                 if matches!(self.behaviour, Behaviour::Rebuild | Behaviour::FailRebuild) {
