@@ -414,8 +414,10 @@ impl Spool {
         }
         if let Some(previous) = parts[0].header.previous
             && self.resumed_sequences.contains(&sequence)
+            && let Some(resumption) = self.statements.sign_resumption(sequence, previous.hash)
         {
-            statements.extend(self.statements.sign_resumption(sequence, previous.hash));
+            output.emit_event(PublisherEvent::Stated(resumption.clone()));
+            statements.push(resumption);
         }
         for connection in self.offers.take_recipients(sequence) {
             // A relay whose receipt waits lacks only the vouch.
@@ -635,7 +637,7 @@ impl Spool {
             .filter(|segment| !segment.is_saved)
         {
             if segment.receipts.is_empty() && segment.content.has_last_part {
-                self.statements.add_resumption(segment.content.last);
+                self.statements.add_resumption(segment.content.last, output);
             }
             self.resumed_sequences.insert(sequence + 1);
             self.lost_count += 1;

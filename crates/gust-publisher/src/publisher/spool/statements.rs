@@ -128,11 +128,12 @@ impl StatementQueue {
     }
 
     /// Queues a resumption after the abandoned segment that ends at `last`, in place of one at that segment.
-    pub fn add_resumption(&mut self, last: Link) {
+    pub fn add_resumption(&mut self, last: Link, output: &mut Output) {
         let sequence = last.position.sequence;
         self.pending
             .retain(|pending| !pending.statement.is_resumption_at(sequence));
         if let Some(statement) = self.sign_resumption(sequence + 1, last.hash) {
+            output.emit_event(PublisherEvent::Stated(statement.clone()));
             self.queue_statement(statement);
         }
     }

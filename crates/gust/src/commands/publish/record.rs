@@ -96,6 +96,9 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
                 }
                 writer.write_part(&part)?;
             }
+            // This recording has the abandoned segments, so nothing in it may permit a cut.
+            PublisherEvent::Stated(statement)
+                if statement.is_resumption_at(*statement.sequences().start()) => {}
             PublisherEvent::Stated(statement) => writer.write_statements(&[statement])?,
             _ => {}
         }
