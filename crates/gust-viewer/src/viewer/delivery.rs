@@ -20,6 +20,8 @@ use super::timeline::Timeline;
 const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
 /// Time for a relay that resumes to get from its old queue to the live edge.
 const USELESS_DURATION: Duration = Duration::from_millis(800);
+/// With a longer backlog, a slow link has no time for the parts in flight from a cancelled push.
+const MAX_DRAINING_BACKLOG: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Delivery {
@@ -28,6 +30,8 @@ pub(super) struct Delivery {
     /// When parts began to arrive that were too late to play.
     useless_since: Option<Instant>,
     received_at: Instant,
+    /// A connection to replace, because its cancelled parts delay the missing ones.
+    duplicate_sender: Option<ConnectionId>,
     /// When an acceptance last took so long that it had probably queued on the viewer's link.
     queued_at: Instant,
     /// The renditions to request, unless the stream has only one.
@@ -45,6 +49,7 @@ impl Delivery {
             scheduler: Scheduler::default(),
             useless_since: None,
             received_at: Instant::default(),
+            duplicate_sender: None,
             queued_at: Instant::default(),
         }
     }
@@ -156,13 +161,8 @@ impl Delivery {
             // The reply that ends a push waits behind its parts.
             let owes_parts = self.scheduler.is_assigned(link.connection)
                 || link.is_carrying() && link.subscription.is_pending();
-            if let Some(relay) = link.advertisement.clone().filter(|_| owes_parts)
-                && !pool.config.is_pinned
-                && pool.has_spare_retry(now.instant)
-            {
-                let origin = (!link.is_control()).then_some(link.origin);
-                pool.close_link(now.instant, index, Duration::ZERO);
-                pool.dial_relay(now, &relay, origin);
+            if owes_parts && pool.has_spare_retry(now.instant) {
+                pool.reconnect_link(now, index);
             }
         }
         self.remove_lost_peers(pool);
@@ -205,9 +205,16 @@ impl Delivery {
             duration: timeline.pace.get_media_duration(header.length),
             is_new,
         };
-        self.scheduler
-            .record_part(now, pool.links[index].connection, &arrival);
+        let connection = pool.links[index].connection;
+        self.scheduler.record_part(now, connection, &arrival);
         self.send_actions(now, pool, false);
+        if !is_new
+            && !self.scheduler.is_assigned(connection)
+            && self.scheduler.is_downlink_saturated(now, arrival.duration)
+            && timeline.get_edge_distance(now) >= MAX_DRAINING_BACKLOG
+        {
+            self.duplicate_sender = Some(connection);
+        }
     }
 
     /// Counts a replayed part against `link`.
@@ -236,6 +243,11 @@ impl Delivery {
         pool: &mut Pool,
         timeline: &Timeline,
     ) -> Option<Instant> {
+        if let Some(index) =
+            (self.duplicate_sender.take()).and_then(|sender| pool.find_index(sender))
+        {
+            pool.reconnect_link(now, index);
+        }
         self.remove_lost_peers(pool);
         self.useless_since = None;
         if let Some(position) = timeline.find_skip_position().max(saved_until) {

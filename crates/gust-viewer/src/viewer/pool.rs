@@ -423,6 +423,18 @@ impl Pool {
         }
     }
 
+    /// Replaces the connection at `index`, which discards its bytes in flight.
+    pub fn reconnect_link(&mut self, now: Now, index: usize) {
+        let link = &self.links[index];
+        if let Some(relay) = link.advertisement.clone()
+            && !self.config.is_pinned
+        {
+            let origin = (!link.is_control()).then_some(link.origin);
+            self.close_link(now.instant, index, Duration::ZERO);
+            self.dial_relay(now, &relay, origin);
+        }
+    }
+
     pub fn close_all_links(&mut self) {
         for link in std::mem::take(&mut self.links) {
             self.outbox.close(link.connection);

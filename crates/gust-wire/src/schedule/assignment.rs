@@ -66,8 +66,10 @@ impl Assignment {
         (self.first..=self.last).contains(&position)
     }
 
+    /// A push that has begun to deliver stays, since its next part ends the race.
     pub fn has_expired(&self, now: Instant) -> bool {
-        self.is_overdue && now - self.asked_at >= REQUEST_LIFETIME
+        let progressed_at = self.progressed_at.filter(|_| self.kind != Kind::Request);
+        self.is_overdue && now - progressed_at.unwrap_or(self.asked_at) >= REQUEST_LIFETIME
     }
 
     pub fn is_pending(&self, position: Position) -> bool {

@@ -49,6 +49,8 @@ pub struct Scheduler {
     downlink: Downlink,
     /// Until when duplicates are expected, because they were in flight at a cancellation.
     draining_until: Instant,
+    /// When the second part of an overdue push is due. No other peer joins the race before.
+    next_hedge_at: Instant,
 }
 
 impl Scheduler {
@@ -112,6 +114,11 @@ impl Scheduler {
                     .find_peer(assignment.connection)
                     .is_some_and(|peer| peer.head().is_some())
         })
+    }
+
+    /// Returns whether parts of `duration` fill a link of at most three times the stream's rate.
+    pub fn is_downlink_saturated(&self, now: Instant, duration: Duration) -> bool {
+        self.downlink.is_full(now) && self.downlink.transfer_time() * 3 >= duration
     }
 
     /// Returns the next message and its recipient.
@@ -206,7 +213,8 @@ impl Scheduler {
         let Some(peer) = self.find_peer_mut(connection) else {
             return;
         };
-        let slow_start = peer.estimate().round_trip() * SLOW_START_ROUND_TRIP_COUNT;
+        let round_trip = peer.estimate().round_trip();
+        let slow_start = round_trip * SLOW_START_ROUND_TRIP_COUNT;
         peer.record_part(now, arrival);
         let position = arrival.position;
         let is_skipped = arrival.is_new && self.assign_skipped_parts(now, connection, position);
@@ -232,6 +240,12 @@ impl Scheduler {
             return;
         };
         let assignment = &mut self.assignments[index];
+        if assignment.kind == Kind::Push
+            && assignment.is_overdue
+            && assignment.first == assignment.start
+        {
+            self.next_hedge_at = now + round_trip + get_transfer_limit(arrival.duration) + SLACK;
+        }
         assignment.first = arrival.next_position;
         let kind = assignment.kind;
         let is_winner = arrival.is_new
@@ -355,7 +369,11 @@ impl Scheduler {
                     Kind::Trial { ends_at, .. } => Some(ends_at).filter(|&ends_at| ends_at > now),
                     _ => None,
                 });
-        let deadlines = trial_deadlines.chain(reorder_deadline).min();
+        let hedge_deadline = Some(self.next_hedge_at).filter(|&time| time > now);
+        let deadlines = trial_deadlines
+            .chain(reorder_deadline)
+            .chain(hedge_deadline)
+            .min();
         self.mark_overdue_assignments(now, demand)
             .into_iter()
             .chain(deadlines)
@@ -498,9 +516,10 @@ impl Scheduler {
                     arrival_at < push.asked_at + peer.estimate_response_time(want.length)
                 })
         };
-        if self
-            .iter_pushes()
-            .any(|push| !push.is_overdue && !is_overtaken(push))
+        if now < self.next_hedge_at
+            || self
+                .iter_pushes()
+                .any(|push| !push.is_overdue && !is_overtaken(push))
         {
             return 0;
         }

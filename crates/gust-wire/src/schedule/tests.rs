@@ -194,3 +194,34 @@ fn a_push_that_fills_its_hole_cancels_the_request_for_it() {
     let rest = get_position(2)..=get_position(5);
     assert_eq!(receiver.run_for(1000), [(STANDBY, Action::Request(rest))]);
 }
+
+/// Returns a receiver whose hedge at the standby sends its first part just before it would expire.
+fn start_late_hedge() -> Receiver {
+    let mut receiver = Receiver::new(9);
+    receiver.run_for(2050);
+    assert!(receiver.scheduler.is_assigned(STANDBY));
+    receiver.receive_part(STANDBY, 1);
+    receiver
+}
+
+#[test]
+fn hedge_that_has_begun_to_deliver_does_not_expire() {
+    let mut receiver = start_late_hedge();
+    assert_eq!(receiver.run_for(250), []);
+    receiver.receive_part(STANDBY, 2);
+    assert_eq!(receiver.scheduler.source().unwrap().connection(), STANDBY);
+}
+
+#[test]
+fn first_part_of_a_late_hedge_delays_the_next_hedge() {
+    let mut receiver = start_late_hedge();
+    let (now, connection) = (receiver.now, ConnectionId(4));
+    let estimate = PeerEstimate::new(Duration::from_millis(20));
+    receiver.scheduler.add_peer(now, connection, estimate);
+    let peer = receiver.scheduler.find_peer_mut(connection).unwrap();
+    peer.record_header(now, get_position(9), now);
+    receiver.run_for(250);
+    assert!(!receiver.scheduler.is_assigned(connection));
+    receiver.run_for(100);
+    assert!(receiver.scheduler.is_assigned(connection));
+}

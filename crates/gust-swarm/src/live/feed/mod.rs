@@ -526,7 +526,12 @@ impl Feed {
     /// Subscribes to the upstreams whose links have become established.
     pub fn subscribe_upstreams(&mut self, scope: &mut Scope) {
         let is_cold = self.can_choose_source(scope) && self.head().is_none();
-        for connection in self.upstreams.subscribe_established(scope, is_cold) {
+        // No header shows yet whether a subscriber's position exists, so the clock bounds it.
+        let sequence = scope.context.now.unix_ms / 1000;
+        let live_sequences = sequence.saturating_sub(LIVE_SEQUENCES)..=sequence;
+        let start = (self.window.requested_start())
+            .filter(|start| live_sequences.contains(&start.sequence));
+        for connection in self.upstreams.subscribe_established(scope, is_cold, start) {
             if self.upstreams.list_challengeable().contains(&connection) {
                 self.challenges.resend_roots(scope, connection);
             }

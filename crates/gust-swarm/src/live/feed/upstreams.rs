@@ -177,8 +177,13 @@ impl Upstreams {
     }
 
     /// Subscribes on each link that has become established, and returns those connections. If
-    /// `is_cold`, the first pushes from a keyframe, which saves a round trip on each tier.
-    pub fn subscribe_established(&mut self, scope: &mut Scope, is_cold: bool) -> Vec<ConnectionId> {
+    /// `is_cold`, the first pushes from `start` or a keyframe, which saves a round trip on each tier.
+    pub fn subscribe_established(
+        &mut self,
+        scope: &mut Scope,
+        is_cold: bool,
+        start: Option<Position>,
+    ) -> Vec<ConnectionId> {
         let new = self
             .iter()
             .map(|upstream| upstream.connection)
@@ -196,7 +201,7 @@ impl Upstreams {
                 self.send_selection(scope, connection);
             }
             if is_cold && self.source().is_none() {
-                self.scheduler.start_push(scope.now, connection, None);
+                self.scheduler.start_push(scope.now, connection, start);
                 self.send_actions(scope);
             } else {
                 self.send_subscription(scope, connection, SubscriptionMode::Headers, None);

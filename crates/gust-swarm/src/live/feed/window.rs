@@ -293,13 +293,21 @@ impl Window {
             .unwrap_or_default();
     }
 
+    /// Returns the lowest position that a subscriber has asked for.
+    pub fn requested_start(&self) -> Option<Position> {
+        self.requested_start
+    }
+
     /// Returns where a new source should start, unless that is the newest keyframe.
     pub fn resume_position(&self) -> Option<Position> {
         let fetch_start = Some(self.fetch_start).filter(|&start| start != Position::default());
         let position = self
             .latest()
             .map(|latest| latest.next_position())
-            .max(fetch_start)?;
+            .max(fetch_start)
+            .or(self
+                .requested_start
+                .filter(|&start| Some(start) <= self.head().map(|head| head.next_position())))?;
         Some(position.max(self.get_live_start()))
     }
 

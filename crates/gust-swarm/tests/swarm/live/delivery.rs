@@ -71,6 +71,24 @@ fn viewer_waiting_on_any_relay_receives_every_part_once() {
 }
 
 #[test]
+fn new_feed_sends_the_backlog_of_a_failover_in_order() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 3);
+    let expected: Vec<_> = (encoder.parts[7..].iter())
+        .map(|part| part.header.position)
+        .collect();
+    let start = Start::Position(expected[0]);
+    let viewer = network.subscribe_client(11, SubscriptionMode::Push, start, true);
+    network.run_for(SETTLE_DURATION);
+    let positions = (network.get_live_messages(viewer)).filter_map(|message| match message {
+        LiveMessage::Part(part) => Some(part.header.position),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(positions), expected);
+}
+
+#[test]
 fn late_viewer_starts_at_the_newest_keyframe_or_its_position() {
     let mut network = TestNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
