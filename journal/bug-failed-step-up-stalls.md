@@ -13,4 +13,6 @@
 - **Test:** `step_up_that_overloads_the_link_closes_the_connection_with_its_parts` and
   `failed_steps_up_do_not_stall_steady_slow_links`. Nine simulated seeds were 94.3 to 96.9% live before, and eight are now 100%.
 - **Open:** The ninth is 99.8% live. With five clusters on three cores, one real viewer of 24 was 93% live, and the others 100%.
-  The cause was not traced. Test: `known_issue_automatic_quality_stalls_a_steady_slow_link`.
+  The cause was not traced. Since [bug-failover-cancels-its-winner.md](bug-failover-cancels-its-winner.md), none of 200 simulated seeds misses
+  99.9%, against 1 of 60 before. That is weak evidence, and the real run was not repeated.
+  Test: `automatic_quality_keeps_steady_slow_links_live`.

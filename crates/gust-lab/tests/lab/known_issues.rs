@@ -149,12 +149,3 @@ fn known_issue_colluders_delay_the_start_of_a_rewind() {
         report.figures.rewind_start_p99_ms.unwrap() <= 2000.0
     });
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_automatic_quality_stalls_a_steady_slow_link() {
-    assert_promise(
-        simulate_seeds("known-issues/steady-slow-links", 80),
-        |report| report.figures.live_share.unwrap() >= 0.999,
-    );
-}

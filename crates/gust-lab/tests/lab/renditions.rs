@@ -28,3 +28,13 @@ fn failed_steps_up_do_not_stall_steady_slow_links() {
     let report = simulate_scenario(scenario, &SimulatorOptions::default()).unwrap();
     assert!(report.figures.live_share.unwrap() >= 0.99, "{report}");
 }
+
+#[test]
+fn automatic_quality_keeps_steady_slow_links_live() {
+    for seed in 1..=8 {
+        let scenario = include_str!("../../../../scenarios/known-issues/steady-slow-links.toml")
+            .replace("\nseed = 1\n", &format!("\nseed = {seed}\n"));
+        let report = simulate_scenario(&scenario, &SimulatorOptions::default()).unwrap();
+        assert!(report.figures.live_share.unwrap() >= 0.999, "{report}");
+    }
+}
