@@ -22,3 +22,8 @@
   `output_equals_the_archive_after_a_start_in_an_outage_slow_uploads_and_late_vouches` (800 seeds pass),
   `rewind_ends_although_a_revocation_closely_follows_its_end_marker`, and the tests of the notice in the publisher and
   the swarm. The four real runs then missed no part.
+- **Follow-up:** a model tester (fixes) broke this three ways: a second outage at an end marker or in a rewind, a revocation
+  in that outage, and a change to a key with a lower serial. A notice now expires only once a later header or notice shows the
+  publisher running without it, and notices are ordered within one key. A rewind that waits at a hole reports `delayed`. Tests:
+  `announced_backlog_is_awaited_while_the_publisher_is_silent`, `notice_of_a_key_counts_after_one_of_a_higher_serial`,
+  `rewind_that_waits_at_a_hole_blames_neither_its_link_nor_the_relays`.

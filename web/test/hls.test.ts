@@ -30,6 +30,20 @@ describeSuite("hls", () => {
       },
     );
 
+  testPlayer(
+    "holds the first segment of a lossless viewer until a player requests it",
+    async ({ cluster }) => {
+      await cluster.generateIdentity();
+      const clip = await cluster.encodeClip({ seconds: 16, options: "-g 30" });
+      const { link, rtmpUrl } = await cluster.startPublisher();
+      const url = await cluster
+        .spawnProcess(`gust watch ${link} --hls --lossless`)
+        .waitForLog(/http\S+m3u8/);
+      await cluster.startEncoder(clip, rtmpUrl).exited;
+      assert.match(await (await fetch(url)).text(), /^0\.m4s$/m);
+    },
+  );
+
   testPlayer("follows a raid once its player has reached it", async (fixture) => {
     const { url, publisher } = await startRaidedRewind(fixture);
     await publisher.stop("SIGINT");

@@ -339,3 +339,21 @@ async fn a_rewind_serves_its_unrequested_segments_again_as_far_as_they_are_vouch
         assert_eq!(fetch_segment(address, 1).await, None);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_live_playlist_omits_a_new_keys_video_until_its_keyframe() {
+    let (mut gateway, address) = start_gateway().await;
+    let plays = create_plays(1);
+    gateway.push_play(&plays[0]).unwrap();
+    gateway.discard_segments();
+    assert!(!plays[1].part.header.flags.is_keyframe);
+    let play = Play {
+        voucher_serial: Some(2),
+        ..plays[1].clone()
+    };
+    gateway.push_play(&play).unwrap();
+    gateway.end_stream();
+    let playlist = fetch_response(address, PLAYLIST_PATH).await;
+    assert!(playlist.contains(".m4s"), "known issue");
+}

@@ -73,7 +73,7 @@ struct Fetch {
     needs_retry: bool,
     /// Too few relays answered the last search to tell whether the next segment is saved.
     is_inconclusive: bool,
-    /// The publisher says that it has yet to upload the next segment, or its vouch.
+    /// The session waits for the publisher to upload the next segment, or its vouch.
     is_in_backlog: bool,
     /// The key of the next segment may be revoked, since no relay that answers has caught up.
     is_unconfirmed: bool,
@@ -209,10 +209,13 @@ impl Backfill {
         if self.timer.is_interrupted() {
             self.vouch_deadline = now.instant + VOUCH_TIMEOUT;
         }
-        timeline.publisher_backlog.expire_notices(
-            now.instant,
-            self.timer.is_interrupted() || self.timer.is_outage(),
-        );
+        let head_sequence = timeline
+            .window
+            .head()
+            .map_or(0, |head| head.position.sequence);
+        timeline
+            .publisher_backlog
+            .expire_notices(now.instant, head_sequence);
         let Some(missing) = timeline
             .get_first_missing()
             .filter(|_| timeline.is_lossless())
@@ -302,6 +305,7 @@ impl Backfill {
             fetch.fragment_search = None;
             fetcher.retry_from(now, outbox, missing.sequence);
         }
+        fetch.first_sequence = fetch.first_sequence.max(missing.sequence);
         fetcher.skip_to(now, outbox, missing.sequence);
         fetcher.add_bootstrap(now, outbox, contacts);
         fetcher.handle_timeout(now, outbox);
@@ -348,7 +352,7 @@ impl Backfill {
         events: &mut EventQueue,
     ) -> Option<SavedPart> {
         let fetch = self.fetch.as_mut()?;
-        // A recording has moved its start back.
+        // A recording has moved its start back, or held parts have become unplayable.
         if (timeline.get_first_missing())
             .is_some_and(|missing| missing.sequence < fetch.first_sequence)
         {
@@ -437,6 +441,7 @@ impl Backfill {
                 {
                     true
                 } else if is_conclusive && is_rest_absent && !is_tail {
+                    fetch.is_in_backlog = timeline.is_rewinding() && !is_overdue;
                     is_overdue && fragment_search.is_none_or(|search| search.is_overdue)
                 } else {
                     let is_edge_fresh = (timeline.find_edge(now.instant))

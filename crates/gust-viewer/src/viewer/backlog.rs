@@ -10,36 +10,43 @@ use gust_wire::Instant;
 
 /// Notices that are kept. An honest publisher signs at most one a second.
 const MAX_NOTICE_COUNT: usize = BACKLOG_NOTICE_SECONDS as usize;
-const NOTICE_DURATION: Duration = Duration::from_secs(BACKLOG_NOTICE_SECONDS);
+/// Time for a notice to follow the first header after an outage.
+const RENEWAL_SECONDS: u64 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct PublisherBacklog {
-    /// Each with its expiry. A newer one does not cancel them, since a search that began before an upload
-    /// may end after it.
-    notices: Vec<(Delegated<BacklogNotice>, Instant)>,
-    newest_version: (u64, u64),
+    /// Each with its expiry, once it has one. A newer one does not cancel them, since a search that began
+    /// before an upload may end after it.
+    notices: Vec<(Delegated<BacklogNotice>, Option<Instant>)>,
 }
 
 impl PublisherBacklog {
+    /// Returns whether `notice` is later than those of its key.
     pub fn is_new(&self, notice: &Delegated<BacklogNotice>) -> bool {
-        self.newest_version < notice.get_version()
+        self.notices.iter().all(|(known, _)| {
+            known.serial() != notice.serial() || known.unix_seconds < notice.unix_seconds
+        })
     }
 
     /// Stores a verified `notice` that [`Self::is_new`].
-    pub fn insert_notice(&mut self, now: Instant, notice: Delegated<BacklogNotice>) {
+    pub fn insert_notice(&mut self, notice: Delegated<BacklogNotice>) {
         if self.notices.len() == MAX_NOTICE_COUNT {
             self.notices.remove(0);
         }
-        self.newest_version = notice.get_version();
-        self.notices.push((notice, now + NOTICE_DURATION));
+        self.notices.push((notice, None));
     }
 
-    /// Drops the expired notices. While `is_outage`, no newer one could arrive, so all are renewed.
-    pub fn expire_notices(&mut self, now: Instant, is_outage: bool) {
-        for (_, expires_at) in self.notices.iter_mut().filter(|_| is_outage) {
-            *expires_at = now + NOTICE_DURATION;
-        }
-        self.notices.retain(|&(_, expires_at)| now < expires_at);
+    /// Drops the notices that `head_sequence` or a later notice has outdated. A publisher's silence
+    /// outdates none, since it may be cut off.
+    pub fn expire_notices(&mut self, now: Instant, head_sequence: u64) {
+        let times = self.notices.iter().map(|(notice, _)| notice.unix_seconds);
+        let newest_seconds = times.fold(head_sequence, u64::max);
+        self.notices.retain_mut(|(notice, expires_at)| {
+            if notice.unix_seconds + BACKLOG_NOTICE_SECONDS <= newest_seconds + RENEWAL_SECONDS {
+                expires_at.get_or_insert(now + Duration::from_secs(RENEWAL_SECONDS));
+            }
+            expires_at.is_none_or(|expires_at| now < expires_at)
+        });
         self.notices.shrink_to_fit();
     }
 

@@ -39,10 +39,6 @@ pub(super) struct HoleTimer {
 }
 
 impl HoleTimer {
-    pub fn is_outage(&self) -> bool {
-        self.is_outage
-    }
-
     pub fn is_interrupted(&self) -> bool {
         self.is_interrupted
     }

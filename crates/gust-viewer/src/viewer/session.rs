@@ -560,7 +560,7 @@ impl Session {
             && self.timeline.publisher_backlog.is_new(&notice)
         {
             notice.verify_current(self.channel(), network, self.control().floor(), time_ms)?;
-            (self.timeline.publisher_backlog).insert_notice(now.instant, notice);
+            (self.timeline.publisher_backlog).insert_notice(notice);
         }
         Ok(())
     }

@@ -1147,3 +1147,53 @@ fn notice_outlasts_an_outage_of_the_publisher_or_the_viewer() {
 fn rewind_ends_although_a_revocation_closely_follows_its_end_marker() {
     run_random_faults(318, true);
 }
+
+#[test]
+fn announced_backlog_is_awaited_while_the_publisher_is_silent() {
+    for (has_end, is_revoked) in [(true, false), (false, true)] {
+        let mut parts = Vec::new();
+        append_broadcast(&mut parts, &create_key(1), 22..=40, has_end);
+        let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+        (show.outage_ms, show.upload_delay_ms) = (25_000..35_000, 45_000);
+        show.run_until(42_000);
+        if is_revoked {
+            show.revoke_keys(2);
+        }
+        show.harness
+            .relays
+            .iter_mut()
+            .for_each(|relay| relay.notices.clear());
+        show.harness.run_for(40_000);
+        show.run_until(90_000);
+        assert_eq!(show.harness.list_plays().len(), show.parts.len());
+    }
+}
+
+#[test]
+fn notice_of_a_key_counts_after_one_of_a_higher_serial() {
+    let mut show = start_recording(22..=60);
+    (show.outage_ms, show.upload_delay_ms) = (25_000..35_000, 20_000);
+    show.run_until(23_000);
+    let key = create_key(200);
+    let notice = key.sign_record(BacklogNotice {
+        channel: get_channel(),
+        delegation_hash: key.delegation.hash(),
+        delegated_sequence: BASE,
+        unix_seconds: BASE + 23,
+        ranges: Vec::new(),
+    });
+    show.harness.send_from(0, LiveMessage::Backlog(notice));
+    show.assert_complete(70_000);
+}
+
+#[test]
+fn rewind_that_waits_at_a_hole_blames_neither_its_link_nor_the_relays() {
+    let mut parts = create_broadcast(&create_key(1), 0..=60);
+    parts.drain(25..30);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    show.run_until(29_000);
+    assert_eq!(
+        show.harness.viewer.stall_reason(),
+        Some(StallReason::Delayed)
+    );
+}

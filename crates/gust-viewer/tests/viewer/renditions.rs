@@ -546,3 +546,63 @@ fn replay_near_the_live_edge_steps_down_without_a_gap() {
         (vec![0, 1], Vec::new())
     );
 }
+
+#[test]
+fn paused_reader_loses_nothing_at_a_change_of_the_manifest() {
+    // With a late part, a fetch runs ahead of the parts that the change makes unplayable.
+    for (playback, has_late_part) in [
+        (Playback::Lossless, false),
+        (Playback::Streamed, false),
+        (Playback::Lossless, true),
+    ] {
+        let mut harness = Harness::new(5, |config| {
+            (config.playback, config.rendition) = (playback, "360p".into())
+        });
+        let ladders = [&[1080, 720, 360][..], &[720, 360]];
+        let inits = ladders.map(|heights| {
+            create_player(heights, RenditionChoice::Auto).relays[0].parts[0]
+                .init
+                .clone()
+        });
+        harness.set_drafts((10_000..70_000).step_by(200).map(|time_ms| {
+            let (index, is_keyframe) = (usize::from(time_ms >= 28_000), time_ms % 4000 == 0);
+            let chunk = RenditionChunk {
+                data: vec![0; 10].into(),
+                is_keyframe,
+            };
+            PartDraft {
+                payload: Payload::take_renditions(&mut vec![chunk; ladders[index].len()]),
+                init: inits[index].clone(),
+                flags: PartFlags {
+                    is_keyframe,
+                    is_last: time_ms % 1000 == 800,
+                    ..Default::default()
+                },
+                capture_time_ms: BASE * 1000 + time_ms,
+            }
+        }));
+        for relay in harness.relays.iter_mut().filter(|_| has_late_part) {
+            relay.filter = Some(Box::new(|message| {
+                let Message::Live(LiveMessage::Part(part)) = &message else {
+                    return vec![(0, message)];
+                };
+                match part.header.capture_time_ms - BASE * 1000 {
+                    22_000 => vec![(9000, message)],
+                    30_000 => Vec::new(),
+                    _ => vec![(0, message)],
+                }
+            }));
+            relay.archive = Some(Vec::new());
+        }
+        harness.watch_for(4500);
+        harness.viewer.set_paused(harness.now(), true);
+        for relay in &mut harness.relays {
+            relay.archive = Some(relay.parts[..150].to_vec());
+        }
+        harness.run_for(15_000);
+        harness.viewer.set_paused(harness.now(), false);
+        harness.run_for(8000);
+        assert_eq!(harness.list_gaps(), [], "{playback:?}");
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+    }
+}

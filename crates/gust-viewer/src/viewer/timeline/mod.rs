@@ -163,7 +163,7 @@ impl Timeline {
     pub fn insert_part(&mut self, now: Now, held: HeldPart) -> bool {
         let (position, missing) = (Some(held.part.header.position), self.get_first_missing());
         if position >= missing {
-            let is_next = position == missing || self.last.is_none();
+            let is_next = position == self.next || self.last.is_none() && missing == self.next;
             self.renditions.observe_part(&held.part, is_next);
         }
         position >= missing
@@ -178,10 +178,24 @@ impl Timeline {
     pub fn apply_rendition_change(&mut self) -> bool {
         let has_changed = self.renditions.take_refetch();
         if has_changed {
+            self.record_reader_backlog();
             self.window
                 .retain_parts(|part| self.renditions.is_playable(part));
         }
         has_changed
+    }
+
+    /// Makes a pipe fetch again, instead of skip, the seconds that it holds for its reader.
+    fn record_reader_backlog(&mut self) {
+        self.is_reader_behind |= self.last.is_some()
+            && self.next.is_some_and(|next| {
+                self.window
+                    .iter_from(Position::new(next.sequence + 2, 0))
+                    .any(|slot| {
+                        (slot.delivery.as_ref())
+                            .is_some_and(|held| Some(held.received_at) <= self.paused_at)
+                    })
+            });
     }
 
     /// Returns the bytes that relays send for the part of `header`.
@@ -270,7 +284,7 @@ impl Timeline {
             return self.skip_omitted(header, events);
         }
         if !self.renditions.is_playable(&part) {
-            return;
+            return self.record_reader_backlog();
         }
         let is_first_since = |first| starts_without_link(&header, first);
         let was_waiting = !self.has_explicit_start && !self.has_released();

@@ -69,9 +69,13 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         (path, _) => Output::open(path.as_deref())?,
     };
     let mut hls = match &args.hls {
-        Some(address) => {
-            Some(HlsOutput::start(address, args.from.is_some() && args.output.is_none()).await?)
-        }
+        Some(address) => Some(
+            HlsOutput::start(
+                address,
+                (args.from.is_some() || args.lossless) && args.output.is_none(),
+            )
+            .await?,
+        ),
         None => None,
     };
     if !args.lossless && !output.is_regular_file() {
