@@ -27,6 +27,12 @@ impl AddressLimiter {
             .unwrap_or(true)
     }
 
+    /// Returns whether another connection from `address` would exceed `limit`.
+    pub fn is_full(&self, address: IpAddr, limit: usize) -> bool {
+        let ids = derive_key(address).and_then(|key| self.connections.get(&key));
+        ids.is_some_and(|ids| ids.len() >= limit)
+    }
+
     pub fn release(&mut self, address: IpAddr, id: ConnectionId) {
         self.update_connections(address, |ids| ids.remove(&id));
     }

@@ -1,4 +1,4 @@
-//! The few connections that a full server accepts beyond its limit, so that a revocation still arrives.
+//! The few connections that a server accepts beyond its limits, so that a revocation still arrives.
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -25,6 +25,8 @@ struct Entry {
     id: ConnectionId,
     address_key: Option<IpAddr>,
     accepted_at: Instant,
+    /// It is within the limit of its address, and so may become an ordinary connection.
+    is_counted: bool,
 }
 
 impl ExcessConnections {
@@ -46,11 +48,13 @@ impl ExcessConnections {
         now: Instant,
         address: IpAddr,
         id: ConnectionId,
+        is_counted: bool,
     ) -> Option<ConnectionId> {
         self.entries.push_back(Entry {
             id,
             address_key: derive_key(address),
             accepted_at: now,
+            is_counted,
         });
         let is_full = self.entries.len() > MAX_EXCESS_CONNECTION_COUNT;
         Some(self.entries.pop_front_if(|_| is_full)?.id)
@@ -64,7 +68,11 @@ impl ExcessConnections {
 
     /// Gives the slot of a closed ordinary connection to the oldest lasting one, such as a relay's link.
     pub fn promote_oldest(&mut self, now: Instant) {
-        (self.entries).pop_front_if(|entry| now - entry.accepted_at >= HANDSHAKE_TIMEOUT);
+        let index = self
+            .entries
+            .iter()
+            .position(|entry| entry.is_counted && now - entry.accepted_at >= HANDSHAKE_TIMEOUT);
+        index.and_then(|index| self.entries.remove(index));
     }
 }
 
@@ -80,14 +88,19 @@ mod tests {
             assert_eq!(excess.has_capacity(now, get_address(0)), index < 8);
             assert!(excess.has_capacity(now, get_address(index / 8)));
             assert_eq!(
-                excess.insert(now, get_address(index / 8), ConnectionId(index.into())),
+                excess.insert(
+                    now,
+                    get_address(index / 8),
+                    ConnectionId(index.into()),
+                    true
+                ),
                 None
             );
         }
         assert!(!excess.has_capacity(now, get_address(9)));
         assert!(excess.has_capacity(now + MIN_LIFETIME, get_address(9)));
         assert_eq!(
-            excess.insert(now + MIN_LIFETIME, get_address(9), ConnectionId(32)),
+            excess.insert(now + MIN_LIFETIME, get_address(9), ConnectionId(32), true),
             Some(ConnectionId(0))
         );
     }

@@ -284,30 +284,27 @@ impl<N: ServedNode> MainLoop<N> {
         let may_displace_later =
             incoming.address.is_loopback() && self.address_limiter.has_surplus();
         let ordinary_count = self.routes.len() - self.excess_connections.len();
-        let is_excess = is_full
-            && (may_displace_later
-                || ordinary_count >= max_count.saturating_add(MAX_EXCESS_CONNECTION_COUNT)
-                || !self.displace_connection(incoming.address));
+        let limit = self.options.limits.max_connections_per_address;
+        let is_address_full = self.address_limiter.is_full(incoming.address, limit);
+        let is_excess = is_address_full
+            || is_full
+                && (may_displace_later
+                    || ordinary_count >= max_count.saturating_add(MAX_EXCESS_CONNECTION_COUNT)
+                    || !self.displace_connection(incoming.address));
         if is_excess && !(self.excess_connections).has_capacity(Instant::now(), incoming.address) {
             return Err("max_connections");
         }
         let connection = incoming
             .create_connection()
             .map_err(|error| error.as_label())?;
-        let limit = self.options.limits.max_connections_per_address;
         let id = ConnectionId(2 * self.accepted_count + 1);
-        if !self
-            .address_limiter
-            .try_acquire(incoming.address, id, limit)
-        {
-            return Err("max_connections_per_address");
-        }
+        let is_counted = (self.address_limiter).try_acquire(incoming.address, id, limit);
         self.accepted_count += 1;
         let worker = self.pool.assign_connection();
         self.add_route(id, worker, Origin::Accepted(incoming.address), connection);
         if is_excess {
             if let Some(oldest) =
-                (self.excess_connections).insert(Instant::now(), incoming.address, id)
+                (self.excess_connections).insert(Instant::now(), incoming.address, id, is_counted)
             {
                 self.route_to_worker(oldest, WorkerCommand::Displace(oldest));
             }
