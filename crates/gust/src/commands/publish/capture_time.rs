@@ -9,6 +9,7 @@ mod container;
 mod tests;
 mod transport_stream;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use gust_net::{Clock, SystemClock};
@@ -19,6 +20,8 @@ pub use self::byte_stream::ByteStreamClock;
 
 /// A reader wakes this often, so that a longer wait shows that the process did not run.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Input that waited while the publisher was blocked has been read this long afterwards.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 /// Period over which the minimum delay of an encoder's frames is taken.
 const DELAY_WINDOW: Duration = Duration::from_millis(1500);
 /// A minimum delay that changes by less over three windows is steady.
@@ -38,6 +41,35 @@ pub fn read_input_clock() -> Instant {
 /// Converts an `instant` of [`read_input_clock`] to the publisher's clock.
 pub fn to_publisher_instant(instant: Instant) -> Instant {
     SystemClock.now().instant - (read_input_clock() - instant)
+}
+
+/// Measures the pauses of a reader that polls every [`POLL_INTERVAL`].
+#[derive(Debug)]
+pub struct PauseTracker {
+    polled_at: Instant,
+    /// The latest period in which the reader could not run.
+    pause: Range<Instant>,
+}
+
+impl PauseTracker {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            polled_at: now,
+            pause: now..now,
+        }
+    }
+
+    /// Returns for how long input that is read at `now` may have waited.
+    pub fn record_poll(&mut self, now: Instant) -> Duration {
+        let previous = std::mem::replace(&mut self.polled_at, now);
+        if self.pause.is_empty() || previous - self.pause.end >= BACKLOG_TIMEOUT {
+            self.pause = previous..previous;
+        }
+        if now - previous >= BACKLOG_TIMEOUT {
+            self.pause.end = now;
+        }
+        self.pause.end - self.pause.start
+    }
 }
 
 /// Dates the frames of one encoder connection by their timestamps: a frame is as old as its delay

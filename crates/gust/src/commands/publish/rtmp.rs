@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use super::capture_time::{MediaClock, POLL_INTERVAL, read_input_clock, to_publisher_instant};
+use super::capture_time::{
+    MediaClock, POLL_INTERVAL, PauseTracker, read_input_clock, to_publisher_instant,
+};
 use super::source::{Source, SourceSender};
 use crate::exit::UsageError;
 use crate::listener::{bind_listener, get_local_address};
@@ -24,8 +26,6 @@ use crate::listener::{bind_listener, get_local_address};
 const LONG_KEYFRAME_INTERVAL: Duration = Duration::from_secs(4);
 /// Anyone who can reach the port can be refused, so that message is rate-limited.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// Input that waited while the publisher was blocked has been read this long afterwards.
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STREAM_KEY_LENGTH: usize = 256;
 const WAITING_DETAIL: &str = "waiting for the encoder";
 
@@ -111,18 +111,10 @@ pub async fn start_rtmp(address: &str, config: IngestConfig) -> anyhow::Result<S
             let mut events = spawn_ingest(listener, config, async { drop(stop.await) });
             let mut reporter = EncoderReporter::new(detail);
             let mut clock = MediaClock::default();
-            // When this task last ran, and the latest period in which it could not.
-            let mut polled_at = read_input_clock();
-            let mut blocked = polled_at..polled_at;
+            let mut pauses = PauseTracker::new(read_input_clock());
             loop {
                 let result = timeout(POLL_INTERVAL, events.recv()).await;
-                let now = read_input_clock();
-                if polled_at - blocked.end >= BACKLOG_TIMEOUT {
-                    blocked = polled_at..polled_at;
-                }
-                if now - std::mem::replace(&mut polled_at, now) >= BACKLOG_TIMEOUT {
-                    blocked.end = now;
-                }
+                let blocked_duration = pauses.record_poll(read_input_clock());
                 let event = match result {
                     Ok(Some(event)) => event,
                     Ok(None) => return,
@@ -130,12 +122,8 @@ pub async fn start_rtmp(address: &str, config: IngestConfig) -> anyhow::Result<S
                 };
                 reporter.report_event(&event);
                 if let IngestEvent::Chunk(chunk, _) = event {
-                    let chunk = convert_chunk(
-                        chunk,
-                        &mut clock,
-                        chunks.capacity() == 0,
-                        blocked.end - blocked.start,
-                    );
+                    let chunk =
+                        convert_chunk(chunk, &mut clock, chunks.capacity() == 0, blocked_duration);
                     if chunks.send(Ok(chunk)).await.is_err() {
                         return;
                     }

@@ -223,6 +223,23 @@ fn frames_that_waited_before_the_first_was_read_are_dated_before_the_wait() {
 }
 
 #[test]
+fn consecutive_pauses_add_up_and_are_forgotten_once_the_reader_has_run_for_a_second() {
+    let mut pauses = PauseTracker::new(to_instant(0));
+    for (poll_ms, expected_ms) in [
+        (100, 0),
+        (20_100, 20_000),
+        (20_200, 20_000),
+        (25_100, 25_000),
+        (25_600, 25_000),
+        (26_100, 25_000),
+        (26_200, 0),
+    ] {
+        let duration = pauses.record_poll(to_instant(poll_ms));
+        assert_eq!(duration.as_millis(), expected_ms, "poll_ms {poll_ms}");
+    }
+}
+
+#[test]
 fn a_backlog_that_shrinks_slightly_slower_than_with_ffmpeg_never_looks_live() {
     check_encoders(true, 0.8, Some(1.04), 1000);
     check_encoders(false, 0.0, Some(1.045), 11_000);
