@@ -33,19 +33,23 @@ impl Publisher {
     /// Sends the notice that is due. One precedes a broadcast's first part, at which viewers give up the rest
     /// of the previous broadcast.
     pub(super) fn announce_backlog(&mut self, now: Instant, is_broadcast_start: bool) {
-        let (Phase::Live(Broadcast { clock, .. })
-        | Phase::Saving {
-            clock: Some(clock), ..
-        }) = self.phase
-        else {
-            return;
+        let broadcast_clock = match self.phase {
+            Phase::Live(Broadcast { clock, .. }) => Some(clock),
+            Phase::Saving { clock, .. } => clock,
+            Phase::Starting(_) | Phase::Stopped => None,
         };
-        let first_sequence = (self.head.as_ref().filter(|_| !is_broadcast_start))
+        let is_in_broadcast = broadcast_clock.is_some() && !is_broadcast_start;
+        let first_sequence = (self.head.as_ref().filter(|_| is_in_broadcast))
             .map_or(u64::MAX, |head| head.broadcast.first_sequence);
         let ranges = self.spool.list_backlog(now, first_sequence, &self.homes);
         if ranges.is_empty() {
             return;
         }
+        let domain_count = self.discovery.directory.domain_count();
+        let find_relay_clock = || self.discovery.clock_check.find_consensus(domain_count);
+        let Some(clock) = broadcast_clock.or_else(find_relay_clock) else {
+            return;
+        };
         let BacklogSender {
             key,
             notice,

@@ -9,6 +9,7 @@ use gust_wire::{ArchiveMessage, LiveMessage, Message};
 use crate::encoder::Encoder;
 use crate::network::{create_revocation, get_channel};
 use crate::relay::Behaviour;
+use crate::standby::run_primary;
 
 /// Returns the number of saved segments.
 #[track_caller]
@@ -163,4 +164,26 @@ fn the_vouch_of_a_revoked_torn_segment_is_reported() {
     assert_restart_reports_statements(&mut encoder, expected_result);
     let mut relays = encoder.network.relays.iter();
     assert!(relays.any(|relay| relay.statements.find_vouch(last, u64::MAX - 1).is_some()));
+}
+
+#[test]
+fn backlog_is_announced_after_a_pause_although_no_broadcast_follows() {
+    for has_ended in [false, true] {
+        let mut encoder = Encoder::start();
+        encoder.stream_for(3);
+        encoder.network.set_behaviour(0..20, Behaviour::Silent);
+        encoder.stream_for(10);
+        if has_ended {
+            encoder.publisher.finish(encoder.read_clocks());
+        }
+        let resumed_at = encoder.network.now.instant + Duration::from_secs(20);
+        encoder.network.advance_to(resumed_at);
+        encoder.network.set_behaviour(0..20, Behaviour::Honest);
+        encoder.network.uplink_bytes_per_second = 500_000;
+        encoder.network.sent_messages.clear();
+        run_primary(&mut encoder, 5);
+        assert_ne!(encoder.publisher.status().phase, PublisherPhase::Live);
+        let notices = list_backlog_notices(&encoder.network.sent_messages);
+        assert!(!notices.is_empty(), "has_ended {has_ended}");
+    }
 }
