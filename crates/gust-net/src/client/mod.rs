@@ -1,5 +1,6 @@
 //! The asynchronous client library. `docs/client-library.md` introduces it.
 
+mod disk_thread;
 mod fetch;
 mod journal_files;
 mod peers;

@@ -3,20 +3,15 @@
 use std::path::Path;
 
 use gust_publisher::{
-    Chunk, ChunkError, DiskRequest, DiskResponse, MemoryDisk, Publisher, PublisherConfig,
-    PublisherEvent, StoredState,
+    Chunk, ChunkError, DiskResponse, MemoryDisk, Publisher, PublisherConfig, PublisherEvent,
+    StoredState,
 };
 use gust_wire::Now;
-use tokio::sync::mpsc;
 
+use super::disk_thread::DiskThread;
 use super::state_directory::{OpenError, StateDirectory};
 use crate::random::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
-
-/// Disk requests outstanding before input is paused: at most 256 MiB of parts.
-const MAX_PENDING_REQUEST_COUNT: usize = 4096;
-/// Outstanding requests that show a stuck disk: over 30 s of a typical stream.
-const WARNING_REQUEST_COUNT: usize = 256;
 
 /// Signs chunks, delivers them to relays and keeps them until they are saved.
 ///
@@ -46,15 +41,6 @@ pub struct Publication {
 enum Disk {
     Memory(MemoryDisk),
     Thread(DiskThread),
-}
-
-/// Executes requests off the runtime, so that the disk never delays a part.
-struct DiskThread {
-    requests: mpsc::UnboundedSender<DiskRequest>,
-    /// One message for each request.
-    completions: mpsc::UnboundedReceiver<Option<DiskResponse>>,
-    pending_count: usize,
-    has_warned: bool,
 }
 
 impl Publication {
@@ -97,7 +83,7 @@ impl Publication {
 
     /// Returns whether [`Self::push_chunk`] has room. If not, await an event and ask again.
     pub fn is_accepting_input(&self) -> bool {
-        let is_disk_behind = matches!(&self.disk, Disk::Thread(thread) if thread.pending_count >= MAX_PENDING_REQUEST_COUNT);
+        let is_disk_behind = matches!(&self.disk, Disk::Thread(thread) if thread.is_full());
         self.publisher().is_accepting_input() && !is_disk_behind
     }
 
@@ -147,35 +133,18 @@ impl Publication {
     pub async fn close(mut self) {
         self.submit_disk_requests();
         drop(self.driver);
-        if let Disk::Thread(DiskThread {
-            requests,
-            mut completions,
-            ..
-        }) = self.disk
-        {
-            drop(requests);
-            while completions.recv().await.is_some() {}
+        if let Disk::Thread(thread) = self.disk {
+            thread.finish_requests().await;
         }
     }
 
     fn submit_disk_requests(&mut self) {
         while let Some(request) = self.driver.node_mut().poll_disk_request() {
-            match &mut self.disk {
-                Disk::Memory(disk) => {
-                    let response = disk.execute_request(request);
-                    self.deliver_response(response);
-                }
-                Disk::Thread(thread) => {
-                    thread.pending_count += usize::from(thread.requests.send(request).is_ok());
-                    if thread.pending_count >= WARNING_REQUEST_COUNT
-                        && !std::mem::replace(&mut thread.has_warned, true)
-                    {
-                        tracing::warn!(
-                            "the state directory is too slow or hangs; unsaved segments wait in memory, and input is paused after {MAX_PENDING_REQUEST_COUNT} writes"
-                        );
-                    }
-                }
-            }
+            let response = match &mut self.disk {
+                Disk::Memory(disk) => disk.execute_request(request),
+                Disk::Thread(thread) => thread.submit_request(request),
+            };
+            self.deliver_response(response);
         }
     }
 
@@ -184,32 +153,5 @@ impl Publication {
             let now = self.now();
             self.driver.node_mut().handle_disk_response(now, response);
         }
-    }
-}
-
-impl DiskThread {
-    fn spawn(mut directory: StateDirectory) -> Self {
-        let (requests, mut request_receiver) = mpsc::unbounded_channel();
-        let (completion_sender, completions) = mpsc::unbounded_channel();
-        std::thread::spawn(move || {
-            while let Some(request) = request_receiver.blocking_recv() {
-                // The writes of a dropped publication are completed all the same.
-                let _ = completion_sender.send(directory.execute_request(request));
-            }
-            // Unlocks the directory before the closed channel lets `close` return.
-            directory.close();
-        });
-        Self {
-            requests,
-            completions,
-            pending_count: 0,
-            has_warned: false,
-        }
-    }
-
-    async fn receive_completion(&mut self) -> Option<Option<DiskResponse>> {
-        let response = self.completions.recv().await?;
-        self.pending_count -= 1;
-        Some(response)
     }
 }

@@ -23,7 +23,7 @@ const SEGMENT_MAGIC: &[u8; 8] = b"GUSTSPOL";
 const SEGMENT_VERSION: u8 = 1;
 const SEGMENT_SUFFIX: &str = ".segment";
 /// Journal entries that wait for space: about as many as the journal keeps.
-const MAX_UNWRITTEN_ENTRY_COUNT: usize = 200_000;
+pub(super) const MAX_UNWRITTEN_ENTRY_COUNT: usize = 200_000;
 
 impl TomlFile for PublisherState {
     const FORMAT: &'static str = "gust-publisher-state";
