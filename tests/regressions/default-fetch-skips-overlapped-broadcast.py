@@ -3,7 +3,7 @@
 
 The thief is cut off during the show, and uploads its branch afterwards.
 Until the streamer vouches for its branch, the default and the exact range must both exit 3. Afterwards both must return the
-exact show. With --control the streamer's broadcast outlasts the thief's. Takes about 40 s.
+exact show. With --control the streamer's broadcast outlasts the thief's. Takes about 50 s.
 """
 import sys
 from pathlib import Path
@@ -24,11 +24,15 @@ def run_overlap() -> tuple[bool, str]:
         link, network.binary = Link(network, 20_000, 20_000), network.directory / "remote-gust"
         network.binary.write_text(f'#!/bin/sh\nexec {" ".join(link.prefix)} {GUST} "$@"\n')
         network.binary.chmod(0o755)
-        thief = network.start_publisher(10 if IS_CONTROL else 30, 20_000, "--session-key", leaked_key, environment=network.create_home("thief"))
+        thief = network.start_publisher(40, 20_000, "--session-key", leaked_key, environment=network.create_home("thief"))
         network.binary = GUST
         wait_until(thief.list_saved, 30, "the thief saves a segment")
         run_command("tc qdisc replace dev uplink root pfifo limit 0", link.prefix)
-        publisher = network.start_publisher(12, 20_000, "--session-key", own_key, "--state-directory", state_directory)
+        # An encoder does not start while the relays have a connection of another.
+        for relay in network.relays:
+            relay.stop_process()
+        network.start_network()
+        publisher = network.start_publisher(45 if IS_CONTROL else 12, 20_000, "--session-key", own_key, "--state-directory", state_directory)
         publisher.wait_for_exit(90)
         link.set_rates(20_000, 20_000)
         thief.wait_for_exit(90)
