@@ -11,8 +11,10 @@
 - **Test:** `holders_that_share_a_slow_link_are_not_unreachable` and `saved_data_is_not_dropped_as_stale`.
 - **Third cause:** under 100 kbit/s no part completed within any timeout, and the fetch saw only whole messages.
 - **Its fix:** the driver reports the bytes of an incomplete message. While one takes over a second, bytes arrive at 8 kbit/s or more,
-  and no holder has been fast, the timeouts are suspended. A connection can excuse 160 KB before the next needed part.
+  and no holder has been fast in the last 6 s, the timeouts are suspended. A connection can excuse 160 KB before the next needed part.
 - **Result:** on real links, 150 kB arrived at 80, 50 and 30 kbit/s in 75, 135 to 166, and 183 s. They cost 4.6 to 7 times their size,
   since every holder is asked for the first segments.
-- **Its cost:** if no honest relay has sent a segment at 200 kbit/s, one that sends slowly can prolong the wait by minutes.
+- **Its cost:** if no honest relay has just sent a segment at 200 kbit/s, one that sends slowly can prolong the wait by minutes.
 - **Its test:** `fetch_succeeds_on_a_link_of_50_kbit`, which was an expected failure, and `tests/regressions/slow-link-fetch-unreachable.py`.
+- **A gap in that fix:** a holder once fast stayed so, and a model tester (core fixes) failed a fetch by slowing its link midway.
+  Test: `fetch_succeeds_after_its_link_falls_to_50_kbit`.

@@ -274,7 +274,7 @@ impl RangeFetcher {
     /// See [`gust_wire::Node::handle_partial_frame`].
     pub fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
         // A relay that sends slowly must not suspend the timeouts on a fast link.
-        if !self.downloads.has_fast_holder() {
+        if !self.downloads.has_fast_holder(now.instant) {
             self.slow_link
                 .record_bytes(now.instant, connection, byte_count);
         }

@@ -311,9 +311,9 @@ impl Downloads {
         (self.pipelines.iter_mut()).for_each(|pipeline| pipeline.extend_timeout(now));
     }
 
-    /// Returns whether the latest segment of some relay shows that the client's link is not slow.
-    pub fn has_fast_holder(&self) -> bool {
-        self.pipelines.iter().any(Pipeline::is_fast)
+    /// Returns whether a recent segment shows that the client's link is not slow.
+    pub fn has_fast_holder(&self, now: Instant) -> bool {
+        self.pipelines.iter().any(|pipeline| pipeline.is_fast(now))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -27,8 +27,8 @@ pub(super) struct Pipeline {
     /// The time that the relay takes for a part. Until `is_measured` it is an assumption.
     part_interval: Duration,
     is_measured: bool,
-    /// Its latest segment arrived at [`FAST_BYTES_PER_SECOND`] or more, counted from the request.
-    is_fast: bool,
+    /// When a segment last arrived at [`FAST_BYTES_PER_SECOND`] or more, counted from the request.
+    fast_at: Option<Instant>,
     /// It has left a request unanswered, so it is no longer assumed to be as fast as the best relay.
     is_suspected: bool,
     /// When the relay could start on its current segment.
@@ -64,7 +64,7 @@ impl Pipeline {
             estimate: PeerEstimate::new(Duration::ZERO),
             part_interval,
             is_measured: false,
-            is_fast: false,
+            fast_at: None,
             is_suspected: false,
             started_at: Instant::default(),
             progressed_at: Instant::default(),
@@ -100,8 +100,9 @@ impl Pipeline {
         }
     }
 
-    pub fn is_fast(&self) -> bool {
-        self.is_fast
+    pub fn is_fast(&self, now: Instant) -> bool {
+        self.fast_at
+            .is_some_and(|instant| now - instant < 2 * RESPONSE_TIMEOUT)
     }
 
     pub fn extend_timeout(&mut self, now: Instant) {
@@ -242,8 +243,11 @@ impl Pipeline {
             self.part_interval =
                 self.estimate.estimate_transfer(byte_count) / download.received_count;
             self.is_measured = true;
-            self.is_fast = now - download.requested_at
-                <= Duration::from_secs(byte_count) / FAST_BYTES_PER_SECOND;
+            if now - download.requested_at
+                <= Duration::from_secs(byte_count) / FAST_BYTES_PER_SECOND
+            {
+                self.fast_at = Some(now);
+            }
             self.started_at = now;
             self.downloads.remove(index);
         }

@@ -165,3 +165,19 @@ fn fetch_succeeds_on_a_link_of_50_kbit() {
     network.run_until(200_000);
     assert!(collect_parts(&network.finish_fetch()) == parts);
 }
+
+#[test]
+fn fetch_succeeds_after_its_link_falls_to_50_kbit() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, &[0; 60_000]));
+    (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(&parts));
+    let config = FetchConfig {
+        retry_duration: Duration::from_secs(15),
+        window_segments: 1,
+        ..configure_fetch(FIRST..=FIRST + 1)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    network.fetch_next();
+    network.downlink_bytes_per_ms = 6;
+    network.run_until(200_000);
+    assert!(collect_parts(&network.finish_fetch()) == parts[5..]);
+}
