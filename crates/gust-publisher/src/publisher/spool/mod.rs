@@ -639,7 +639,9 @@ impl Spool {
             if segment.receipts.is_empty() && segment.content.has_last_part {
                 self.statements.add_resumption(segment.content.last, output);
             }
-            self.resumed_sequences.insert(sequence + 1);
+            let next = self.segments.range(sequence + 1..).next();
+            self.resumed_sequences
+                .insert(next.map_or(sequence + 1, |(&next, _)| next));
             self.lost_count += 1;
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }

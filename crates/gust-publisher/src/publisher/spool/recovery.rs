@@ -21,6 +21,9 @@ const QUORUM_QUERY_COUNT: u32 = 4;
 /// Homes that neither answer nor prove their claim delay a seal by at most this many queries.
 const MAX_QUERY_COUNT: u32 = 20;
 
+/// The least `--spool-mib` that an earlier run can have had.
+const SMALLEST_SPOOL_BYTES: u64 = 16 << 20;
+
 /// The progress of asking the homes about the unchecked segments.
 #[derive(Debug, Default)]
 pub(super) struct SealCheck {
@@ -47,7 +50,8 @@ impl Spool {
         // A spool that was full may have dropped its oldest segments. Those that left from between
         // two others were lost, or were saved and may have expired since.
         let byte_count: u64 = contents.iter().map(|content| content.byte_count).sum();
-        let has_lost_start = self.lost_count > 0 || byte_count > self.max_bytes / 2;
+        let has_lost_start =
+            self.lost_count > 0 || byte_count > self.max_bytes.min(SMALLEST_SPOOL_BYTES) / 2;
         let mut previous_sequence = None;
         self.resumed_sequences = (contents
             .iter()
