@@ -10,6 +10,7 @@
 - **A gap in the fix:** a channel that the first ranks block could no longer be saved. Publishers and clients now pass over those
   relays, whose listings say so: `search_asks_a_further_rank_for_each_relay_that_blocks_the_channel`. That also fixes a default fetch
   of such a channel, for which a model tester (save fixes) got "not found" because no pointer overlapped the listed page.
+  Relays of 0.5.0 do not say so, as another model tester (core fixes) showed, so a publisher does not pass over them.
 - **Rejected:** asking 64 ranks. With 2% of the relays down, three of 64 are silent for 14% of channels, and three of 20 for 0.7%.
 - **Cost:** a publisher that reaches under three domains of those ranks keeps its spool until the partition ends. On a side with
   half, a third or a tenth of a large network, that is 0.02%, 1.8% or 68% of channels (calculated).
