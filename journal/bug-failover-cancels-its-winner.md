@@ -21,6 +21,8 @@
   | 1, 2 and 4 | 5 | 0.006 |
   | All | 2 | 0.002 |
 
+- **Real processes:** On five shared cores, one run each of seeds 101, 115 and 121 was 100, 99.50 and 99.65% live at d15174a, and
+  99.41, 98.94 and 99.52% at 229df4a. Real runs therefore miss more often than simulated ones.
 - **Cost:** A relay that sends one part and then withholds delays the next hedge once, by a round trip and 270 ms.
 - **Failed attempts:** Cancelling a push at its first duplicate (9 of 180), since a new hedge follows. Asking a new link for parts
   while the source is silent, and insisting on the nearest control link first (6 of 120 each, against 5). Fewer parallel hedges (7 of 180).
