@@ -8,3 +8,6 @@
 - **Cost:** about 300 bytes for each subscription to a channel that has raided.
 - **Tests:** `viewer_that_returns_at_the_live_edge_is_told_of_a_past_raid`,
   `past_raid_moves_only_a_viewer_that_was_watching_when_it_was_signed`.
+- **Follow-up:** a model tester (fixes) saw 9 of 36 file viewers end first, because the fetch reconnected before the live
+  links. A saved end marker now plays no sooner than 2 s after an outage or a revocation. Test:
+  `recording_that_returns_after_the_end_waits_for_a_past_raid`.

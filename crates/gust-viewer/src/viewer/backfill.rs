@@ -47,7 +47,7 @@ pub(super) struct Backfill {
     /// When the end of a silent broadcast is next searched for.
     next_search_at: Instant,
     timer: HoleTimer,
-    /// Until then, a revoked segment is not skipped.
+    /// Until then, a revoked segment is not skipped, and an end marker is not played.
     vouch_deadline: Instant,
     revoked_range: RevokedRange,
     /// The fetch was stopped only to start again.
@@ -466,9 +466,12 @@ impl Backfill {
                 fetch.accept_segment(now.instant, segment, timeline, pool, events);
             }
         }
-        let saved = fetch
-            .parts
-            .pop_front_if(|saved| timeline.is_due(now.instant, &saved.part.header))?;
+        // After an outage, a raid notice must have time to precede the end.
+        let may_end = now.instant >= self.vouch_deadline;
+        let saved = fetch.parts.pop_front_if(|saved| {
+            timeline.is_due(now.instant, &saved.part.header)
+                && (may_end || !saved.part.header.flags.is_end)
+        })?;
         let is_next = Some(saved.part.header.position) >= timeline.next_position();
         timeline.renditions.observe_part(&saved.part, is_next);
         let is_current = is_next && timeline.renditions.has_init(&saved.part);

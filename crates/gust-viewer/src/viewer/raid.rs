@@ -270,10 +270,11 @@ impl Raids {
         if has_output_left(now, raid.notice.sequence, timeline, events) {
             return;
         }
-        let is_ending = timeline
-            .window
-            .head()
-            .is_some_and(|head| head.header.flags.is_end);
+        let is_ending = timeline.has_reached_end()
+            || timeline
+                .window
+                .head()
+                .is_some_and(|head| head.header.flags.is_end);
         let is_of_earlier_show = raid.precedes_session
             && (timeline.window.head())
                 .is_some_and(|head| head.header.broadcast.first_sequence > raid.notice.sequence);

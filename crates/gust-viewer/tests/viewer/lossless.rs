@@ -1197,3 +1197,48 @@ fn rewind_that_waits_at_a_hole_blames_neither_its_link_nor_the_relays() {
         Some(StallReason::Delayed)
     );
 }
+
+#[test]
+fn recording_that_returns_after_the_end_waits_for_a_past_raid() {
+    let mut show = start_recording(22..=35);
+    show.outage_ms = 26_000..36_000;
+    show.run_until(25_000);
+    show.suspend_until(60_000);
+    let target = gust_log::fixtures::derive_key("identity", 1)
+        .public_key()
+        .into();
+    let LiveMessage::Raid(notice) = create_notice(BASE + 30, target) else {
+        unreachable!();
+    };
+    while show.harness.list_plays().len() + 1 < show.parts.len() {
+        assert!(show.harness.elapsed_ms < 70_000);
+        show.run_until(show.harness.elapsed_ms + 100);
+    }
+    for relay in &mut show.harness.relays {
+        relay.notices = vec![LiveMessage::PastRaid(notice.clone())];
+    }
+    show.harness.run_for(5000);
+    let raid_ms = show.harness.find_event(&ViewerEvent::Raid { target });
+    let end_ms = show
+        .harness
+        .find_event(&ViewerEvent::State(ViewerState::Ended));
+    assert!(
+        raid_ms.is_some() && raid_ms <= end_ms,
+        "{raid_ms:?} {end_ms:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_last_notice_of_an_ended_show_delays_the_gap_of_a_lost_segment() {
+    let mut show = start_recording(22..=40);
+    (show.outage_ms, show.upload_delay_ms) = (25_000..30_000, 1_000_000);
+    show.run_until(42_000);
+    show.harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.notices.clear());
+    show.harness.run_for(40_000);
+    assert!(!show.harness.list_plays().is_empty());
+    assert!(show.harness.has_state(ViewerState::Ended), "known issue");
+}
