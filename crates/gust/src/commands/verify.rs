@@ -195,6 +195,13 @@ pub fn print_omissions(contents: &RecordingContents) {
         let (first, last) = (sequences.start(), sequences.end());
         eprintln!("note: the recording omits signed segments within sequences {first} to {last}");
     }
+    let gaps = &contents.highest_rendition_gaps;
+    if let Some((first, last)) = gaps.first().zip(gaps.last()) {
+        eprintln!(
+            "note: the highest rendition, which a clip uses, has a gap in {} segments from {first} to {last}; `gust verify --rendition` extracts another",
+            gaps.len()
+        );
+    }
     for id in contents.iter_partial() {
         eprintln!(
             "note: sequence {} is partial: nothing signs its end",

@@ -1,9 +1,11 @@
 //! What a verified recording holds, and whether the keys that signed it can be trusted.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use gust_log::{
-    ChannelControl, ChannelId, NetworkId, Rejection, Statement, StatementSet, VerifiedPart,
+    ChannelControl, ChannelId, Manifest, NetworkId, Rejection, Statement, StatementSet,
+    VerifiedPart,
 };
 use gust_wire::SegmentId;
 
@@ -16,6 +18,10 @@ pub struct RecordingContents {
     pub payload_bytes: u64,
     /// Sequences between two broadcasts that were signed, and that the recording declares it omits.
     pub omissions: Vec<RangeInclusive<u64>>,
+    /// The sequences in which the publisher left out the highest rendition, which is the one in a clip.
+    pub highest_rendition_gaps: BTreeSet<u64>,
+    /// That of the latest part.
+    manifest: Option<Manifest>,
     /// The revocation floor and conflict proof. Callers may add newer records.
     pub control: ChannelControl,
     /// A verified floor that applies if it is higher than that of `control`.
@@ -64,6 +70,8 @@ impl RecordingContents {
             segments: Vec::new(),
             payload_bytes: 0,
             omissions: Vec::new(),
+            highest_rendition_gaps: BTreeSet::new(),
+            manifest: None,
             control: ChannelControl::new(channel),
             floor: 0,
             statements: StatementSet::default(),
@@ -156,6 +164,12 @@ impl RecordingContents {
         let id = SegmentId::from_last_header(&part.header);
         self.segments.pop_if(|last| last.sequence == id.sequence);
         self.segments.push(id);
+        if let Some(init) = &part.init {
+            self.manifest = Manifest::from_init(init).ok().flatten();
+        }
+        if (self.manifest.as_ref()).is_some_and(|manifest| manifest.is_omitted(0, &part.header)) {
+            self.highest_rendition_gaps.insert(id.sequence);
+        }
         let network = part.header.delegation.network();
         self.networks
             .extend(network.filter(|network| self.networks.last() != Some(network)));
