@@ -59,6 +59,8 @@ pub(crate) struct Discovery {
     responder: Option<Contact>,
     /// Rounds in a row that looked for more relays, as in a partition. Each doubles the interval.
     extension_count: u32,
+    /// The most entries of the storage order that one answer held.
+    max_answer_length: usize,
     rng: Rng,
 }
 
@@ -79,6 +81,7 @@ impl Discovery {
             next_records_at: Instant::default(),
             responder: None,
             extension_count: 0,
+            max_answer_length: 0,
             rng,
         }
     }
@@ -105,6 +108,14 @@ impl Discovery {
     /// colluders, so this takes every bootstrap relay's answer or failure, up to [`CONFIRMATION_COUNT`].
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// Returns whether a query's length may have truncated the order, and the lookups for more have yet to end.
+    pub fn is_order_truncated(&self) -> bool {
+        matches!(
+            self.max_answer_length,
+            SHORT_QUERY_LENGTH | LONG_QUERY_LENGTH
+        ) && self.extension_count < 2
     }
 
     /// Returns whether some relay refused a lookup for lack of capacity, and so is running.
@@ -223,6 +234,7 @@ impl Discovery {
                 is_synchronized,
                 ..
             } => {
+                self.max_answer_length = self.max_answer_length.max(relays.len());
                 if self.directory.extend_order(relays).is_err() {
                     return self.lookups.fail_request(now, index, outbox);
                 }

@@ -322,7 +322,8 @@ impl Publisher {
         let needs_relays = !has_enough_relays
             && !self.queue.is_saturated()
             && (order.len() < LONG_QUERY_LENGTH
-                || self.homes.iter_responsive(now).next().is_some());
+                || self.homes.iter_responsive(now).next().is_some()
+                || (self.homes.iter_failures()).any(|failure| failure == LinkFailure::NotAdmitted));
         if needs_relays {
             let responsive = self.homes.iter_responsive(now).map(|home| &home.relay);
             self.discovery.select_responder(responsive);
@@ -414,7 +415,12 @@ impl Publisher {
                 .len()
                 .clamp(1, MAX_DENIAL_COUNT)
         };
-        if denial_count >= denial_limit && (is_expired || self.homes.is_denial_conclusive()) {
+        if denial_count >= denial_limit
+            && (is_expired
+                || self
+                    .homes
+                    .is_denial_conclusive(self.discovery.is_order_truncated()))
+        {
             return Err(PublishError::NotAdmitted);
         }
         if is_expired {

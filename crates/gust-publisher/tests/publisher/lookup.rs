@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gust_log::Signed;
 use gust_log::fixtures::derive_key;
-use gust_publisher::PublisherEvent;
+use gust_publisher::{PublishError, PublisherEvent};
 use gust_wire::ControlMessage;
 
 use crate::encoder::Encoder;
@@ -87,5 +87,24 @@ fn the_last_known_relay_is_asked_for_further_ranks() {
         encoder.stream_for(2);
         let copy_count = encoder.network.count_copies(position);
         assert!(copy_count >= 5, "{copy_count} copies");
+    }
+}
+
+#[test]
+fn refusals_by_the_first_30_ranks_end_a_start_only_if_no_later_rank_carries_the_channel() {
+    let refusal = Err(PublishError::NotAdmitted);
+    for (relay_count, blocking_count, expected) in
+        [(35, 30, Ok(())), (35, 35, refusal), (30, 30, refusal)]
+    {
+        let mut network = TestNetwork::new(relay_count, relay_count);
+        network.set_behaviour(0..blocking_count, Behaviour::NotAdmitting);
+        let mut encoder = Encoder::start_with(network, |_| {});
+        encoder.stream_for(10);
+        assert_eq!(
+            encoder.finish_stream(),
+            Some(expected),
+            "{blocking_count} of {relay_count}: {:?}",
+            encoder.publisher.status()
+        );
     }
 }

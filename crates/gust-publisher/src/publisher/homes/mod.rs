@@ -122,10 +122,11 @@ impl Homes {
 
     /// Returns whether refusals show more than that some operators block the channel: most relays that had
     /// accepted it now refuse too, or none has and all were tried.
-    pub fn is_denial_conclusive(&self) -> bool {
+    pub fn is_denial_conclusive(&self, is_order_truncated: bool) -> bool {
         let get_failure = |&relay: &RelayId| self.dialer.get_failure(relay);
         if self.acceptors.is_empty() {
-            return self.order.iter().all(|relay| get_failure(relay).is_some());
+            return !is_order_truncated
+                && self.order.iter().all(|relay| get_failure(relay).is_some());
         }
         let failures = self.acceptors.iter().filter_map(get_failure);
         let denial_count = failures
