@@ -5,8 +5,11 @@
   10 s. A current rival still is.
 - **Cause:** Comparing an old header costs each home a read, so a relay offers 40 a second. Fairness between connections
   does not help if each has one header.
-- **Why it stays:** Before that read a replay and a rival look alike, so any order of service can be filled ahead of the
-  rival, and a higher rate takes the disks from saves. The remaining option is an index of every stored checkpoint's hash,
-  which changes the storage format and was not built.
-- **Test:** `known_issue_single_replays_from_a_thousand_connections_delay_an_old_rival` and
-  `current_rival_overtakes_single_replays_from_a_thousand_connections`.
+- **Fix:** A home remembers the digests of the headers that it writes, so a replay needs no read unless the home has restarted or the digest
+  was evicted. A relay therefore offers 200 old headers a second. Reads, current offers and old offers have separate queues, and
+  a current header overtakes old ones on each link.
+- **Cost:** Up to 18 MB of digests on every relay that stores segments.
+- **Remains:** `n` connections delay an old rival by `n / 200` s. Only a home can tell a replay from a rival, so each must travel
+  there. A link drains 128 headers in a round trip, which is 200 a second at 640 ms.
+- **Tests:** `old_rival_is_found_in_time_behind_single_replays_from_a_thousand_connections` and
+  `known_issue_single_replays_from_three_thousand_connections_delay_an_old_rival`.

@@ -54,7 +54,7 @@ pub struct Catalog {
     repair_at: Instant,
     /// The same for supplementary copies.
     supplementary_at: Instant,
-    /// The headers of the segments that were read for a comparison. Their replays need no read.
+    /// The headers of the segments that were written, or read for a comparison. Their replays need no read.
     header_digests: RecentSet<Digest, HEADER_DIGEST_COUNT>,
     pending_head_count: usize,
     /// When the retention clock had the given value.
@@ -68,6 +68,7 @@ pub struct Catalog {
 struct PendingWrite {
     id: SegmentId,
     last_header: SignedHeader,
+    header_digests: Vec<Digest>,
     byte_count: u64,
     saved_at_seconds: u64,
     origins: Vec<Origin>,
@@ -404,6 +405,10 @@ impl Catalog {
             PendingWrite {
                 id,
                 last_header,
+                header_digests: parts
+                    .iter()
+                    .map(|part| compute_digest(&part.header))
+                    .collect(),
                 byte_count,
                 saved_at_seconds,
                 origins,
@@ -571,6 +576,7 @@ impl Catalog {
         let Some(PendingWrite {
             id,
             last_header,
+            header_digests,
             byte_count,
             saved_at_seconds,
             origins,
@@ -620,6 +626,10 @@ impl Catalog {
                 entry,
                 ReadPurpose::CompareVariants,
             );
+        } else {
+            header_digests
+                .into_iter()
+                .for_each(|digest| self.header_digests.insert(digest));
         }
         self.report_stored(channel, id, origins);
     }

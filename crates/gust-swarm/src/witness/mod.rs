@@ -18,8 +18,9 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ConflictProof, ControlRecord, HOME_COUNT, Rejection, SignedHeader};
 use gust_wire::{
-    ChainEnds, CheckpointMessage, ConnectionId, Instant, LiveMessage, MAX_OFFER_LENGTH, OfferEntry,
-    OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest, is_anchor,
+    CHECKPOINT_INTERVAL, ChainEnds, CheckpointMessage, ConnectionId, Instant, LiveMessage,
+    MAX_OFFER_LENGTH, OfferEntry, OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest,
+    is_anchor, is_checkpoint,
 };
 use rustc_hash::FxHashMap;
 
@@ -30,7 +31,6 @@ use history::{History, Ranks, is_valid};
 use routes::{GOSSIP_RANK, RANK_COUNT, Routes};
 use tips::Tips;
 
-/// The witnesses to which a relay offers the headers that it receives itself.
 const HOME_RANKS: Ranks = (1 << HOME_COUNT) - 1;
 /// One in this many new headers is verified on arrival, which disconnects a peer that forges them.
 const VERIFICATION_SAMPLE_PERIOD: u32 = 16;
@@ -38,7 +38,7 @@ const VERIFICATION_SAMPLE_PERIOD: u32 = 16;
 const FULL_VERIFICATION_DURATION: Duration = Duration::from_secs(10);
 /// Operations charged for reading a stored segment of 250 KB and checking it.
 const READ_COST: u64 = 10;
-/// An older header has left its witnesses' memory, so offering it costs each of them a read.
+/// An older header has left its witnesses' memory, so offering it can cost each of them a read.
 const MAX_CURRENT_AGE_SECONDS: u64 = 30;
 /// Tips, and the peers that may need them, are remembered for one to two such periods.
 const TIP_LIFETIME: Duration = Duration::from_secs(60);
@@ -57,7 +57,8 @@ pub(crate) struct Witness {
     history: History,
     /// The chains that this relay has received itself.
     chain_ends: FxHashMap<ChannelId, ChainEnds>,
-    waiting: FairQueue<Task>,
+    /// Comparisons, current offers and old offers, so that replays delay only their own kind.
+    waiting: [FairQueue<Task>; 3],
     routes: Routes,
     gossip: Gossip,
     tips: Tips,
@@ -80,7 +81,7 @@ impl Witness {
         Self {
             history: History::default(),
             chain_ends: FxHashMap::default(),
-            waiting: FairQueue::default(),
+            waiting: Default::default(),
             routes: Routes::new(rng.u64(..)),
             gossip: Gossip::new(),
             tips: Tips::default(),
@@ -122,7 +123,12 @@ impl Witness {
         header: &SignedHeader,
     ) -> Result<(), Rejection> {
         self.compare_header(environment, sender, header)?;
-        self.accept_entry(environment, sender, header, HOME_RANKS);
+        self.accept_entry(
+            environment,
+            sender,
+            header,
+            select_ranks(environment, header),
+        );
         Ok(())
     }
 
@@ -198,7 +204,9 @@ impl Witness {
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.waiting.remove_connection(connection);
+        self.waiting
+            .iter_mut()
+            .for_each(|queue| queue.remove_connection(connection));
     }
 
     pub fn handle_tick(&mut self, environment: &mut Environment) {
@@ -207,10 +215,14 @@ impl Witness {
         if !environment.budgets.is_late(now) {
             self.offer_chain_ends(environment);
         }
-        if !self.waiting.is_empty() {
-            let mut waiting = std::mem::take(&mut self.waiting);
-            waiting.serve_items(|task| self.try_run_task(environment, task));
-            self.waiting = waiting;
+        let mut indices = Vec::from_iter(
+            (0..self.waiting.len()).filter(|&index| !self.waiting[index].is_empty()),
+        );
+        self.rng.shuffle(&mut indices);
+        for index in indices {
+            let mut queue = std::mem::take(&mut self.waiting[index]);
+            queue.serve_items(|task| self.try_run_task(environment, task));
+            self.waiting[index] = queue;
         }
         self.gossip.queue_headers(environment, &mut self.routes);
         self.routes.send_offers(environment);
@@ -329,8 +341,14 @@ impl Witness {
     }
 
     fn start_task(&mut self, environment: &mut Environment, sender: ConnectionId, task: Task) {
-        if !(self.waiting.is_empty() && self.try_run_task(environment, &task)) {
-            self.waiting.push_item(sender, task);
+        let index = match &task {
+            Task::CompareWithArchive(_) => 0,
+            Task::Offer(header, _) if is_current(environment, header) => 1,
+            Task::Offer(..) => 2,
+        };
+        if !(self.waiting.iter().all(FairQueue::is_empty) && self.try_run_task(environment, &task))
+        {
+            self.waiting[index].push_item(sender, task);
         }
     }
 
@@ -351,11 +369,8 @@ impl Witness {
                             .history
                             .get_header(header.channel, header.next_position())
                             .is_none());
-                let cost = if needs_reads {
-                    READ_COST * u64::from(ranks.count_ones())
-                } else {
-                    1
-                };
+                // Old headers leave no faster than one witness can read.
+                let cost = if needs_reads { READ_COST } else { 1 };
                 let is_done = ranks == 0 || environment.try_acquire(cost);
                 if is_done && ranks != 0 && is_valid(header) {
                     self.offer_header(environment, header, ranks);
@@ -380,7 +395,8 @@ impl Witness {
                 header = previous.clone();
             }
             if is_valid(&header) {
-                let ranks = HOME_RANKS & !self.history.get_offered_ranks(&header);
+                let ranks =
+                    select_ranks(environment, &header) & !self.history.get_offered_ranks(&header);
                 self.offer_header(environment, &header, ranks);
                 if !is_anchor(&header) && self.routes.is_home(environment, header.channel) {
                     self.spread_tip(environment, None, &header);
@@ -449,6 +465,14 @@ impl Witness {
                 .broadcast(holders, message, Priority::Control);
         }
     }
+}
+
+/// Returns the witnesses of a header that this relay has received itself. All homes may collude, so a current
+/// checkpoint also goes to one of the next five ranks, in turn.
+fn select_ranks(environment: &Environment, header: &SignedHeader) -> Ranks {
+    let turn = (header.position.sequence / CHECKPOINT_INTERVAL) as usize % HOME_COUNT;
+    let has_extra_witness = is_checkpoint(header) && is_current(environment, header);
+    HOME_RANKS | Ranks::from(has_extra_witness) << (HOME_COUNT + turn)
 }
 
 fn is_current(environment: &Environment, header: &SignedHeader) -> bool {

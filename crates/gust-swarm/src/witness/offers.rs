@@ -20,6 +20,8 @@ pub(super) struct Item {
     pub header: SignedHeader,
     pub rank: u8,
     pub queued_at: Instant,
+    /// The header may be one of a flood of replays.
+    pub is_old: bool,
 }
 
 #[derive(Debug, Default)]
@@ -47,10 +49,13 @@ impl OfferQueue {
         self.items.iter()
     }
 
+    /// A current header overtakes the old ones of the next offer.
     pub fn push_item(&mut self, item: Item) {
-        if self.items.len() < MAX_LENGTH {
-            self.items.push_back(item);
-        }
+        let indices = self.offered_count.max(self.wanted_count)..self.items.len();
+        let index = (indices.take(MAX_OFFER_LENGTH))
+            .find(|&index| !item.is_old && self.items[index].is_old);
+        self.items.insert(index.unwrap_or(self.items.len()), item);
+        self.items.truncate(MAX_LENGTH);
     }
 
     pub fn build_offer(&mut self) -> Vec<OfferEntry> {

@@ -14,6 +14,7 @@ use gust_wire::{
 use rustc_hash::FxHashMap;
 
 use super::environment::Environment;
+use super::is_current;
 use super::offers::{Item, OfferQueue};
 
 /// Ranks that can be witnesses: the homes, and three substitutes for each.
@@ -108,6 +109,7 @@ impl Routes {
                 header: header.clone(),
                 rank: rank as u8,
                 queued_at: environment.now.instant,
+                is_old: !is_current(environment, header),
             });
             if !hop.is_silent {
                 break;
@@ -135,6 +137,7 @@ impl Routes {
                 header: header.clone(),
                 rank: GOSSIP_RANK as u8,
                 queued_at: now,
+                is_old: false,
             });
         }
         true

@@ -114,12 +114,12 @@ fn headers_far_ahead_of_the_clock_do_not_evict_a_rival_that_is_slightly_ahead() 
     assert_eq!(network.count_compromised(), 1);
 }
 
-/// Streams for `age_seconds`, then shows a rival of the first checkpoint after 1,000 connections have
+/// Streams for `age_seconds`, then shows a rival of the first checkpoint after `replay_count` connections have
 /// shown one old header each. Returns the number of relays that have the proof 10 s later.
-fn count_proofs_behind_single_replays(age_seconds: u64) -> usize {
+fn count_proofs_behind_single_replays(age_seconds: u64, replay_count: u64) -> usize {
     let mut network = TestNetwork::new(12);
     let (mut encoder, rival) = start_stream(&mut network, age_seconds);
-    let mut flood = sign_headers(&network, FIRST_SEQUENCE - 5000..FIRST_SEQUENCE);
+    let mut flood = sign_headers(&network, FIRST_SEQUENCE - 5 * replay_count..FIRST_SEQUENCE);
     flood.retain(|header| is_checkpoint(header));
     flood.push(rival);
     show_headers(&mut network, 11, &flood, 1);
@@ -129,13 +129,12 @@ fn count_proofs_behind_single_replays(age_seconds: u64) -> usize {
 
 #[test]
 fn current_rival_overtakes_single_replays_from_a_thousand_connections() {
-    assert_eq!(count_proofs_behind_single_replays(10), 12);
+    assert_eq!(count_proofs_behind_single_replays(10, 1000), 12);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_single_replays_from_a_thousand_connections_delay_an_old_rival() {
-    assert_eq!(count_proofs_behind_single_replays(40), 12, "known issue");
+fn old_rival_is_found_in_time_behind_single_replays_from_a_thousand_connections() {
+    assert_eq!(count_proofs_behind_single_replays(40, 1000), 12);
 }
 
 #[test]
@@ -169,4 +168,14 @@ fn forged_headers_from_many_connections_do_not_evict_a_rival() {
     );
     network.run_for(std::time::Duration::from_secs(1));
     assert_eq!(network.count_compromised(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_single_replays_from_three_thousand_connections_delay_an_old_rival() {
+    assert_eq!(
+        count_proofs_behind_single_replays(40, 3000),
+        12,
+        "known issue"
+    );
 }
