@@ -1,4 +1,5 @@
 //! Watches the channel's headers through a random relay, to check that the homes pass the stream on.
+//! Now and then the relay is made to fetch the payloads too. It then announces only the parts that it holds.
 //!
 //! A probe also brings the channel's control records, so colluding homes cannot hide a revocation.
 
@@ -21,6 +22,12 @@ const MIN_PROBE_DURATION: Duration = Duration::from_secs(5);
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Relays asked at once after a probe fails, since the probed relay may itself be at fault.
 const CONFIRMATION_WIDTH: usize = 3;
+/// Payloads are checked after one to two times this long, since a check costs the relays a copy of the stream.
+const MIN_PAYLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// A check lasts over `n` seconds in one case of `n`, so homes cannot evade it by serving each relay briefly.
+const MAX_PAYLOAD_CHECK_SECONDS: f64 = 16.0;
+/// Half the time for which a relay obeys a `Prefetch`.
+const PREFETCH_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct Prober {
@@ -35,6 +42,10 @@ pub(super) struct Prober {
     rotate_at: Instant,
     /// Each probe makes a relay fetch the channel's headers, which an overloaded network cannot spare.
     backoff: Backoff,
+    payload_check_at: Option<Instant>,
+    /// The probes that fetch payloads, and from when each one's header passes the check.
+    prefetches: Vec<(ConnectionId, Instant)>,
+    next_prefetch_at: Instant,
     rng: Rng,
 }
 
@@ -48,6 +59,9 @@ impl Prober {
             deadline: Instant::default(),
             rotate_at: Instant::default(),
             backoff: Backoff::new(PROBE_TIMEOUT, 12 * MIN_PROBE_DURATION),
+            payload_check_at: None,
+            prefetches: Vec::new(),
+            next_prefetch_at: Instant::default(),
             rng,
         }
     }
@@ -67,6 +81,9 @@ impl Prober {
         connection: ConnectionId,
         outbox: &mut Outbox,
     ) {
+        if !self.advance_payload_check(now, connection) {
+            return;
+        }
         self.connections
             .extract_if(.., |other| *other != connection)
             .for_each(|other| outbox.close(other));
@@ -78,9 +95,38 @@ impl Prober {
         }
     }
 
+    /// Handles an own header on `connection`, and returns whether it shows that the probe succeeds.
+    fn advance_payload_check(&mut self, now: Instant, connection: ConnectionId) -> bool {
+        match (
+            self.payload_check_at,
+            self.prefetches.iter().find(|entry| entry.0 == connection),
+        ) {
+            (Some(due_at), _) if now < due_at => return true,
+            (Some(_), None) => {
+                let seconds = self.rng.f64().recip().min(MAX_PAYLOAD_CHECK_SECONDS);
+                let end = now + PREFETCH_INTERVAL + Duration::from_secs_f64(seconds);
+                self.prefetches.push((connection, end));
+                // Each tier above the relay must start to fetch in turn.
+                (self.next_prefetch_at, self.deadline) = (now, now + 2 * PROBE_TIMEOUT);
+                return false;
+            }
+            (Some(_), Some(&(_, end))) if now < end => {
+                self.deadline = self.deadline.max(now + PROBE_TIMEOUT);
+                return false;
+            }
+            _ => {}
+        }
+        self.prefetches.clear();
+        self.payload_check_at =
+            Some(now + MIN_PAYLOAD_CHECK_INTERVAL.mul_f64(1.0 + self.rng.f64()));
+        true
+    }
+
     /// Ends the round without a failure. The next starts at a random time after the last such call.
     pub fn suspend_probes(&mut self, now: Instant, outbox: &mut Outbox) {
         self.close_connections(outbox);
+        // Otherwise every publisher would check as soon as an outage ends.
+        self.payload_check_at.take_if(|due_at| *due_at <= now);
         self.is_confirming = false;
         self.deadline = now + self.draw_duration();
     }
@@ -95,6 +141,7 @@ impl Prober {
         outbox: &mut Outbox,
     ) -> bool {
         if now < self.deadline {
+            self.send_prefetches(now, outbox);
             return false;
         }
         let (has_failed, has_subscription) = (!self.connections.is_empty(), self.has_subscription);
@@ -130,6 +177,15 @@ impl Prober {
         false
     }
 
+    fn send_prefetches(&mut self, now: Instant, outbox: &mut Outbox) {
+        if now >= self.next_prefetch_at {
+            self.next_prefetch_at = now + PREFETCH_INTERVAL;
+            for &(connection, _) in &self.prefetches {
+                outbox.send_control(connection, LiveMessage::Prefetch(self.channel));
+            }
+        }
+    }
+
     fn draw_duration(&mut self) -> Duration {
         MIN_PROBE_DURATION.mul_f64(1.0 + self.rng.f64())
     }
@@ -139,5 +195,6 @@ impl Prober {
             .drain(..)
             .for_each(|connection| outbox.close(connection));
         self.has_subscription = false;
+        self.prefetches.clear();
     }
 }

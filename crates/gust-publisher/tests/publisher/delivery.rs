@@ -172,12 +172,11 @@ fn five_withholding_homes_are_bypassed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_five_homes_that_announce_and_withhold_are_not_bypassed() {
+fn five_homes_that_announce_and_withhold_are_bypassed() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour(0..5, Behaviour::AnnounceOnly);
     encoder.stream_for(60);
-    assert!(measure_stream(&mut encoder, 10).0 < 5000, "known issue");
+    assert!(measure_stream(&mut encoder, 10).0 < 5000);
 }
 
 #[test]

@@ -63,6 +63,8 @@ pub struct ScriptedRelay {
     pub receives_at: Instant,
     pub publisher: Option<ConnectionId>,
     pub authenticated: Vec<ConnectionId>,
+    /// The probe that last asked the relay to announce only the parts that it can fetch.
+    prefetcher: Option<ConnectionId>,
     /// The claims of other encoders that precede that of the client.
     pub older_claim_count: u8,
     /// The links of other encoders that claim nothing.
@@ -83,6 +85,7 @@ impl ScriptedRelay {
             receives_at: Instant::default(),
             publisher: None,
             authenticated: Vec::new(),
+            prefetcher: None,
             older_claim_count: 0,
             other_link_count: 0,
             statements: Default::default(),
@@ -235,6 +238,10 @@ impl TestNetwork {
                 }
                 .into()
             }
+            Message::Live(LiveMessage::Prefetch(_)) => {
+                self.relays[index].prefetcher = Some(connection);
+                return;
+            }
             Message::Live(request @ LiveMessage::Subscribe(Subscription { mode, .. })) => {
                 // The repeated answer stands for the subscription's headers.
                 self.schedule_event(
@@ -244,11 +251,9 @@ impl TestNetwork {
                 let honest = self.relays.iter().filter(|relay| {
                     matches!(
                         relay.behaviour,
-                        Behaviour::Honest
-                            | Behaviour::DelaySlightly
-                            | Behaviour::Overloaded
-                            | Behaviour::AnnounceOnly
-                    )
+                        Behaviour::Honest | Behaviour::DelaySlightly | Behaviour::Overloaded
+                    ) || relay.behaviour == Behaviour::AnnounceOnly
+                        && self.relays[index].prefetcher != Some(connection)
                 });
                 let head = honest
                     .filter_map(ScriptedRelay::get_head)

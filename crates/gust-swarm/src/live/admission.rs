@@ -1,7 +1,7 @@
 //! Decides which subscriptions and channels a relay takes.
 
 use gust_log::{HOME_COUNT, RenditionSet};
-use gust_wire::{ReferralReason, Subscription, SubscriptionMode};
+use gust_wire::{ConnectionId, ReferralReason, Subscription, SubscriptionMode};
 
 use super::feed::{Feed, Rates};
 use super::load::NEW_VIEWER_PERCENT;
@@ -139,6 +139,13 @@ pub(super) fn has_room_for_failover(scope: &Scope, feed: Option<&Feed>, peer: Pe
     } else {
         scope.load.has_room(rate, FAILOVER_PERCENT)
     }
+}
+
+/// Returns whether the relay may fetch parts that `subscriber` does not download.
+pub(super) fn can_prefetch(scope: &Scope, feed: &Feed, subscriber: ConnectionId) -> bool {
+    scope.subscribers.receives_media(subscriber)
+        && !scope.peer_loads.is_network_overloaded(scope.now)
+        && (scope.load).has_room(feed.rates().get_rate(RenditionSet::ALL), UPGRADE_PERCENT)
 }
 
 /// Checks that a pushed viewer may change to `renditions`. The error is the highest quality that fits.

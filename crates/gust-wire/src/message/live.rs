@@ -94,6 +94,9 @@ define_messages! {
         /// The newest raid notice, however old. It precedes `Subscribed`, and concerns only a viewer that was
         /// watching when it was signed.
         PastRaid(Delegated<RaidNotice>) = 34,
+        /// From a publisher's probe: fetch the parts for the next second, and so announce only those that
+        /// arrive. A busy relay ignores it.
+        Prefetch(ChannelId) = 35,
     }
 }
 
@@ -180,6 +183,7 @@ impl LiveMessage {
             Self::Subscribe(Subscription { channel, .. })
             | Self::Unsubscribe(channel)
             | Self::ThinHeaders(channel)
+            | Self::Prefetch(channel)
             | Self::ResumeHeaders { channel, .. }
             | Self::Cancel(PartRange { channel, .. })
             | Self::Cancelled(PartRange { channel, .. })

@@ -24,6 +24,7 @@ use gust_log::{
 use gust_wire::schedule::Arrival;
 use gust_wire::{ConnectionId, IngestMessage, Instant, LiveMessage, Start};
 
+use super::admission::can_prefetch;
 use super::load::Usage;
 use super::scope::Scope;
 use super::subscribers::{Group, Peer};
@@ -370,6 +371,9 @@ impl Feed {
             LiveMessage::Cancel(range) => self.fanout.cancel_requests(scope, sender, range),
             LiveMessage::ThinHeaders(_) => {
                 scope.subscribers.set_thinned(scope.now, sender, true);
+            }
+            LiveMessage::Prefetch(_) if can_prefetch(scope, self, sender) => {
+                self.fetch_payloads(scope, None)
             }
             LiveMessage::ResumeHeaders { head, .. } => {
                 if scope.subscribers.set_thinned(scope.now, sender, false)

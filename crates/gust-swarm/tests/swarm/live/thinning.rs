@@ -70,3 +70,33 @@ fn resumption_is_answered_only_for_a_thinned_standby_that_is_behind() {
         expected
     );
 }
+
+#[test]
+fn prefetching_relay_announces_only_the_parts_that_arrive() {
+    for is_withheld in [false, true] {
+        let mut network = TestNetwork::new(8);
+        let (channel, mut encoder) = (network.channel, network.add_encoder(0..5, 0));
+        for rank in (0..5).filter(|_| is_withheld) {
+            network.filters.insert(rank, |message| {
+                if let LiveMessage::Part(part) = message {
+                    *message = LiveMessage::Header(part.header.clone());
+                }
+                Some(Default::default())
+            });
+        }
+        let probe = network.subscribe_client(7, SubscriptionMode::Headers, Start::Keyframe, true);
+        network.stream_for(&mut encoder, 2);
+        let earlier_count = list_announced(&network, probe).len();
+        assert!(earlier_count > 0);
+        for _ in 0..50 {
+            network.send_message(probe, LiveMessage::Prefetch(channel));
+            network.publish_part(&mut encoder);
+            network.run_for(std::time::Duration::from_millis(200));
+        }
+        assert_eq!(
+            list_announced(&network, probe).len() == earlier_count,
+            is_withheld
+        );
+        assert!(network.get_parts(probe).is_empty());
+    }
+}
