@@ -18,4 +18,9 @@
 - **Remains:** A viewer that no relay answers dials its reserve slowly, since all viewers would dial 40 relays in an
   outage of the whole network. Without an honest seed on its side, up to 5.5% of a channel's viewers (before: 8.6%) still have no honest
   relay for 10 s. On seeds 21 to 24, joins take up to 10 s and outages up to 13 s, and the live share stays at 97 to 99.9%.
+- **Later fix:** A viewer asked for its reserve only after its join period, so one that joined 3 s before a partition had none. It
+  now asks once it plays. That removed the three such viewers of `partition-without-seeds`, seed 2. Over nine seeds, six
+  viewers that joined before the partition are still isolated.
+- **No fix:** The other eleven joined during it and never connected. In the traced cases, as on seed 3 of `leak-partition`, the viewer kept
+  dialling every address of its link and seeds, and none was on its side.
 - **Tests:** `partition::*` of the viewer.

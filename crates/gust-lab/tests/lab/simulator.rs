@@ -423,3 +423,9 @@ fn small_outage_needs_no_exemption_from_liveness() {
     let report = simulate(&format!("{before}{after}"));
     assert!(report.passed, "{report}");
 }
+
+#[test]
+fn a_key_that_leaks_in_a_partition_is_revoked_on_both_sides() {
+    let report = simulate(include_str!("../../../../scenarios/leak-partition.toml"));
+    assert!(report.passed, "{report}");
+}

@@ -312,11 +312,7 @@ impl Pool {
         } else {
             self.control_links.reset_probes(now.instant);
         }
-        if !is_urgent
-            && bootstrap_count * 2 > target
-            && !self.is_joining(now.instant)
-            && self.count_busy_relays() == 0
-        {
+        if !is_urgent && bootstrap_count * 2 > target && self.count_busy_relays() == 0 {
             self.request_reserve(now.instant);
         }
         if now.instant >= self.control_links.next_reconnect_at
