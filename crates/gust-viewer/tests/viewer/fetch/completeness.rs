@@ -681,3 +681,20 @@ fn search_asks_a_further_rank_for_each_relay_that_blocks_the_channel() {
         silence_relays(&mut relays[22..]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_show_behind_relays_that_have_stopped_blocking_is_not_found() {
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 3, true));
+    (relays[22..].iter_mut()).for_each(|relay| relay.store_parts(&parts));
+    for (behaviour, message) in [
+        (Behaviour::Block, "set-up"),
+        (Behaviour::Honest, "known issue"),
+    ] {
+        (relays[..5].iter_mut()).for_each(|relay| relay.behaviour = behaviour);
+        let mut config = configure_fetch(FIRST..=FIRST + 2);
+        config.bootstrap.truncate(2);
+        let output = collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch());
+        assert!(output.as_ref() == Some(&parts), "{message}");
+    }
+}
