@@ -108,3 +108,14 @@ fn refusals_by_the_first_30_ranks_end_a_start_only_if_no_later_rank_carries_the_
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_carriers_beyond_rank_64_are_not_found() {
+    let mut network = TestNetwork::new(70, 70);
+    network.set_behaviour(0..64, Behaviour::NotAdmitting);
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.stream_for(30);
+    let refusal = Some(Err(PublishError::NotAdmitted));
+    assert_ne!(encoder.get_result(), refusal, "known issue");
+}
