@@ -369,7 +369,10 @@ impl RenditionMuxer {
             return chunk;
         }
         for (&source, track) in &mut self.tracks {
-            track.is_omitted &= !is_sync(&Member::Secondary(source));
+            // A keyframe in the cut that timed out precedes the missing pictures.
+            let has_timed_out =
+                span.is_some_and(|span| track.ignored_until_ms == span.end_ms + RETRY_INTERVAL_MS);
+            track.is_omitted &= has_timed_out || !is_sync(&Member::Secondary(source));
         }
         // With its audio alone, such a track would look like a still picture. See `Manifest::is_omitted`.
         let is_omitted = |member: &Member| matches!(member, Member::Secondary(source) if self.tracks[source].is_omitted);

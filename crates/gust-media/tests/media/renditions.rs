@@ -276,8 +276,19 @@ fn a_track_at_half_of_real_speed_is_left_out() {
 
 #[test]
 fn a_stopped_track_is_marked_as_omitted_until_the_manifest_changes() {
+    assert_stopped_track_is_omitted(1200);
+}
+
+#[test]
+fn a_track_that_stops_just_after_a_keyframe_is_marked_as_omitted() {
+    assert_stopped_track_is_omitted(1080);
+}
+
+fn assert_stopped_track_is_omitted(stop_ms: u32) {
     let mut tags = create_multitrack(&["-s 80x46"]);
-    tags.retain(|tag| tag.kind != TagKind::Video || tag.body[0] < 0x80 || tag.timestamp_ms < 1200);
+    tags.retain(|tag| {
+        tag.kind != TagKind::Video || tag.body[0] < 0x80 || tag.timestamp_ms < stop_ms
+    });
     let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
     let mut checked_count = 0;
     for tag in tags {
