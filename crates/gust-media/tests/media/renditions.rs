@@ -303,3 +303,26 @@ fn assert_stopped_track_is_omitted(stop_ms: u32) {
     }
     assert!(checked_count > 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_track_that_is_briefly_late_loses_pictures_and_sound() {
+    let mut tags = create_multitrack(&["-s 80x46"]);
+    let get_arrival_ms = |tag: &Tag| match tag.timestamp_ms {
+        1200..3700 if tag.kind == TagKind::Video && tag.body[0] >= 0x80 => 3700,
+        timestamp_ms => timestamp_ms,
+    };
+    tags.sort_by_key(get_arrival_ms);
+    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+    for tag in tags {
+        let elapsed = Duration::from_millis(get_arrival_ms(&tag).into());
+        transmuxer.push_tag(tag, start + elapsed).unwrap();
+    }
+    for chunk in std::iter::from_fn(|| transmuxer.poll_chunk()) {
+        let rendition = &chunk.renditions[1];
+        assert!(
+            !rendition.is_keyframe || !rendition.data.is_empty(),
+            "known issue"
+        );
+    }
+}
