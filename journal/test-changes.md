@@ -387,3 +387,25 @@ No checker, existing scenario, audit or fuzz target changed, and no existing tes
   `redials_of_dead_relays_…`, two restored browser checks, and the check of consecutive frames.
 - As strict: two encoders both advance before they exchange heads, and helpers extracted from the tests of the repair rate and slow links.
 - The known issue of two authorities has no expected failure, and is marked so.
+
+## Review of 229df4a to 04ce624
+
+A model that wrote none of the changes reviewed them by reading, and ran nothing. It did not review the wire vectors or the new regression scripts.
+
+| Change | Was the old one wrong? | As strict? |
+|---|---|---|
+| Receipts from 20 ranks (dd4ada1), both tests of 27 paused relays | Yes: they demanded a save that a fetch denies | Stricter on safety, looser on availability. The cost is recorded |
+| P4 and its checker (61a5344) | Yes, likewise | **No.** The deadline applies less often, and no check rejects a save on later ranks. The checker also omits relays that enter or leave the 20 ranks during a run |
+| Lone-relay expected failure deleted | Yes: the relay may have missed a revocation | **No.** Nothing replaces it or its two-relay control |
+| Automatic quality becomes a normal test | No: fixed | Same limit, but **8 seeds instead of 80** |
+| Rewinds beside three silent domains | Yes: the end was a guess | Same bytes and start limits. One call in `wide_storage` no longer checks the exit |
+| Authority change, expired range, FLV fuzz target | Yes | Yes |
+| Shards, repair rate, claims, backlogs, vouches, raids, replays, withholding homes, slow fetch | No: fixed or extended | Yes, or stricter |
+| Security limits: lone relay, total bandwidth, full relays | Yes | Justified |
+| Revocation misses offline keys after a clock that was once ahead | Incomplete | A **wider limit**, not a fix |
+| Cut-off encoders include an uplink that stalls for 5 s | Incomplete | A **weaker promise**: a remaining fork that the README's known issues do not gain |
+| README: 20 ranks | Yes | Justified as the cost of a fix |
+| README: new known issues | Incomplete | **Six have no expected-failure test**, including silent omissions of video |
+| Recovery in `pause-saturated` | No | Worst case **10.8 s, from 4.5 s** in 0.5.0. Recorded, not fixed |
+
+After the review, the lone relay's expected failure was restored, three others were added, and the README gained the remaining fork.
