@@ -5,5 +5,5 @@
 - **Cause:** A keyframe ends an omission. It did so also in the cut that timed out, where it precedes the missing pictures.
 - **Fix:** Only a keyframe in a later cut ends it.
 - **Cost:** The pictures of that cut are omitted too.
-- **Open, by reading:** A track that recovers and stops again within 10 s is not marked until those have passed.
+- **Since replaced** by [deferred fragments](bug-late-rendition-is-omitted.md), which also mark a second stop.
 - **Test:** `a_track_that_stops_just_after_a_keyframe_is_marked_as_omitted`.

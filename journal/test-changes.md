@@ -409,3 +409,9 @@ A model that wrote none of the changes reviewed them by reading, and ran nothing
 | Recovery in `pause-saturated` | No | Worst case **10.8 s, from 4.5 s** in 0.5.0. Recorded, not fixed |
 
 After the review, the lone relay's expected failure was restored, three others were added, and the README gained the remaining fork.
+
+## Late renditions
+
+`assert_stopped_track_is_omitted` required the omission mark from the first late cut, on the same input on which the expected
+failure for a briefly late track forbade it. It now requires empty slices from the stop, and the mark after 3.2 s and on the
+last slice, in four streams instead of one. The expected failure became a comparison of every decoded frame.

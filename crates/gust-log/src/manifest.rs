@@ -59,23 +59,21 @@ impl Manifest {
     /// Returns whether the publisher has left out video rendition `index` in the part of `header`. It marks
     /// that by an empty slice with the keyframe flag.
     pub fn is_omitted(&self, index: usize, header: &Signed<PartHeader>) -> bool {
-        index < header.rendition_count()
-            && self
-                .renditions
-                .get(index)
-                .is_some_and(|rendition| rendition.height > 0)
+        self.renditions
+            .get(index)
+            .is_some_and(|rendition| rendition.height > 0)
             && header.is_rendition_keyframe(index)
-            && header.measure_payload(RenditionSet::from_index(index))
-                == header.measure_payload(RenditionSet::EMPTY)
+            && header.has_empty_slice(index)
     }
 
-    /// Returns whether video rendition `index` has nothing but the audio in the part of `header`.
+    /// Returns whether video rendition `index` has at most the audio in the part of `header`.
     pub fn lacks_picture(&self, index: usize, header: &Signed<PartHeader>) -> bool {
         let measure_slice = |index| header.measure_payload(RenditionSet::from_index(index));
         let audio_index = self.find_lowest_video() + 1;
-        index < audio_index
-            && audio_index < header.rendition_count()
-            && measure_slice(index) == measure_slice(audio_index)
+        self.is_omitted(index, header)
+            || index < audio_index
+                && audio_index < header.rendition_count()
+                && measure_slice(index) == measure_slice(audio_index)
     }
 
     /// Returns the index of the rendition called `name`, in any letter case.

@@ -181,6 +181,12 @@ impl Signed<PartHeader> {
         self.get_slices().map_or(0, |slices| slices.0.len())
     }
 
+    /// Returns whether rendition `index` has a slice without bytes.
+    pub fn has_empty_slice(&self, index: usize) -> bool {
+        (self.get_slices())
+            .is_some_and(|slices| slices.0.get(index).is_some_and(|slice| slice.length == 0))
+    }
+
     /// Returns whether decoding of rendition `index` can start at this part. A rendition may have
     /// more keyframes than the stream.
     pub fn is_rendition_keyframe(&self, index: usize) -> bool {

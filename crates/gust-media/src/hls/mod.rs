@@ -10,7 +10,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use gust_log::{ChannelId, Link, Rendition, RenditionSet};
-use gust_viewer::Play;
+use gust_viewer::{Play, PlayedRendition};
 use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
@@ -35,6 +35,8 @@ pub struct HlsGateway {
     variants: watch::Sender<Vec<Variant>>,
     /// The name of the rendition that the viewer last played.
     played_name: Option<String>,
+    /// The served renditions that the publisher has omitted since their last media.
+    omitted_names: Vec<String>,
     is_rewind: bool,
     is_ended: bool,
 }
@@ -138,7 +140,7 @@ impl HlsGateway {
         let has_switched = description.is_some_and(|Rendition { name, .. }| {
             (self.played_name.replace(name.clone())).is_some_and(|previous| previous != *name)
         });
-        if has_switched && !self.is_replaying() {
+        if (self.update_omissions(play) || has_switched) && !self.is_replaying() {
             // Every variant has the same discontinuities (RFC 8216 section 6.2.4).
             self.update_variants(|variant| variant.playlist.is_discontinuity_pending = true);
         }
@@ -175,6 +177,31 @@ impl HlsGateway {
                 ..PlayedPart::from_rendition(&play.part, index)
             }
         })
+    }
+
+    /// Returns whether `play` ends the gap of a rendition below the played one, which the viewer does not report.
+    fn update_omissions(&mut self, play: &Play) -> bool {
+        let header = &play.part.header;
+        let Some(PlayedRendition { manifest, index }) =
+            (play.rendition.as_ref()).filter(|_| header.rendition_count() > 0)
+        else {
+            return false;
+        };
+        let omitted_count = self.omitted_names.len();
+        self.omitted_names.retain(|name| {
+            (manifest.find_index(name)).is_some_and(|index| header.has_empty_slice(index))
+        });
+        let has_gap_ended = self.omitted_names.len() < omitted_count;
+        for (index, Rendition { name, .. }) in manifest.renditions.iter().enumerate().skip(*index) {
+            if manifest.is_omitted(index, header) && !self.omitted_names.contains(name) {
+                tracing::warn!(
+                    "the HLS variant {name} has a gap: the publisher omitted it at sequence {}",
+                    header.position.sequence
+                );
+                self.omitted_names.push(name.clone());
+            }
+        }
+        has_gap_ended
     }
 
     /// Adds a verified part of a stream with one quality.

@@ -1,5 +1,8 @@
 //! Encodes the cuts of the main track as chunks. If there are further video tracks, each cut waits
 //! for their pictures of the same time, and becomes one self-contained fragment for each rendition.
+//!
+//! After a timeout, a track's rendition has empty slices, since its audio alone would look like a still
+//! picture. Its fragments follow if the track soon catches up. Otherwise it is marked as omitted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -22,9 +25,15 @@ pub(crate) const PROCESS_TIMEOUT_FACTOR: u32 = 3;
 const CATCH_UP_DIVISOR: u64 = 8;
 /// A transcoder holds this many pictures of a source with B-frames, however fast it is.
 const REORDERED_PICTURE_COUNT: u32 = 3;
-/// Nothing waits for such a track again for this long, and a stream goes no longer without a keyframe
+/// Nothing waits for a track that stays late for this long, and a stream goes no longer without a keyframe
 /// in all its renditions.
 const RETRY_INTERVAL_MS: u64 = 10_000;
+/// Cuts wait for a late track again once it is this close to the newest one.
+const RECOVERED_LAG_MS: u64 = 1000;
+/// Deferred fragments get the capture time of a later cut, so this must stay below the live bound.
+const MAX_DEFERRAL: Duration = Duration::from_secs(3);
+/// A transcoder holds the pictures of this last interval before a still until the still ends.
+const STILL_MARGIN_MS: u64 = 200;
 /// Pictures of two tracks are simultaneous within this margin.
 const MARGIN_MS: u64 = 8;
 /// While the main track pauses, the others are published this far behind their newest picture, so
@@ -83,6 +92,10 @@ pub(super) struct RenditionMuxer {
     members: Vec<(Member, Bytes)>,
     init: Bytes,
     last_keyframe_ms: u64,
+    /// The same for the main track alone.
+    main_keyframe_ms: u64,
+    /// That of the newest cut with pictures.
+    last_span: Option<Span>,
     /// The newest encoded cut. At the end of the stream, the pictures that still wait follow it.
     last_cut: Option<Cut>,
     chunks: VecDeque<MediaChunk>,
@@ -106,8 +119,20 @@ struct SecondaryTrack {
     format: Option<TrackFormat>,
     /// No cut before this time waits for the track.
     ignored_until_ms: u64,
-    /// A cut was published without its pictures, and it has had no timely keyframe since.
+    /// It has timed out, and has yet to reach the newest encoded cut.
+    is_late: bool,
+    /// The cuts that were published while it was late, and that its rendition can still get.
+    deferred_cuts: Vec<DeferredCut>,
+    /// Its rendition has lost a cut, and it has had no timely keyframe since.
     is_omitted: bool,
+}
+
+#[derive(Debug)]
+struct DeferredCut {
+    sequence_number: u32,
+    media_time: Duration,
+    span: Span,
+    audio: Option<Run>,
 }
 
 #[derive(Debug)]
@@ -158,6 +183,12 @@ impl RenditionMuxer {
         // Fast input earns no credit beyond the cuts that still wait.
         let due_at = if self.cuts.is_empty() { now } else { due_at };
         self.schedule = Some((due_at, media_time));
+        let time_ms = cut.media_time.as_millis() as u64;
+        for track in self.tracks.values_mut() {
+            if track.has_reached(time_ms, RECOVERED_LAG_MS) {
+                track.ignored_until_ms = 0;
+            }
+        }
         self.cuts.push_back((cut, due_at));
     }
 
@@ -219,7 +250,6 @@ impl RenditionMuxer {
                         return;
                     }
                     track.ignored_until_ms = span.end_ms + RETRY_INTERVAL_MS;
-                    track.is_omitted = true;
                     warnings.add_warning(TransmuxWarning::LateRendition(source.describe_track()));
                 }
                 let recovered =
@@ -233,6 +263,8 @@ impl RenditionMuxer {
             let Some((cut, _)) = self.cuts.pop_front() else {
                 return;
             };
+            self.last_span = span.or(self.last_span);
+            self.update_late_tracks(&cut);
             if let Some(span) = span.filter(|_| cut.has_sync_picture()) {
                 // These pictures precede a keyframe that their track shares with `cut`.
                 let sequence_number = cut.sequence_number.wrapping_sub(1);
@@ -243,10 +275,64 @@ impl RenditionMuxer {
             self.last_cut = Some(cut);
         }
         if let Some(cut) = self.last_cut.take_if(|_| now.is_none()) {
+            self.update_late_tracks(&cut);
+            self.omit_deferred_cuts(&cut, Duration::ZERO);
             while self.tracks.values().any(|track| !track.pending.is_empty()) {
                 self.encode_remainders(&cut, cut.sequence_number, SecondaryTrack::take_final_run);
             }
         }
+    }
+
+    /// Decides which tracks are late at `cut`, and emits the deferred fragments of the others.
+    fn update_late_tracks(&mut self, cut: &Cut) {
+        let Some(span) = self.last_span else {
+            return;
+        };
+        let margin_ms = if span.is_still {
+            STILL_MARGIN_MS
+        } else {
+            MARGIN_MS
+        };
+        let mut fragments = Vec::new();
+        for (&source, track) in &mut self.tracks {
+            track.is_late |= track.ignored_until_ms > span.first_ms;
+            track.is_late &= !track.has_reached(span.last_ms, margin_ms);
+            if track.is_late {
+                let mut members = self.members.iter();
+                track.is_omitted |= members.all(|(member, _)| *member != Member::Secondary(source));
+                continue;
+            }
+            for deferred in std::mem::take(&mut track.deferred_cuts) {
+                let runs = Vec::from_iter(
+                    track
+                        .take_run(deferred.span)
+                        .into_iter()
+                        .chain(deferred.audio),
+                );
+                if !runs.is_empty() {
+                    fragments.push((source, encode_fragment(deferred.sequence_number, &runs)));
+                }
+            }
+        }
+        for fragment in fragments {
+            self.push_secondary_chunk(cut, [fragment].into());
+        }
+        self.omit_deferred_cuts(cut, MAX_DEFERRAL);
+    }
+
+    /// Marks as omitted each track whose first deferred cut is at least `min_age` older than `cut`.
+    fn omit_deferred_cuts(&mut self, cut: &Cut, min_age: Duration) {
+        let mut markers = BTreeMap::new();
+        for (&source, track) in &mut self.tracks {
+            if (track.deferred_cuts.first())
+                .is_some_and(|first| cut.media_time.saturating_sub(first.media_time) >= min_age)
+            {
+                track.deferred_cuts.clear();
+                track.is_omitted = true;
+                markers.insert(source, Bytes::new());
+            }
+        }
+        self.push_secondary_chunk(cut, markers);
     }
 
     /// Emits what `take_run` removes from each further track, as a chunk of its own at the time of `cut`.
@@ -257,29 +343,31 @@ impl RenditionMuxer {
         take_run: impl Fn(&mut SecondaryTrack) -> Option<Run>,
     ) {
         let encode_remainder = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
-            Some((
-                source,
-                encode_fragment(sequence_number, &[take_run(track)?]),
-            ))
+            let run = take_run(track).filter(|_| !track.is_omitted)?;
+            Some((source, encode_fragment(sequence_number, &[run])))
         };
-        let mut fragments: BTreeMap<_, _> = self
+        let fragments = self
             .tracks
             .iter_mut()
             .filter_map(encode_remainder)
             .collect();
-        let renditions = Vec::from_iter(self.members.iter().map(|(member, _)| RenditionChunk {
-            data: match member {
-                Member::Secondary(source) if !self.tracks[source].is_omitted => {
-                    fragments.remove(source).unwrap_or_default()
-                }
-                _ => Bytes::new(),
-            },
-            is_keyframe: false,
+        self.push_secondary_chunk(cut, fragments);
+    }
+
+    /// Emits a chunk with only `fragments`, at the time of `cut`. An empty one marks an omission.
+    fn push_secondary_chunk(&mut self, cut: &Cut, mut fragments: BTreeMap<TrackSource, Bytes>) {
+        let fragment_count = fragments.len();
+        let renditions = Vec::from_iter(self.members.iter().map(|(member, _)| {
+            let data = match member {
+                Member::Secondary(source) => fragments.remove(source),
+                _ => None,
+            };
+            RenditionChunk {
+                is_keyframe: data.as_ref().is_some_and(Bytes::is_empty),
+                data: data.unwrap_or_default(),
+            }
         }));
-        if renditions
-            .iter()
-            .any(|rendition| !rendition.data.is_empty())
-        {
+        if fragments.len() < fragment_count {
             self.chunks.push_back(MediaChunk {
                 data: Bytes::new(),
                 renditions,
@@ -321,31 +409,48 @@ impl RenditionMuxer {
         let was_omitted: Vec<_> = (self.tracks.iter())
             .filter_map(|(&source, track)| track.is_omitted.then_some(source))
             .collect();
+        let late_sources: Vec<_> = (self.tracks.iter())
+            .filter_map(|(&source, track)| track.is_late.then_some(source))
+            .collect();
         let take_run = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
             let span = span.or_else(|| track.find_paused_span(cut.media_time))?;
             Some((source, track.take_run(span)?))
         };
-        let runs: BTreeMap<TrackSource, Run> =
-            self.tracks.iter_mut().filter_map(take_run).collect();
+        let runs: BTreeMap<TrackSource, Run> = (self.tracks.iter_mut())
+            .filter(|(_, track)| !track.is_deferred())
+            .filter_map(take_run)
+            .collect();
         let is_sync = |member: &Member| match member {
             Member::Main => cut.is_keyframe,
+            Member::Secondary(source) if late_sources.contains(source) => false,
             Member::Secondary(source) if continued.contains(member) => {
                 !was_omitted.contains(source)
             }
             Member::Secondary(source) => runs.get(source).is_some_and(|run| {
                 let lag = cut
                     .media_time
-                    .saturating_sub(Duration::from_millis(run.get_end()));
-                run.samples[0].is_sync && lag <= DEFAULT_RENDITION_TIMEOUT
+                    .saturating_sub(Duration::from_millis(run.start));
+                run.samples[0].is_sync
+                    && (lag <= DEFAULT_RENDITION_TIMEOUT || !was_omitted.contains(source))
             }),
             Member::Audio => true,
         };
         // The manifest changes at a keyframe of all its renditions, so it lists only those that have one.
         let time_ms = cut.media_time.as_millis() as u64;
         let is_overdue = time_ms >= self.last_keyframe_ms + RETRY_INTERVAL_MS;
+        // A deferred track keeps its rendition only if the next keyframe will not be overdue.
+        let next_keyframe_ms = time_ms + time_ms.saturating_sub(self.main_keyframe_ms);
+        let allows_deferral = next_keyframe_ms <= self.last_keyframe_ms + RETRY_INTERVAL_MS;
+        if cut.is_keyframe {
+            self.main_keyframe_ms = time_ms;
+        }
+        let is_retained = |track: &SecondaryTrack| match track.is_deferred() {
+            true => allows_deferral,
+            false => !track.is_late,
+        };
         let is_blocking = |member: &Member| {
             !is_sync(member)
-                && matches!(member, Member::Secondary(source) if self.tracks[source].ignored_until_ms <= time_ms)
+                && matches!(member, Member::Secondary(source) if is_retained(&self.tracks[source]))
         };
         let blocking_member = self
             .members
@@ -363,18 +468,24 @@ impl RenditionMuxer {
                 warnings.add_warning(TransmuxWarning::UnalignedKeyframes(source.describe_track()));
             }
             self.last_keyframe_ms = time_ms;
+            self.omit_deferred_cuts(cut, Duration::ZERO);
             self.build_manifest(cut, is_sync);
         }
         if self.members.is_empty() {
             return chunk;
         }
         for (&source, track) in &mut self.tracks {
-            // A keyframe in the cut that timed out precedes the missing pictures.
-            let has_timed_out =
-                span.is_some_and(|span| track.ignored_until_ms == span.end_ms + RETRY_INTERVAL_MS);
-            track.is_omitted &= has_timed_out || !is_sync(&Member::Secondary(source));
+            track.is_omitted &= !is_sync(&Member::Secondary(source));
+            if let Some(span) = self.last_span.filter(|_| track.is_deferred()) {
+                track.deferred_cuts.push(DeferredCut {
+                    sequence_number: cut.sequence_number,
+                    media_time: cut.media_time,
+                    span,
+                    audio: cut.audio.clone(),
+                });
+            }
         }
-        // With its audio alone, such a track would look like a still picture. See `Manifest::is_omitted`.
+        // See `Manifest::is_omitted`.
         let is_omitted = |member: &Member| matches!(member, Member::Secondary(source) if self.tracks[source].is_omitted);
         let main_data = std::mem::take(&mut chunk.data);
         chunk.renditions = (self.members.iter())
@@ -382,6 +493,7 @@ impl RenditionMuxer {
                 data: match member {
                     _ if is_omitted(member) => Bytes::new(),
                     Member::Main => main_data.clone(),
+                    Member::Secondary(source) if self.tracks[source].is_late => Bytes::new(),
                     Member::Secondary(source) => encode_runs(runs.get(source)),
                     Member::Audio => encode_runs(None),
                 },
@@ -461,7 +573,7 @@ impl TrackSource {
 }
 
 /// The order times of a cut's first and last picture, and of its end.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 struct Span {
     first_ms: u64,
     last_ms: u64,
@@ -536,10 +648,15 @@ impl SecondaryTrack {
     }
 
     fn is_awaited(&self, span: Span) -> bool {
-        self.ignored_until_ms <= span.first_ms
-            && self
-                .progress_ms
-                .is_none_or(|time_ms| time_ms + MARGIN_MS < span.last_ms)
+        self.ignored_until_ms <= span.first_ms && !self.has_reached(span.last_ms, MARGIN_MS)
+    }
+
+    fn has_reached(&self, time_ms: u64, margin_ms: u64) -> bool {
+        (self.progress_ms).is_some_and(|progress_ms| progress_ms + margin_ms >= time_ms)
+    }
+
+    fn is_deferred(&self) -> bool {
+        self.is_late && !self.is_omitted
     }
 
     /// Returns what is due in a cut at `media_time` that has no picture of the main track.
@@ -560,8 +677,8 @@ impl SecondaryTrack {
     fn take_remainder(&mut self, span: Span) -> Option<Run> {
         let count = self.pending.iter().position(|picture| {
             picture.sample.is_sync && picture.order_time_ms.abs_diff(span.first_ms) <= MARGIN_MS
-        })?;
-        self.take_pictures(count, span)
+        });
+        self.take_pictures(count.filter(|_| !self.is_deferred())?, span)
     }
 
     /// Removes the pictures up to the end of `span`. If a keyframe lies inside it, the run stops there,

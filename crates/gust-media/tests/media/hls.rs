@@ -5,6 +5,7 @@ use gust_log::{
     BroadcastId, ChannelVerifier, LogWriter, Manifest, PartDraft, PartFlags, Payload, RenditionSet,
 };
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
+use gust_media::transmux::MediaChunk;
 use gust_viewer::{Play, PlayedRendition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -94,16 +95,7 @@ async fn higher_variants_carry_the_played_rendition_after_a_step_down() {
     let low_options = "-s 80x44 -g 15";
     let chunks = transmux_tags(crate::renditions::create_multitrack(&[low_options]));
     let mut keyframe_count = 0;
-    let drafts = chunks.iter().map(|chunk| PartDraft {
-        payload: Payload::take_renditions(&mut chunk.renditions.clone()),
-        init: Some(Payload::new(chunk.init.clone())),
-        flags: PartFlags {
-            is_keyframe: chunk.is_keyframe,
-            ..Default::default()
-        },
-        ..Default::default()
-    });
-    for (mut play, chunk) in sign_drafts(1, drafts).into_iter().zip(&chunks) {
+    for (mut play, chunk) in sign_renditions(&chunks).into_iter().zip(&chunks) {
         // The fourth keyframe of the lower rendition, at frame 45, is not one of the higher.
         keyframe_count += usize::from(chunk.renditions[1].is_keyframe);
         let index = usize::from((4..7).contains(&keyframe_count));
@@ -126,6 +118,40 @@ async fn higher_variants_carry_the_played_rendition_after_a_step_down() {
             (expected, &high.audio),
             "variant {index}"
         );
+    }
+}
+
+/// Signs each of `chunks` as one segment.
+fn sign_renditions(chunks: &[MediaChunk]) -> Vec<Play> {
+    let drafts = chunks.iter().map(|chunk| PartDraft {
+        payload: Payload::take_renditions(&mut chunk.renditions.clone()),
+        init: Some(Payload::new(chunk.init.clone())),
+        flags: PartFlags {
+            is_keyframe: chunk.is_keyframe,
+            ..Default::default()
+        },
+        ..Default::default()
+    });
+    sign_drafts(1, drafts)
+}
+
+#[tokio::test]
+async fn an_omitted_rendition_is_one_discontinuity_in_every_variant() {
+    let tags = crate::renditions::create_two_tracks("-t 8");
+    for (resume_ms, expected_count) in [(3700, 0), (u32::MAX, 1)] {
+        let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+        let chunks = crate::renditions::transmux_with_pauses(tags.clone(), &[(1200, resume_ms)]);
+        for (mut play, chunk) in sign_renditions(&chunks).into_iter().zip(&chunks) {
+            let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap().into();
+            play.rendition = Some(PlayedRendition { manifest, index: 0 });
+            gateway.push_play(&play).unwrap();
+        }
+        gateway.end_stream();
+        for index in 0..3 {
+            let playlist = fetch_response(address, &format!("/{index}{PLAYLIST_PATH}")).await;
+            let count = playlist.matches("#EXT-X-DISCONTINUITY\n").count();
+            assert_eq!(count, expected_count, "variant {index}: {playlist}");
+        }
     }
 }
 

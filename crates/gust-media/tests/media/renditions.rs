@@ -284,45 +284,107 @@ fn a_track_that_stops_just_after_a_keyframe_is_marked_as_omitted() {
     assert_stopped_track_is_omitted(1080);
 }
 
-fn assert_stopped_track_is_omitted(stop_ms: u32) {
-    let mut tags = create_multitrack(&["-s 80x46"]);
-    tags.retain(|tag| {
-        tag.kind != TagKind::Video || tag.body[0] < 0x80 || tag.timestamp_ms < stop_ms
-    });
-    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
-    let mut checked_count = 0;
-    for tag in tags {
-        let elapsed = Duration::from_millis(tag.timestamp_ms.into());
-        transmuxer.push_tag(tag, start + elapsed).unwrap();
-        while let Some(chunk) = transmuxer.poll_chunk() {
-            if chunk.media_time.as_millis() >= 1400 && list_names(&chunk)[1] == "46p" {
-                assert!(chunk.renditions[1].is_keyframe && chunk.renditions[1].data.is_empty());
-                checked_count += 1;
-            }
-        }
-    }
-    assert!(checked_count > 0);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_track_that_is_briefly_late_loses_pictures_and_sound() {
-    let mut tags = create_multitrack(&["-s 80x46"]);
-    let get_arrival_ms = |tag: &Tag| match tag.timestamp_ms {
-        1200..3700 if tag.kind == TagKind::Video && tag.body[0] >= 0x80 => 3700,
-        timestamp_ms => timestamp_ms,
+/// Transmuxes `tags` in real time. Those of the further track in each of `pauses_ms` arrive at its end.
+pub fn transmux_with_pauses(mut tags: Vec<Tag>, pauses_ms: &[(u32, u32)]) -> Vec<MediaChunk> {
+    let get_arrival_ms = |tag: &Tag| {
+        let is_secondary = tag.kind == TagKind::Video && tag.body[0] >= 0x80;
+        (pauses_ms.iter())
+            .find(|&&(start, end)| is_secondary && (start..end).contains(&tag.timestamp_ms))
+            .map_or(tag.timestamp_ms, |&(_, end)| end)
     };
+    tags.retain(|tag| get_arrival_ms(tag) < u32::MAX);
     tags.sort_by_key(get_arrival_ms);
     let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
     for tag in tags {
         let elapsed = Duration::from_millis(get_arrival_ms(&tag).into());
         transmuxer.push_tag(tag, start + elapsed).unwrap();
     }
-    for chunk in std::iter::from_fn(|| transmuxer.poll_chunk()) {
+    transmuxer.flush();
+    std::iter::from_fn(|| transmuxer.poll_chunk()).collect()
+}
+
+/// Returns the tags of a clip with `options`, and of a further track of 46p with the same options.
+pub fn create_two_tracks(options: &str) -> Vec<Tag> {
+    let mut tags = create_multitrack(&[&format!("-s 80x46 {options}")]);
+    tags.retain(|tag| tag.body[0] & 0x8f == 0x86);
+    tags.splice(..0, read_tags(&encode_clip(options)));
+    tags.sort_by_key(|tag| tag.timestamp_ms);
+    tags
+}
+
+/// Returns the times of the chunks that mark 46p as omitted.
+fn list_omitted_ms(chunks: &[MediaChunk]) -> Vec<u32> {
+    let is_omitted = |chunk: &&MediaChunk| {
         let rendition = &chunk.renditions[1];
+        list_names(chunk)[1] == "46p" && rendition.is_keyframe && rendition.data.is_empty()
+    };
+    let omitted = chunks.iter().filter(is_omitted);
+    Vec::from_iter(omitted.map(|chunk| chunk.media_time.as_millis() as u32))
+}
+
+/// Asserts that 46p has no bytes after its pictures stop, and that its last slice is a gap. The stream ends,
+/// or has a keyframe, before or after the track's timeout.
+fn assert_stopped_track_is_omitted(stop_ms: u32) {
+    for (options, stop_ms) in [
+        ("-t 3.5", stop_ms),
+        ("-t 8", stop_ms),
+        ("-t 12 -g 270", stop_ms),
+        ("-t 12 -g 270", stop_ms + 7000),
+    ] {
+        let mut chunks = transmux_with_pauses(create_two_tracks(options), &[(stop_ms, u32::MAX)]);
+        chunks.retain(|chunk| {
+            chunk.media_time.as_millis() > stop_ms.into() && list_names(chunk)[1] == "46p"
+        });
         assert!(
-            !rendition.is_keyframe || !rendition.data.is_empty(),
-            "known issue"
+            chunks.last().unwrap().renditions[1].is_keyframe,
+            "{options}"
         );
+        for chunk in chunks {
+            let has_timed_out = chunk.media_time.as_millis() > (stop_ms + 3200).into();
+            assert!(chunk.renditions[1].data.is_empty(), "{options}");
+            assert!(
+                chunk.renditions[1].is_keyframe || !has_timed_out,
+                "{options}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_track_that_is_briefly_late_keeps_its_pictures_and_sound() {
+    for options in ["-t 12", "-t 12 -g 60 -an", "-t 12 -g 300 -bf 0"] {
+        let tags = create_two_tracks(options);
+        let expected = decode_frames(&encode_clip(&format!("-s 80x46 {options}")));
+        for start_ms in [1080, 1200, 1950] {
+            let pauses_ms = [(start_ms, start_ms + 2500), (6000, 8500)];
+            let chunks = transmux_with_pauses(tags.clone(), &pauses_ms);
+            assert_eq!(list_omitted_ms(&chunks), [0; 0], "{options}, {start_ms}");
+            let frames = decode_frames(&play_renditions(&chunks, |_| "46p"));
+            assert!(frames == expected, "{options}, {start_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_track_that_holds_its_last_pictures_through_a_still_keeps_its_sound() {
+    let options = "-t 12 -g 999 -bf 0 -vf select='not(between(t,2,9))' -vsync vfr";
+    let chunks = transmux_with_pauses(create_two_tracks(options), &[(1930, 9100)]);
+    assert_eq!(list_omitted_ms(&chunks), [0; 0]);
+    let expected = decode_frames(&encode_clip(&format!("-s 80x46 {options}")));
+    assert!(decode_frames(&play_renditions(&chunks, |_| "46p")) == expected);
+}
+
+#[test]
+fn a_track_that_stops_again_is_marked_as_omitted_again() {
+    let mut tags = create_multitrack(&["-s 80x46 -t 12 -g 6"]);
+    tags.retain(|tag| tag.body[0] & 0x8f == 0x86);
+    tags.splice(..0, read_tags(&encode_clip("-t 12 -g 999")));
+    let chunks = transmux_with_pauses(tags, &[(1000, 5000), (7000, u32::MAX)]);
+    let omitted_ms = list_omitted_ms(&chunks);
+    assert!(omitted_ms[0] < 5000 && omitted_ms.iter().any(|ms| (7000..10_400).contains(ms)));
+    for chunk in chunks {
+        let (time_ms, size) = (chunk.media_time.as_millis(), chunk.renditions[1].data.len());
+        assert!(size > 0 || !(5600..6600).contains(&time_ms), "{time_ms}");
+        assert!(size == 0 || time_ms < 7100, "{time_ms}");
     }
 }

@@ -288,13 +288,16 @@ impl Renditions {
 
     /// Makes a pending switch if `part`, the next to play, is a keyframe of the new rendition.
     pub fn apply_switch(&mut self, now: Instant, part: &Part) {
-        if let Some(Switch {
+        let header = &part.header;
+        if let Some(index) = self.find_substitute(header) {
+            self.switch_now(index);
+        } else if let Some(Switch {
             index,
             overlaps_until,
         }) = self.switch
-            && part.header.is_rendition_keyframe(index)
-            // During a long still picture, only the audio can start at a keyframe.
-            && !self.manifest().is_some_and(|manifest| manifest.lacks_picture(index, &part.header))
+            && self.is_switch_point(index, header)
+            // The publisher may still send the earlier media of a late rendition.
+            && (self.needs_keyframe || !self.is_late(header))
         {
             let is_held = part.renditions().contains(index);
             match overlaps_until {
@@ -303,6 +306,26 @@ impl Renditions {
                 None => self.switch_now(index),
             }
         }
+    }
+
+    fn is_switch_point(&self, index: usize, header: &SignedHeader) -> bool {
+        header.is_rendition_keyframe(index)
+            // During a long still picture, only the audio can start at a keyframe.
+            && !self.manifest().is_some_and(|manifest| manifest.lacks_picture(index, header))
+    }
+
+    /// Returns whether the playing rendition has video, and no bytes in the part of `header`.
+    fn is_late(&self, header: &SignedHeader) -> bool {
+        Some(self.index) <= self.find_lowest_video() && header.has_empty_slice(self.index)
+    }
+
+    /// Returns the video rendition at which an automatic choice ends the gap of an omitted one.
+    fn find_substitute(&self, header: &SignedHeader) -> Option<usize> {
+        let manifest = self.manifest().filter(|manifest| {
+            self.needs_keyframe && self.is_auto() && manifest.is_omitted(self.index, header)
+        })?;
+        (self.get_highest_index()..=manifest.find_lowest_video())
+            .rfind(|&index| self.is_switch_point(index, header))
     }
 
     /// Returns whether the publisher has left the playing rendition out of `part`, the next to play. Play

@@ -501,6 +501,39 @@ fn rendition_that_the_publisher_omits_is_a_gap() {
 }
 
 #[test]
+fn auto_leaves_an_omitted_rendition_and_returns_only_after_the_omission() {
+    let mut harness = create_player(&[720, 360, 0], RenditionChoice::Auto);
+    set_sparse_keyframes(&mut harness, |chunk, index, time_ms| {
+        chunk.is_keyframe = time_ms % 1000 == 0;
+        if index == 0 && (35_000..55_000).contains(&time_ms) {
+            (chunk.data, chunk.is_keyframe) = (Default::default(), true);
+        }
+    });
+    harness.watch_for(45_000);
+    let gaps = harness.list_gaps().into_iter();
+    let seconds = gaps.map(|gap| (gap.first.sequence - BASE, gap.last.sequence - BASE));
+    assert_eq!(seconds.collect::<Vec<_>>(), [(35, 35)]);
+    assert!(list_played(&harness).ends_with(&[0, 1, 0]));
+}
+
+#[test]
+fn switch_waits_for_the_late_media_of_the_playing_rendition() {
+    let mut harness = create_player(&[720, 360, 0], "360p".into());
+    set_sparse_keyframes(&mut harness, |chunk, index, time_ms| {
+        chunk.is_keyframe = true;
+        if index == 1 && (22_000..25_000).contains(&time_ms) {
+            (chunk.data, chunk.is_keyframe) = Default::default();
+        }
+    });
+    harness.watch_for(3000);
+    harness.viewer.set_rendition(harness.now(), "720p".into());
+    harness.run_for(1000);
+    assert_eq!(list_played(&harness), [1]);
+    harness.run_for(2000);
+    assert_eq!(list_played(&harness), [1, 0]);
+}
+
+#[test]
 fn switch_waits_for_a_picture_during_a_long_still() {
     let mut harness = create_player(&[720, 360, 0], "360p".into());
     set_sparse_keyframes(&mut harness, |chunk, _, time_ms| {
