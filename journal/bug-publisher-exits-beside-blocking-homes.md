@@ -7,5 +7,5 @@
 - **Failed attempt:** That alone hung, since a publisher without a responsive home did not look beyond 30 ranks. A refusal
   now counts as an answer there.
 - **Cost:** A true denial can be reported about 6 s later.
-- **Open:** Carriers beyond rank 64 are not found. That needs lookups with an offset.
+- **Later:** [Ranks up to and beyond 64](bug-refused-start-gives-wrong-reason.md).
 - **Test:** `refusals_by_the_first_30_ranks_end_a_start_only_if_no_later_rank_carries_the_channel`.

@@ -6,6 +6,7 @@ use gust_log::{
     ConflictProof, ControlRecord, Delegation, Link, Part, Position, RelayId, Signed, Statement,
     StorageReceipt,
 };
+use gust_wire::MAX_RELAYS_PER_MESSAGE;
 
 /// An output of [`crate::Publisher::poll_event`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,7 +142,7 @@ pub enum PublishError {
     #[error("no relay of the network is reachable")]
     Unreachable,
     #[error(
-        "the relays do not admit this channel; ask the network's authority to run `gust network grant`, or `gust network deny --undo` if it has denied the channel"
+        "the relays in reach do not admit this channel; ask the network's authority to run `gust network grant`, or `gust network deny --undo` if it has denied the channel. If it is granted, their operators block it: a channel can use only the first {MAX_RELAYS_PER_MESSAGE} relays of its storage order"
     )]
     NotAdmitted,
     #[error(

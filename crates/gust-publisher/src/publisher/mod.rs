@@ -63,6 +63,8 @@ const RETRY_RATE: u64 = 10;
 const RETRY_BURST: u64 = 2 * LONG_QUERY_LENGTH as u64;
 /// Refusals that show that the network, not only some operators, excludes the channel.
 const MAX_DENIAL_COUNT: usize = 2 * HOME_COUNT;
+/// Time beyond the connect timeout in which a start that relays refuse tries the remaining ranks.
+const CARRIER_SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 enum Phase {
@@ -403,9 +405,9 @@ impl Publisher {
         let is_busy = count_failures(|failure| matches!(failure, LinkFailure::Busy(_))) > 0
             || self.discovery.has_busy_relay() && self.discovery.directory.order().is_empty();
         self.connect_deadline.take_if(|_| is_busy);
-        let is_expired = self
-            .connect_deadline
-            .is_some_and(|deadline| now >= deadline);
+        let is_overdue_by =
+            |delay| (self.connect_deadline).is_some_and(|deadline| now >= deadline + delay);
+        let is_expired = is_overdue_by(Duration::ZERO);
         let denial_limit = if is_expired {
             1
         } else {
@@ -416,14 +418,14 @@ impl Publisher {
                 .clamp(1, MAX_DENIAL_COUNT)
         };
         if denial_count >= denial_limit
-            && (is_expired
+            && (is_overdue_by(CARRIER_SEARCH_TIMEOUT)
                 || self
                     .homes
                     .is_denial_conclusive(self.discovery.is_order_truncated()))
         {
             return Err(PublishError::NotAdmitted);
         }
-        if is_expired {
+        if is_expired && denial_count == 0 {
             return Err(PublishError::Unreachable);
         }
         if self.connect_deadline.is_none()

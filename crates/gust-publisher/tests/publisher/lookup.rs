@@ -110,12 +110,22 @@ fn refusals_by_the_first_30_ranks_end_a_start_only_if_no_later_rank_carries_the_
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_carriers_beyond_rank_64_are_not_found() {
-    let mut network = TestNetwork::new(70, 70);
-    network.set_behaviour(0..64, Behaviour::NotAdmitting);
-    let mut encoder = Encoder::start_with(network, |_| {});
-    encoder.stream_for(30);
-    let refusal = Some(Err(PublishError::NotAdmitted));
-    assert_ne!(encoder.get_result(), refusal, "known issue");
+fn a_start_uses_rank_64_and_otherwise_names_that_limit_and_the_blocks() {
+    let publish_stream = |blocking_count| {
+        let mut network = TestNetwork::new(70, 70);
+        network.set_behaviour(0..blocking_count, Behaviour::NotAdmitting);
+        let mut encoder = Encoder::start_with(network, |config| {
+            config.connect_timeout = Some(Duration::from_secs(10));
+        });
+        encoder.stream_for(30);
+        encoder
+    };
+    let carried = publish_stream(63);
+    assert!(carried.get_result().is_none() && !carried.parts.is_empty());
+    let error = publish_stream(64).get_result().unwrap().unwrap_err();
+    let message = error.to_string();
+    assert!(
+        message.contains("first 64") && message.contains("operators"),
+        "{message}"
+    );
 }
