@@ -13,5 +13,6 @@
 - **Cost:** An encoder without the primary's state that starts after the primary froze or lost power waits until the head is
   60 s old, and two lying homes can cause the same. A kill closes the links and costs nothing. Relays of 0.5.0 report no links.
 - **No fix for the rest:** An uplink that delivers no header for 5 s, right after being on time, looks like a power loss.
+  That was the wrong conclusion: [both now wait](bug-silent-uplink-forks-with-standby.md).
 - **Test:** `a_second_encoder_waits_until_a_primary_with_a_slow_uplink_disconnects`. The tester's script passes at 500, 250
   and 120 kbit/s, with a new and with a waiting encoder (one run each).

@@ -415,3 +415,10 @@ After the review, the lone relay's expected failure was restored, three others w
 `assert_stopped_track_is_omitted` required the omission mark from the first late cut, on the same input on which the expected
 failure for a briefly late track forbade it. It now requires empty slices from the stop, and the mark after 3.2 s and on the
 last slice, in four streams instead of one. The expected failure became a comparison of every decoded frame.
+
+## The standby's wait and refused starts
+
+| Change | Why |
+|---|---|
+| Publisher: `the_open_links_of_a_dead_primary_…` allows 60 s instead of 6 s after a primary that was on time and is linked to five homes | The old case demanded the takeover that forks the channel. A new case keeps 6 s for one link, and a new test forbids a start for 55 s |
+| Publisher: `known_issue_carriers_beyond_rank_64_…` became `a_start_uses_rank_64_…` | It demanded the use of ranks that no fetch knows. The new test requires rank 64 to work, and the true reason beyond it |

@@ -26,6 +26,8 @@ const MIN_REPORT_COUNT: usize = 2;
 #[derive(Debug, Default)]
 pub(super) struct Claims {
     claims: BTreeMap<ConnectionId, Claim>,
+    /// When the first claim was due.
+    claimed_at: Option<Instant>,
     /// Since when nothing else has prevented the start.
     ready_at: Option<Instant>,
 }
@@ -36,6 +38,9 @@ struct Claim {
     /// The highest index that the home has answered. An older claim expires once its encoder has started,
     /// possibly before its first part arrives.
     index: Option<u8>,
+    latest_index: u8,
+    /// The highest since the turn last restarted. Claims that were withdrawn by then queue again behind this one.
+    turn_index: u8,
     /// Until then the home counts as linked to another encoder.
     linked_until: Instant,
 }
@@ -50,6 +55,7 @@ impl Claims {
         outbox: &mut Outbox,
     ) {
         let message = Message::from(IngestMessage::Claim(channel));
+        self.claimed_at.get_or_insert(now);
         self.claims
             .retain(|&connection, _| homes.get(connection).is_some());
         for home in homes.iter_responsive(now) {
@@ -72,6 +78,7 @@ impl Claims {
     ) {
         if let Some(claim) = self.claims.get_mut(&connection) {
             claim.index = claim.index.max(Some(index));
+            (claim.latest_index, claim.turn_index) = (index, claim.turn_index.max(index));
             if has_other_link {
                 claim.linked_until = now + RECONNECT_DURATION;
             }
@@ -90,24 +97,53 @@ impl Claims {
         (is_connected || report_count + pending_count < min_count).then_some(is_connected)
     }
 
-    /// Returns whether an encoder that is otherwise ready may start.
-    pub fn allows_start(&mut self, now: Instant, homes: &Homes) -> bool {
-        let answers = homes
-            .iter_responsive(now)
-            .filter_map(|home| Some((home.rank(), self.claims.get(&home.connection)?.index)));
-        let first_count = answers
-            .clone()
-            .filter(|&(_, index)| index == Some(0))
-            .count();
-        let home_count = answers.clone().count();
-        if first_count == home_count || first_count > home_count.max(HOME_COUNT) / 2 {
+    /// Returns whether this encoder must wait for an older claim.
+    pub fn is_queued(&self, now: Instant, homes: &Homes) -> bool {
+        !self.is_first(now, homes)
+            && (self.iter_answers(now, homes)).any(|(_, claim)| claim.index > Some(0))
+    }
+
+    /// Records that another encoder's link has prevented every claimant's start until `now`.
+    pub fn restart_turn(&mut self, now: Instant) {
+        self.ready_at = self.ready_at.max(Some(now));
+        for claim in self.claims.values_mut() {
+            claim.turn_index = claim.latest_index;
+        }
+    }
+
+    /// Returns whether an encoder that is otherwise ready may start. `follows_standby` means that an older
+    /// claimant may have counted this encoder's link before its claim, and so awaits a reconnection.
+    pub fn allows_start(&mut self, now: Instant, homes: &Homes, follows_standby: bool) -> bool {
+        if self.is_first(now, homes) {
             return true;
         }
         // If no encoder is first at most homes, the queue of the highest-ranked one decides.
-        let deciding = answers
-            .filter_map(|(rank, index)| Some((rank, index?)))
+        let deciding = (self.iter_answers(now, homes))
+            .filter_map(|(rank, claim)| claim.index.and(Some((rank, claim.turn_index))))
             .min();
         let index = deciding.map_or(0, |(_, index)| index.min(MAX_INDEX));
-        now - *self.ready_at.get_or_insert(now) >= TURN_DURATION * (1 + u32::from(index))
+        let claimed_at = self.claimed_at.unwrap_or(now);
+        let ready_at = (*self.ready_at.get_or_insert(now))
+            .max(claimed_at + RECONNECT_DURATION * u32::from(follows_standby));
+        self.ready_at = Some(ready_at);
+        now >= ready_at + TURN_DURATION * (1 + u32::from(index))
+    }
+
+    fn is_first(&self, now: Instant, homes: &Homes) -> bool {
+        let answers = self.iter_answers(now, homes);
+        let home_count = answers.clone().count();
+        let first_count = answers.filter(|(_, claim)| claim.index == Some(0)).count();
+        first_count == home_count || first_count > home_count.max(HOME_COUNT) / 2
+    }
+
+    /// Returns the rank of each responsive home that takes claims, and the claim there.
+    fn iter_answers(
+        &self,
+        now: Instant,
+        homes: &Homes,
+    ) -> impl Iterator<Item = (usize, &Claim)> + Clone {
+        homes
+            .iter_responsive(now)
+            .filter_map(|home| Some((home.rank(), self.claims.get(&home.connection)?)))
     }
 }

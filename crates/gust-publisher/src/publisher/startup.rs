@@ -25,9 +25,9 @@ use crate::{PublisherState, PublisherWarning};
 pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// The same wait for an encoder that was seen running: it may only be replacing its homes.
 const RUNNING_ENCODER_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same wait for a connected encoder whose uplink may be slow. Its headers queue behind its
-/// payloads, so its head can be still while it signs.
-const SLOW_ENCODER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same wait for a connected encoder, whose uplink may be slow or down while it signs. Relays
+/// close a connection that acknowledges nothing for this long.
+const CONNECTED_ENCODER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A head that advances this long after it was first seen belongs to a running encoder, rather
 /// than to homes that differ on where a crashed one stopped.
 const HEAD_SETTLING_TIME: Duration = Duration::from_secs(1);
@@ -63,8 +63,6 @@ pub(super) struct Startup {
     observers: Vec<RelayId>,
     /// When a head was first seen, and when it last advanced.
     head_times: Option<(Instant, Instant)>,
-    /// The highest sequence of another encoder that arrived more than [`MAX_SEQUENCE_LAG`] late.
-    late_sequence: Option<u64>,
     /// Only the open links of another encoder prevented the start at the last check.
     is_awaiting_disconnection: bool,
     next_poll_at: Instant,
@@ -81,7 +79,6 @@ impl Startup {
             cut_off_at: None,
             observers: Vec::new(),
             head_times: None,
-            late_sequence: None,
             is_awaiting_disconnection: false,
             next_poll_at: now,
             reported_warnings: Vec::new(),
@@ -176,7 +173,6 @@ impl Startup {
             return None;
         }
         let clock = self.choose_clock(now, discovery, connected_for, output)?;
-        self.detect_late_head(clock);
         if self.is_other_encoder_possible(now.instant, clock) {
             return None;
         }
@@ -208,15 +204,27 @@ impl Startup {
         homes: &Homes,
         output: &mut Output,
     ) -> bool {
-        let serial = self.find_slow_encoder(now, clock);
-        let is_connected = serial.map_or(Some(false), |_| {
-            self.claims.is_other_encoder_connected(now, homes)
-        });
+        let may_be_running = |head: &SignedHeader| {
+            !head.flags.is_end
+                && now < clock.to_instant(head.position.sequence) + CONNECTED_ENCODER_TIMEOUT
+        };
+        let foreign_head = self.get_foreign_head().filter(|head| may_be_running(head));
+        let serial = foreign_head.map(SignedHeader::serial);
+        // An older claimant waits for the links of the head's encoder, even if that is this one.
+        let follows_standby =
+            self.head.as_ref().is_some_and(may_be_running) && self.claims.is_queued(now, homes);
+        let is_connected = match serial.is_some() || follows_standby {
+            true => self.claims.is_other_encoder_connected(now, homes),
+            false => Some(false),
+        };
         self.is_awaiting_disconnection = is_connected == Some(true);
-        if let Some(serial) = serial.filter(|_| self.is_awaiting_disconnection) {
-            self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
+        if self.is_awaiting_disconnection {
+            self.claims.restart_turn(now);
+            if let Some(serial) = serial {
+                self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
+            }
         }
-        is_connected == Some(false) && self.claims.allows_start(now, homes)
+        is_connected == Some(false) && self.claims.allows_start(now, homes, follows_standby)
     }
 
     /// Returns whether the start waits for another encoder.
@@ -263,26 +271,6 @@ impl Startup {
     /// Returns the head, if another encoder signed it and has not ended.
     fn get_foreign_head(&self) -> Option<&SignedHeader> {
         (self.head.as_ref()).filter(|head| !self.is_own_head && !head.flags.is_end)
-    }
-
-    fn detect_late_head(&mut self, clock: BroadcastClock) {
-        if let Some((head, (_, advanced_at))) = self.get_foreign_head().zip(self.head_times)
-            && self.has_seen_running_encoder()
-            && advanced_at > clock.to_instant(head.position.sequence + MAX_SEQUENCE_LAG)
-        {
-            self.late_sequence = Some(head.position.sequence);
-        }
-    }
-
-    /// Returns the key serial of an encoder whose still head does not show that it has stopped: its
-    /// recent headers arrived late, or it was not observed for long enough to tell.
-    fn find_slow_encoder(&self, now: Instant, clock: BroadcastClock) -> Option<u64> {
-        let head = self.get_foreign_head()?;
-        let sequence = match self.has_seen_running_encoder() {
-            true => self.late_sequence?,
-            false => head.position.sequence,
-        };
-        (now < clock.to_instant(sequence) + SLOW_ENCODER_TIMEOUT).then(|| head.serial())
     }
 
     fn has_seen_running_encoder(&self) -> bool {

@@ -246,12 +246,95 @@ fn a_second_encoder_waits_until_a_primary_with_a_slow_uplink_disconnects() {
 }
 
 #[test]
-fn the_open_links_of_a_dead_primary_delay_a_takeover_only_if_it_was_slow_and_by_60_s() {
-    for (lag_seconds, home_count, max_seconds) in [(0, 5, 6), (4, 1, 6), (4, 5, 60)] {
+fn the_open_links_of_a_dead_primary_delay_a_takeover_only_at_two_homes_and_by_60_s() {
+    for (lag_seconds, home_count, max_seconds) in [(0, 1, 6), (0, 5, 60), (4, 1, 6), (4, 5, 60)] {
         let mut standby = Encoder::start();
         set_primary_links(&mut standby, home_count);
         run_late_primary(&mut standby, 4, lag_seconds);
         standby.run_for(Duration::from_secs(max_seconds));
         assert_eq!(standby.publisher.status().phase, PublisherPhase::Live);
     }
+}
+
+#[test]
+fn a_standby_waits_for_a_connected_primary_whose_uplink_suddenly_delivers_nothing() {
+    let mut standby = Encoder::start();
+    set_primary_links(&mut standby, 5);
+    for outage_seconds in [6, 20, 55] {
+        run_primary(&mut standby, 4);
+        standby.run_for(Duration::from_secs(outage_seconds));
+        assert_eq!(standby.parts.len(), 0, "outage_seconds {outage_seconds}");
+    }
+}
+
+/// Returns the time until `encoder` starts its broadcast.
+fn measure_start_delay(encoder: &mut Encoder) -> Duration {
+    let started_at = encoder.network.now.instant;
+    while encoder.publisher.status().phase != PublisherPhase::Live {
+        assert!(encoder.network.now.instant - started_at < Duration::from_secs(15));
+        encoder.run_for(Duration::from_millis(100));
+    }
+    encoder.network.now.instant - started_at
+}
+
+#[test]
+fn a_later_claim_waits_longer_than_a_standby_that_awaits_a_reconnection() {
+    let mut standby = Encoder::start();
+    set_primary_links(&mut standby, 5);
+    run_primary(&mut standby, 4);
+    standby.run_for(Duration::from_secs(10));
+    // The homes stop reporting a link when it closes, and also when it sends a claim.
+    set_primary_links(&mut standby, 0);
+    let min_delay = measure_start_delay(&mut standby) + Duration::from_secs(2);
+
+    for (is_paused_primary, open_seconds) in [(false, 0), (false, 7), (true, 0), (true, 7)] {
+        let mut later = Encoder::start();
+        if is_paused_primary {
+            later.stream_for(4);
+            let resumed_at = later.network.now.instant + Duration::from_secs(10);
+            later.network.advance_to(resumed_at);
+        } else {
+            run_primary(&mut later, 4);
+            later.run_for(Duration::from_millis(4500));
+        }
+        for relay in &mut later.network.relays {
+            relay.older_claim_count = 1;
+        }
+        set_primary_links(&mut later, 5 * usize::from(open_seconds > 0));
+        later.run_for(Duration::from_secs(open_seconds));
+        set_primary_links(&mut later, 0);
+        later.run_for(Duration::from_millis(100));
+        let delay = measure_start_delay(&mut later);
+        assert!(
+            delay >= min_delay,
+            "is_paused_primary {is_paused_primary}, open_seconds {open_seconds}: {delay:?}"
+        );
+    }
+}
+
+#[test]
+fn a_resumed_primary_precedes_a_standby_that_withdraws_and_repeats_its_claim() {
+    let set_index = |encoder: &mut Encoder, index| {
+        let relays = encoder.network.relays.iter_mut();
+        relays.for_each(|relay| relay.older_claim_count = index);
+    };
+    let mut primary = Encoder::start();
+    primary.stream_for(4);
+    let resumed_at = primary.network.now.instant + Duration::from_secs(10);
+    primary.network.advance_to(resumed_at);
+    // The part that closes the primary's segment makes the standby withdraw its claim for 5 s.
+    for (index, home_count, seconds) in [(1, 0, 2), (0, 5, 3), (0, 0, 0)] {
+        set_index(&mut primary, index);
+        set_primary_links(&mut primary, home_count);
+        primary.run_for(Duration::from_secs(seconds));
+    }
+    let mut standby = Encoder::start();
+    set_index(&mut standby, 1);
+    run_primary(&mut standby, 4);
+    standby.run_for(Duration::from_secs(5));
+    let delays = [&mut primary, &mut standby].map(measure_start_delay);
+    assert!(
+        delays[0] + Duration::from_millis(1500) <= delays[1],
+        "{delays:?}"
+    );
 }
