@@ -18,8 +18,9 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ConflictProof, ControlRecord, HOME_COUNT, Rejection, SignedHeader};
 use gust_wire::{
-    ChainEnds, CheckpointMessage, ConnectionId, Instant, LiveMessage, MAX_OFFER_LENGTH, OfferEntry,
-    OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest, is_anchor,
+    CHECKPOINT_INTERVAL, ChainEnds, CheckpointMessage, ConnectionId, Instant, LiveMessage,
+    MAX_OFFER_LENGTH, OfferEntry, OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest,
+    is_anchor, is_checkpoint,
 };
 use rustc_hash::FxHashMap;
 
@@ -30,7 +31,6 @@ use history::{History, Ranks, is_valid};
 use routes::{GOSSIP_RANK, RANK_COUNT, Routes};
 use tips::Tips;
 
-/// The witnesses to which a relay offers the headers that it receives itself.
 const HOME_RANKS: Ranks = (1 << HOME_COUNT) - 1;
 /// One in this many new headers is verified on arrival, which disconnects a peer that forges them.
 const VERIFICATION_SAMPLE_PERIOD: u32 = 16;
@@ -123,7 +123,12 @@ impl Witness {
         header: &SignedHeader,
     ) -> Result<(), Rejection> {
         self.compare_header(environment, sender, header)?;
-        self.accept_entry(environment, sender, header, HOME_RANKS);
+        self.accept_entry(
+            environment,
+            sender,
+            header,
+            select_ranks(environment, header),
+        );
         Ok(())
     }
 
@@ -390,7 +395,8 @@ impl Witness {
                 header = previous.clone();
             }
             if is_valid(&header) {
-                let ranks = HOME_RANKS & !self.history.get_offered_ranks(&header);
+                let ranks =
+                    select_ranks(environment, &header) & !self.history.get_offered_ranks(&header);
                 self.offer_header(environment, &header, ranks);
                 if !is_anchor(&header) && self.routes.is_home(environment, header.channel) {
                     self.spread_tip(environment, None, &header);
@@ -459,6 +465,14 @@ impl Witness {
                 .broadcast(holders, message, Priority::Control);
         }
     }
+}
+
+/// Returns the witnesses of a header that this relay has received itself. All homes may collude, so a current
+/// checkpoint also goes to one of the next five ranks, in turn.
+fn select_ranks(environment: &Environment, header: &SignedHeader) -> Ranks {
+    let turn = (header.position.sequence / CHECKPOINT_INTERVAL) as usize % HOME_COUNT;
+    let has_extra_witness = is_checkpoint(header) && is_current(environment, header);
+    HOME_RANKS | Ranks::from(has_extra_witness) << (HOME_COUNT + turn)
 }
 
 fn is_current(environment: &Environment, header: &SignedHeader) -> bool {

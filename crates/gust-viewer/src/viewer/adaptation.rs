@@ -326,6 +326,11 @@ impl Adaptation {
         self.overload.map(|_| deadline)
     }
 
+    /// Returns when a step down on a full link stops waiting for its keyframe.
+    pub fn get_step_down_deadline(&self) -> Option<Instant> {
+        self.overload.map(|(_, deadline)| deadline)
+    }
+
     /// Returns, once, whether a step down or a failed step up has left much of the higher rendition in
     /// socket buffers.
     pub fn take_reconnect(&mut self) -> bool {

@@ -234,12 +234,13 @@ impl Delivery {
     }
 
     /// Assigns `wants` and keeps a source, and returns the next deadline. The archive supplies the parts
-    /// before `saved_until`.
+    /// before `saved_until`. No relay is overdue before `excused_until`.
     pub fn assign_parts(
         &mut self,
         now: Now,
         wants: &[Want],
         saved_until: Option<Position>,
+        excused_until: Instant,
         pool: &mut Pool,
         timeline: &Timeline,
     ) -> Option<Instant> {
@@ -257,7 +258,7 @@ impl Delivery {
             wants,
             frontier: timeline.find_push_start(now).max(saved_until),
             edge: find_edge_position(now, timeline),
-            excused_until: pool.late_until(),
+            excused_until: excused_until.max(pool.late_until()),
         };
         let (links, budget) = pool.split_budget();
         let is_idle = |connection| {

@@ -130,9 +130,11 @@ impl Supply {
         }
         let mut wants = timeline.list_wants(now);
         let saved_until = backfill.remove_supplied(now.instant, &mut wants);
-        let deadline = self
-            .delivery
-            .assign_parts(now, &wants, saved_until, pool, timeline);
+        // A hedge would add duplicates of the higher rendition to a link that cannot carry it once.
+        let excused_until = self.adaptation.get_step_down_deadline().unwrap_or_default();
+        let deadline =
+            self.delivery
+                .assign_parts(now, &wants, saved_until, excused_until, pool, timeline);
         let backlog = self.delivery.measure_backlog(now.instant, &wants, pool);
         let due_at =
             self.adaptation

@@ -304,8 +304,7 @@ fn gossip_is_passed_on_at_a_bounded_rate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_homes_that_drop_every_offer_hide_a_fork() {
+fn homes_that_drop_every_offer_do_not_hide_a_fork() {
     for relay_count in [12, 100] {
         let mut network = TestNetwork::new(relay_count as u64);
         network.dropping_witnesses.extend(0..5);
@@ -319,6 +318,21 @@ fn known_issue_homes_that_drop_every_offer_hide_a_fork() {
             }
             network.run_for(Duration::from_millis(200));
         }
-        assert_eq!(network.count_compromised(), relay_count, "known issue");
+        assert_eq!(network.count_compromised(), relay_count);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_homes_that_drop_every_offer_hide_a_brief_fork() {
+    let mut network = TestNetwork::new(12);
+    network.dropping_witnesses.extend(0..5);
+    for (variant, rank) in [(0, 10), (1, 11)] {
+        let mut encoder = network.add_encoder([], variant);
+        encoder.sign_part(network.now);
+        let header = encoder.sign_part(network.now).header;
+        show_header(&mut network, rank, &header);
+    }
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(network.count_compromised(), 12, "known issue");
 }
