@@ -422,3 +422,5 @@ last slice, in four streams instead of one. The expected failure became a compar
 |---|---|
 | Publisher: `the_open_links_of_a_dead_primary_…` allows 60 s instead of 6 s after a primary that was on time and is linked to five homes | The old case demanded the takeover that forks the channel. A new case keeps 6 s for one link, and a new test forbids a start for 55 s |
 | Publisher: `known_issue_carriers_beyond_rank_64_…` became `a_start_uses_rank_64_…` | It demanded the use of ranks that no fetch knows. The new test requires rank 64 to work, and the true reason beyond it |
+`a_revocation_covers_a_live_key_that_is_newer_than_the_revokers_clock`, `a_key_from_a_fast_clock_is_revoked_although_most_bootstrap_relays_are_down` and
+`key_commands_on_a_wrong_clock_use_the_time_of_the_network` write a second state file in their set-up, because an offline delegation now refuses a serial far ahead of the clock. The key's serial and every check are the same.

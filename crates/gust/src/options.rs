@@ -16,6 +16,9 @@ use gust_wire::{Contact, KnownPeers, LinkError, Network, ShareLink, Transport};
 
 use crate::exit::UsageError;
 
+/// A command that works offline does so if no relay answers within this time.
+pub const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The `--network` option.
 #[derive(Args, Clone, Debug)]
 pub struct NetworkOption {

@@ -27,11 +27,10 @@ use crate::credentials::{
     IdentityOption, create_identity_file, read_session_key, write_session_key,
 };
 use crate::options::{
-    NetworkOption, add_known_peers, get_state_home, get_unix_ms, parse_key_lifetime,
+    NetworkOption, OFFLINE_TIMEOUT, add_known_peers, get_state_home, get_unix_ms,
+    parse_key_lifetime,
 };
 
-/// A delegation proceeds offline if no relay answers within this time.
-const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a revocation that has been sent waits for the relays' time.
 const LATE_CLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keys that are issued under a floor far ahead of the clock have serials within this distance of it.
@@ -39,6 +38,8 @@ const FLOOR_MARGIN: u64 = 1000;
 const SERIAL_FILE_NAME: &str = "serial.toml";
 /// Holds the highest floor alone.
 const FLOOR_FILE_NAME: &str = "floor.toml";
+/// Holds the highest floor that the relays have acknowledged.
+const CONFIRMED_FLOOR_FILE_NAME: &str = "confirmed-floor.toml";
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -133,7 +134,7 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
     );
     let is_online = unix_ms.is_some() && floor.is_some();
     let unix_ms = unix_ms.unwrap_or_else(get_unix_ms);
-    let serial = choose_key_serial(channel, unix_ms, network_floor, is_online);
+    let serial = choose_key_serial(channel, unix_ms, network_floor, is_online)?;
     let sequence = unix_ms / 1000;
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
@@ -161,7 +162,13 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
 }
 
 /// Returns the serial of a new key. If `is_online`, the relays have confirmed `unix_ms` and `network_floor`.
-fn choose_key_serial(channel: ChannelId, unix_ms: u64, network_floor: u64, is_online: bool) -> u64 {
+/// Fails if no serial both follows the earlier ones and is covered by another machine's default revocation.
+fn choose_key_serial(
+    channel: ChannelId,
+    unix_ms: u64,
+    network_floor: u64,
+    is_online: bool,
+) -> anyhow::Result<u64> {
     // The floor of a default revocation on another machine.
     let default_floor =
         (unix_ms + CLOCK_TOLERANCE_SECONDS * 1000).max(network_floor.saturating_add(FLOOR_MARGIN));
@@ -173,13 +180,17 @@ fn choose_key_serial(channel: ChannelId, unix_ms: u64, network_floor: u64, is_on
     });
     let min_serial = compute_min_serial(unix_ms, floor.max(network_floor));
     let serial = min_serial.max(highest_serial).saturating_add(1);
-    if serial > default_floor.saturating_add(FLOOR_MARGIN) {
-        eprintln!(
-            "warning: this machine has signed serials that are over {CLOCK_TOLERANCE_SECONDS} s ahead of its clock, so \
-             another machine must name this key to revoke it; repeat the command where it reaches the relays"
-        );
-    }
-    serial
+    let covered_floor = default_floor.max(read_serial(channel, CONFIRMED_FLOOR_FILE_NAME));
+    ensure!(
+        serial < covered_floor.saturating_add(FLOOR_MARGIN),
+        "this machine has signed a serial that is {} s ahead of its clock, so `gust key revoke` on another machine \
+         could miss the new key. Correct the clock, or repeat the command with --network where it reaches the relays. \
+         If the clock is right now, delete the keys that it issued while it was ahead, and {SERIAL_FILE_NAME} \
+         and {FLOOR_FILE_NAME} in {}",
+        (serial - unix_ms) / 1000,
+        get_serial_path(channel, "")?.display()
+    );
+    Ok(serial)
 }
 
 /// Returns the network's time and the floor of `channel`, each if enough relays answer.
@@ -384,6 +395,14 @@ async fn submit_revocation(
     let record = ControlRecord::Revocation(Signed::sign(revocation, identity));
     eprintln!("Revoking every key with a serial below {floor}");
     crate::submit::submit_with_progress(network, record).await?;
+    // TOML integers are signed.
+    if floor != u64::MAX {
+        record_serial(
+            identity.public_key().into(),
+            CONFIRMED_FLOOR_FILE_NAME,
+            floor,
+        );
+    }
     Ok(floor)
 }
 

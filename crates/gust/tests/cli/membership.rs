@@ -617,4 +617,113 @@ fn a_renewal_from_a_restored_ledger_overrides_no_later_decision() {
         gust_log::Signed::<gust_log::RelayCertificate>::read_file(&cluster.path(name)).unwrap()
     });
     assert!(corrected.supersedes(&renewed));
+
+    let restored = format!("{id} {AUTHORITY} --ledger backup.ledger --output");
+    run(format!("network deny --undo {restored} readmission.toml"));
+    let renew = |name: &str, options: &str| {
+        run(format!("network certify {restored} {name}{options}"));
+        gust_log::Signed::<gust_log::RelayCertificate>::read_file(&cluster.path(name)).unwrap()
+    };
+    assert!(corrected.supersedes(&renew("single.toml", "")));
+    assert!(corrected.supersedes(&renew("single.toml", " --weight-mbit 7")));
+    assert_eq!(renew("certificate.toml", "").domain, corrected.domain);
+}
+
+/// Returns a cluster whose `backup.ledger` lacks relay 2 and has an earlier domain of relay 1.
+fn start_with_outdated_ledger() -> Cluster {
+    let cluster = Cluster::start(3, 3);
+    let entries = [0, 1].map(|index| {
+        let name = format!("relay-{index}/certificate.toml");
+        let mut certificate = read_certificate_file(&cluster, &name).unwrap();
+        if index == 1 {
+            certificate.domain = "wrong".into();
+        }
+        serde_json::json!({"version": 1, "time_ms": 1, "action": {"certify": certificate}})
+            .to_string()
+    });
+    fs::write(cluster.path("backup.ledger"), entries.join("\n")).unwrap();
+    cluster
+}
+
+fn read_certificate_file(cluster: &Cluster, name: &str) -> Option<gust_log::RelayCertificate> {
+    let file = gust_log::Signed::<gust_log::RelayCertificate>::read_file(&cluster.path(name));
+    Some(file.ok()?.content().clone())
+}
+
+fn is_every_relay_renewed(cluster: &Cluster) -> bool {
+    cluster.relays.iter().enumerate().all(|(index, relay)| {
+        let names = [
+            format!("relay-{index}/certificate.toml"),
+            format!("renewed/{}.toml", relay.id),
+        ];
+        let [current, renewed] = names.map(|name| {
+            read_certificate_file(cluster, &name)
+                .map(|terms| (terms.domain, terms.weight_mbit, terms.rank_salt))
+        });
+        renewed.is_some() && renewed == current
+    })
+}
+
+#[test]
+fn a_renewal_from_a_restored_ledger_covers_every_relay_or_fails() {
+    let cluster = start_with_outdated_ledger();
+    let reissue = format!("network reissue {AUTHORITY} --ledger backup.ledger");
+    let run = |options: &str| {
+        let line = format!("{reissue} {options}");
+        let mut command =
+            create_command_in(&cluster.path("."), &line.split(' ').collect::<Vec<_>>());
+        command
+            .env("GUST_NETWORK", "network.toml")
+            .output()
+            .unwrap()
+    };
+    assert_failure(run("--output renewed"), 1, "the relays hold 2 records");
+    assert_success(run("--output renewed --unlisted keep"));
+    assert!(is_every_relay_renewed(&cluster));
+    assert_success(run("--output again"));
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    assert_failure(
+        run("--output offline --unlisted keep"),
+        1,
+        "no relay answered",
+    );
+    assert_success(run("--output offline"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_offline_renewal_from_a_restored_ledger_omits_later_relays() {
+    let cluster = start_with_outdated_ledger();
+    let reissue = format!("network reissue {AUTHORITY} --ledger backup.ledger --output renewed");
+    assert_success(run_command(&cluster, &reissue));
+    assert!(is_every_relay_renewed(&cluster), "known issue");
+}
+
+#[test]
+fn an_offline_delegation_writes_no_key_beyond_the_default_revocation() {
+    let cluster = Cluster::start(3, 3);
+    let directory = gust_net::client::get_channel_directory(
+        &cluster.path("state/gust"),
+        cluster.channel.parse().unwrap(),
+    );
+    let fast_serial = run_key_command(&cluster, "state", "delegate --output key") + 7_200_000;
+    // The second file is what a failed revocation on the fast clock adds.
+    for name in ["serial.toml", "floor.toml"] {
+        fs::write(
+            directory.join(name),
+            format!("highest_serial = {fast_serial}"),
+        )
+        .unwrap();
+        let output = run_command(
+            &cluster,
+            "key delegate --identity identity.key --output later.key",
+        );
+        assert_failure(output, 1, "ahead of its clock");
+        assert!(!cluster.path("later.key").exists());
+    }
+    let revoke = format!("revoke {NETWORK}");
+    let floor = run_key_command(&cluster, "state", &revoke);
+    let serial = run_key_command(&cluster, "state", "delegate --output key");
+    assert!(serial >= floor && floor > fast_serial);
+    assert!(run_key_command(&cluster, "second", &revoke) > serial);
 }

@@ -238,14 +238,15 @@ fn a_revocation_covers_a_live_key_that_is_newer_than_the_revokers_clock() {
         cluster.channel.parse().unwrap(),
     );
     fs::create_dir_all(&directory).unwrap();
-    let serial_path = directory.join("serial.toml");
-    fs::write(
-        &serial_path,
-        format!("highest_serial = {}", SystemClock.now().unix_ms + 3_600_000),
-    )
-    .unwrap();
+    let paths = ["serial.toml", "confirmed-floor.toml"].map(|name| directory.join(name));
+    let text = format!("highest_serial = {}", SystemClock.now().unix_ms + 3_600_000);
+    for path in &paths {
+        fs::write(path, &text).unwrap();
+    }
     let mut publisher = spawn_delegated_publisher(&cluster, "publisher");
-    fs::remove_file(serial_path).unwrap();
+    for path in paths {
+        fs::remove_file(path).unwrap();
+    }
     publisher.wait_for_events("saved", 1);
     assert_success(cluster.run(REVOKE));
     assert_eq!(publisher.wait_for_exit(), Some(1));

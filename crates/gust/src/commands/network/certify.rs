@@ -9,10 +9,12 @@ use gust_log::{RelayCertificate, RelayId, Signed};
 use gust_net::files::TomlFile;
 
 use super::authority_options::AuthorityOptions;
-use super::ledger::{Action, Subject};
+use super::ledger::{Action, Ledger, Subject};
 use super::record_file::create_record_file;
+use super::unlisted::{UnlistedPolicy, import_unlisted_for_renewal};
 use crate::authority::RelayTerms;
 use crate::exit::UsageError;
+use crate::options::{NetworkOption, get_unix_ms};
 
 const DEFAULT_WEIGHT_MBIT: u32 = 1000;
 
@@ -40,6 +42,11 @@ pub struct ReissueArgs {
     /// Where to write RELAY_ID.toml for each relay, and records.toml for `gust network submit`
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+    /// What becomes of the records that the relays hold and the ledger lacks
+    #[arg(long, value_name = "POLICY")]
+    unlisted: Option<UnlistedPolicy>,
+    #[command(flatten)]
+    network: NetworkOption,
     #[command(flatten)]
     signing: SigningOptions,
 }
@@ -55,12 +62,24 @@ struct SigningOptions {
 
 pub fn certify_relay(args: CertifyArgs) -> anyhow::Result<()> {
     let (authority, ledger) = args.signing.authority.open_authority()?;
-    // A certificate from before the ledger existed is known only by its file.
-    let replaced = Signed::<RelayCertificate>::read_file(&args.output).ok();
-    let previous = (ledger.certificates().get(&args.relay))
+    // A certificate from before the ledger existed, or from after its backup, is known only by its file.
+    let replaced = (Signed::<RelayCertificate>::read_file(&args.output).ok())
+        .filter(|file| file.relay == args.relay);
+    let listed = ledger.certificates().get(&args.relay);
+    let listed_serial = ledger.get_certificate_serial(args.relay);
+    let previous_serial = (replaced.as_ref())
+        .filter(|file| file.verify(&[authority.public_key()]).is_ok())
+        .and_then(Signed::<RelayCertificate>::serial)
+        .map_or(listed_serial, |serial| serial.max(listed_serial));
+    let previous = (listed.filter(|_| previous_serial == listed_serial))
         .or(replaced.as_deref())
-        .filter(|certificate| certificate.relay == args.relay)
         .map(RelayTerms::from);
+    // Only `--domain` is a decision that may override a correction that the ledger lacks.
+    let serial = match args.domain {
+        Some(_) => (ledger.compute_next_serial(Subject::Relay(args.relay)))
+            .max(previous_serial.saturating_add(1)),
+        None => previous_serial.saturating_add(args.weight_mbit.is_some().into()),
+    };
     // "Acme" and "acme " must not count as two of the three domains that save a segment.
     let domain = (args
         .domain
@@ -74,7 +93,6 @@ pub fn certify_relay(args: CertifyArgs) -> anyhow::Result<()> {
             .unwrap_or(DEFAULT_WEIGHT_MBIT),
         rank_salt: previous.and_then(|terms| terms.rank_salt),
     };
-    let serial = ledger.compute_next_serial(Subject::Relay(args.relay));
     let certificate = authority.sign_certificate(args.relay, terms, args.signing.valid_for, serial);
     certificate
         .verify(&[authority.public_key()])
@@ -100,13 +118,22 @@ pub fn certify_relay(args: CertifyArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
+pub async fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
     let (authority, ledger) = args.signing.authority.open_authority()?;
     ensure!(
         ledger.path().exists(),
         "the ledger {} does not exist",
         ledger.path().display()
     );
+    let network = args.network.find_network()?;
+    let imported =
+        import_unlisted_for_renewal(network, authority.public_key(), &ledger, args.unlisted)
+            .await?;
+    if !imported.is_empty() {
+        (ledger.append_entries(std::iter::repeat(get_unix_ms()).zip(imported)))
+            .with_context(|| format!("cannot write {}", ledger.path().display()))?;
+    }
+    let ledger = Ledger::open(ledger.path())?;
     // Denials come first, so that a denied channel is never admitted in between.
     // They and the certificates keep their serials, so that a restored ledger overrides no later decision.
     let denials = (ledger.denial_times().iter())
@@ -124,7 +151,7 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
     let mut actions = Vec::new();
     for (&relay, previous) in ledger.certificates() {
         if !ledger.denial_times().contains_key(&Subject::Relay(relay)) {
-            let serial = ledger.get_serial(Subject::Relay(relay));
+            let serial = ledger.get_certificate_serial(relay);
             let certificate =
                 authority.sign_certificate(relay, previous.into(), args.signing.valid_for, serial);
             write_certificate(&certificate, &args.output.join(format!("{relay}.toml")))?;

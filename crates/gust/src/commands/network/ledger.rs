@@ -78,6 +78,7 @@ pub fn is_ledger_line(line: &str) -> bool {
 pub struct Ledger {
     path: PathBuf,
     certificates: BTreeMap<RelayId, RelayCertificate>,
+    certificate_serials: BTreeMap<RelayId, u64>,
     grant_times: BTreeMap<ChannelId, u64>,
     denial_times: BTreeMap<Subject, u64>,
     /// By the Unix time in seconds at which each takes effect.
@@ -135,6 +136,11 @@ impl Ledger {
     /// Returns the highest serial among the denials and certificates of `subject`, or 0.
     pub fn get_serial(&self, subject: Subject) -> u64 {
         self.serials.get(&subject).copied().unwrap_or(0)
+    }
+
+    /// Returns the serial of the latest certificate of `relay`, or 0.
+    pub fn get_certificate_serial(&self, relay: RelayId) -> u64 {
+        self.certificate_serials.get(&relay).copied().unwrap_or(0)
     }
 
     /// Returns whether any entry in force concerns `subject`.
@@ -220,6 +226,7 @@ impl Ledger {
         }
         match action {
             Action::Certify(certificate) => {
+                self.certificate_serials.insert(certificate.relay, time_ms);
                 drop(self.certificates.insert(certificate.relay, certificate))
             }
             Action::Grant(channel) => drop(self.grant_times.insert(channel, time_ms)),

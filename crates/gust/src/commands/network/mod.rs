@@ -98,7 +98,7 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
             );
             Ok(list::print_listing(&ledger, json)?)
         }
-        NetworkCommand::Reissue(args) => certify::reissue_records(args),
+        NetworkCommand::Reissue(args) => certify::reissue_records(args).await,
         NetworkCommand::Submit { file, network } => issue::submit_file(&file, &network).await,
     }
 }

@@ -1,23 +1,25 @@
-//! Compares the ledger with the relays before a change of authority, which ends every record that the
-//! ledger lacks. Such a record may be the authority's own or a thief's, so the operator decides.
+//! Compares the ledger with the relays before a change of authority or a renewal, which let the records that the
+//! ledger lacks end. Such a record may be the authority's own or a thief's, so the operator decides.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
-use gust_log::{ControlRecord, RecordKey, RecordKind, RelayCertificate, Signed, TierShape};
-use gust_net::client::query_membership;
+use gust_log::{
+    ControlRecord, PublicKey, RecordKey, RecordKind, RelayCertificate, Signed, TierShape,
+};
+use gust_net::client::{query_membership, wait_for_running_relay};
 use gust_wire::Network;
 
 use super::ledger::{Action, Ledger, Subject};
-use crate::options::{add_known_peers, get_unix_ms};
+use crate::options::{OFFLINE_TIMEOUT, add_known_peers, get_unix_ms};
 
 /// What becomes of the denials, grants, certificates and tier sizes that the relays hold and the ledger lacks.
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum UnlistedPolicy {
-    /// Add them to the new ledger
+    /// Add them to the ledger
     Keep,
-    /// Let them end with the old key, and contact no relay
+    /// Let them expire or end with the old key, and contact no relay
     Drop,
 }
 
@@ -35,9 +37,51 @@ pub async fn import_unlisted(
         "cannot compare the ledger with the relays, which must be newer than 0.5.0; \
          if the ledger is complete, pass --unlisted drop",
     )?;
+    select_unlisted(&records, ledger, policy)
+}
+
+/// Like [`import_unlisted`], for a renewal by `authority`. Without a `policy`, it also works offline.
+pub async fn import_unlisted_for_renewal(
+    network: Option<Network>,
+    authority: PublicKey,
+    ledger: &Ledger,
+    policy: Option<UnlistedPolicy>,
+) -> anyhow::Result<Vec<Action>> {
+    if policy == Some(UnlistedPolicy::Drop) {
+        return Ok(Vec::new());
+    }
+    let query = async {
+        let network = network.filter(|network| network.authorities.contains(&authority));
+        let network = add_known_peers(network.context("no network file lists this key")?).await?;
+        (tokio::time::timeout(OFFLINE_TIMEOUT, wait_for_running_relay(&network)).await)
+            .ok()
+            .context("no relay answered")?;
+        anyhow::Ok(query_membership(&network).await?)
+    };
+    match (query.await).context("cannot compare the ledger with the relays") {
+        Ok(mut records) => {
+            records.retain(|_, record| record.authority() == Some(authority));
+            select_unlisted(&records, ledger, policy)
+        }
+        Err(error) if policy.is_none() => {
+            eprintln!(
+                "note: {error:#}. If it was restored from a backup, the relays that were certified, corrected or \
+                 readmitted since are not renewed: repeat the command with --network where it reaches the relays"
+            );
+            Ok(Vec::new())
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn select_unlisted(
+    records: &BTreeMap<RecordKey, ControlRecord>,
+    ledger: &Ledger,
+    policy: Option<UnlistedPolicy>,
+) -> anyhow::Result<Vec<Action>> {
     let mut actions = Vec::new();
     for record in records.values() {
-        if let Some((action, description)) = find_missing_action(record, &records, ledger) {
+        if let Some((action, description)) = find_missing_action(record, records, ledger) {
             eprintln!("Not in the ledger: {description}");
             actions.push(action);
         }
@@ -45,12 +89,12 @@ pub async fn import_unlisted(
     ensure!(
         actions.is_empty() || policy.is_some(),
         "the relays hold {} records that {} lacks. Pass --unlisted keep if they are yours, or --unlisted drop if \
-         a thief signed them. To keep only some, first repeat their commands with the old key",
+         a thief signed them. To keep only some, first repeat their commands with the key that signed them",
         actions.len(),
         ledger.path().display()
     );
     if !actions.is_empty() {
-        eprintln!("Added these {} records to the new ledger", actions.len());
+        eprintln!("Adding these {} records to the ledger", actions.len());
     }
     Ok(actions)
 }
@@ -136,7 +180,7 @@ fn is_certificate_missing(certificate: &Signed<RelayCertificate>, ledger: &Ledge
     };
     (&listed.domain, listed.weight_mbit) != (&certificate.domain, certificate.weight_mbit)
         && match certificate.serial() {
-            Some(serial) => serial > ledger.get_serial(subject),
+            Some(serial) => serial > ledger.get_certificate_serial(certificate.relay),
             None => certificate.expires_at_seconds > listed.expires_at_seconds,
         }
 }

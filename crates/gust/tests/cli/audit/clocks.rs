@@ -18,6 +18,19 @@ fn create_skewed_command(cluster: &Cluster, line: &str, offset_s: i64) -> Comman
     command
 }
 
+/// Lets `machine` delegate offline above its highest serial whatever its clock, as 0.5.0 does.
+fn allow_high_serials(cluster: &Cluster, machine: &str) {
+    let directory = gust_net::client::get_channel_directory(
+        &cluster.path(machine).join("gust"),
+        cluster.channel.parse().unwrap(),
+    );
+    std::fs::copy(
+        directory.join("serial.toml"),
+        directory.join("confirmed-floor.toml"),
+    )
+    .unwrap();
+}
+
 fn start_skewed_viewer(cluster: &Cluster, name: &str, options: &str, offset_s: i64) -> ChildGuard {
     let files = format!("--network network.toml --output {name}.out --events {name}.jsonl");
     let line = format!("watch {} {files} {options}", cluster.channel);
@@ -111,6 +124,7 @@ fn a_key_from_a_fast_clock_is_revoked_although_most_bootstrap_relays_are_down() 
                 .output()
                 .unwrap(),
         );
+        allow_high_serials(&cluster, "state");
     }
     let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 20);
     leaked.process.wait_for_events("saved", 1);
@@ -154,6 +168,7 @@ fn key_commands_on_a_wrong_clock_use_the_time_of_the_network() {
         );
         let mut online = Broadcast::start(&cluster, "online", "--session-key leaked.key", 1);
         assert_eq!(online.process.wait_for_exit(), Some(0));
+        allow_high_serials(&cluster, "issuer");
         run_skewed(delegate, 0, "issuer");
         let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 20);
         leaked.process.wait_for_events("saved", 1);
