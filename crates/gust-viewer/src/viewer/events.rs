@@ -20,6 +20,8 @@ pub(super) struct EventQueue {
     pub is_paused: bool,
     /// Capture time of the last media that the application read in this session.
     read_capture_ms: Option<u64>,
+    /// The sequence of that media.
+    read_sequence: Option<u64>,
 }
 
 impl EventQueue {
@@ -55,6 +57,7 @@ impl EventQueue {
             play.lag_ms += (self.now - queued_at).as_millis() as u64;
             if play.has_media() {
                 self.read_capture_ms = Some(play.part.header.capture_time_ms);
+                self.read_sequence = Some(play.part.header.position.sequence);
             }
         }
         Some(event)
@@ -79,6 +82,10 @@ impl EventQueue {
 
     pub fn read_capture_ms(&self) -> Option<u64> {
         self.read_capture_ms
+    }
+
+    pub fn get_read_sequence(&self) -> Option<u64> {
+        self.read_sequence
     }
 
     /// Replaces by a gap each unread part whose [`Play::get_trusted_serial`] is below `floor`.
@@ -113,7 +120,7 @@ impl EventQueue {
     /// Drops the unread media of a session that has ended.
     pub fn remove_media(&mut self) {
         self.events.retain(|(_, event)| !is_media_event(event));
-        self.read_capture_ms = None;
+        (self.read_capture_ms, self.read_sequence) = (None, None);
     }
 }
 

@@ -74,6 +74,8 @@ pub struct Viewer {
     session: Option<Session>,
     /// The records of channels watched earlier, if they have any.
     controls: BTreeMap<ChannelId, Box<ChannelControl>>,
+    /// The last sequence that was read of each channel which a chain of late raids has left.
+    left_sequences: BTreeMap<ChannelId, u64>,
     /// Hashed for each session, so that no nonce is valid in two.
     secret: Hash,
 }
@@ -89,6 +91,7 @@ impl Viewer {
             events: EventQueue::default(),
             session: None,
             controls: BTreeMap::new(),
+            left_sequences: BTreeMap::new(),
             secret: Hash(seed),
         }
     }
@@ -106,12 +109,17 @@ impl Viewer {
             _ => None,
         });
         let late_sequence = raid_sequence.filter(|_| start == StartAt::Live);
-        self.start_session(
-            now,
-            channel,
-            late_sequence.map_or(start, StartAt::Sequence),
-            false,
-        );
+        let start = if let Some(sequence) = late_sequence {
+            let read = self.channel().zip(self.events.get_read_sequence());
+            self.left_sequences.extend(read);
+            // The notice may have arrived after later video, which a return raid must not repeat.
+            let left_sequence = self.left_sequences.remove(&channel);
+            StartAt::Sequence(sequence.max(left_sequence.unwrap_or(0)))
+        } else {
+            self.left_sequences.clear();
+            start
+        };
+        self.start_session(now, channel, start, false);
         if let Some((session, sequence)) = self.session.as_mut().zip(raid_sequence) {
             session.record_late_raid(sequence);
         }

@@ -181,6 +181,14 @@ impl Raids {
         (raid.reported_at.is_some() && raid.target() == target).then_some(raid.notice.sequence)
     }
 
+    /// Returns the last sequence to release until a delayed raid is reported. Live viewers left there, and a
+    /// return raid would repeat later ones.
+    pub fn find_release_limit(&self, playback: Playback) -> Option<u64> {
+        let raid = self.current.as_ref()?;
+        (raid.report_at.is_some() && raid.is_delayed && !playback.is_player())
+            .then_some(raid.notice.sequence + PREPARATION_MS.end / 1000)
+    }
+
     /// Takes what `message` says about the target.
     pub fn observe_message(
         &mut self,
@@ -260,7 +268,7 @@ impl Raids {
     pub fn report_raid(
         &mut self,
         now: Now,
-        timeline: &Timeline,
+        timeline: &mut Timeline,
         control: &ChannelControl,
         events: &mut EventQueue,
     ) {
@@ -286,6 +294,9 @@ impl Raids {
             && !control.is_compromised()
             && !control.is_revoked(raid.notice.serial())
         {
+            if timeline.get_release_limit().is_some() {
+                timeline.declare_gap(events);
+            }
             raid.reported_at = Some(now.instant);
             events.push(ViewerEvent::Raid {
                 target: raid.target(),

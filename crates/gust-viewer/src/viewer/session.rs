@@ -200,6 +200,7 @@ impl Session {
         context.pool.record_wakeup(now.instant, self.timer_due_at);
         self.diagnosis.record_wakeup(now.instant, self.timer_due_at);
         context.events.now = now.instant;
+        self.timeline.release_limit = self.raids.find_release_limit(self.timeline.playback());
         if is_maintenance_due {
             let is_starved = self.judge_health(now) == Health::Starved
                 || self.authenticator.is_awaiting_quorum();
@@ -299,7 +300,7 @@ impl Session {
         if self.has_records() {
             self.raids.report_raid(
                 context.now,
-                &self.timeline,
+                &mut self.timeline,
                 self.authenticator.control(),
                 context.events,
             );

@@ -1,8 +1,8 @@
 //! Following a raid notice.
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
-use gust_log::{ChannelId, ControlRecord, RaidNotice, Revocation, Signed};
-use gust_viewer::{StartAt, ViewerEvent, ViewerState};
+use gust_log::{ChannelId, ControlRecord, Part, RaidNotice, Revocation, Signed};
+use gust_viewer::{Play, Playback, StartAt, ViewerEvent, ViewerState};
 use gust_wire::{ControlMessage, LiveMessage};
 
 use crate::delivery::append_end;
@@ -140,9 +140,7 @@ fn notice_that_is_read_before_newer_headers_is_followed() {
 #[test]
 fn rewinding_player_is_told_of_a_raid() {
     let (_, target) = start_with_target();
-    let mut harness = Harness::new(5, |config| {
-        config.playback = gust_viewer::Playback::Reported
-    });
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Reported);
     harness
         .viewer
         .watch(harness.now(), get_channel(), StartAt::Sequence(BASE));
@@ -280,8 +278,7 @@ fn late_follower_is_told_of_the_raid_of_its_target() {
 fn past_raid_moves_only_a_viewer_that_was_watching_when_it_was_signed() {
     for clock_error_ms in [0, -40_000, 40_000] {
         for (second, is_followed) in [(19, false), (26, true)] {
-            let mut harness =
-                Harness::new(5, |config| config.playback = gust_viewer::Playback::Paced);
+            let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
             harness.clock_error_ms = clock_error_ms;
             harness.watch_for(3000);
             (0..5).for_each(|index| harness.kill_relay(index));
@@ -356,4 +353,66 @@ fn late_raid_starts_at_the_keyframe_before_its_notice() {
         BASE + 24
     );
     assert_eq!(harness.list_gaps(), []);
+}
+
+/// Stops a viewer from 23.5 s to 44 s, during a raid at 25 s and its return at 34 s. The first notice reaches it
+/// at `notice_ms`. Returns the seconds that it then plays of each channel in turn.
+fn follow_return_raid(playback: Playback, notice_ms: u64) -> Vec<(u64, u64)> {
+    let mut harness = Harness::start_live(|config| config.playback = playback);
+    let key = create_session_key(&derive_key("identity", 1), 1, BASE..=BASE + 600);
+    let target = key.delegation.channel;
+    let return_notice = LiveMessage::PastRaid(key.sign_record(RaidNotice {
+        channel: target,
+        delegation_hash: key.delegation.hash(),
+        sequence: BASE + 34,
+        target: get_channel(),
+    }));
+    let parts = harness.relays[0].parts.clone();
+    let target_parts = create_stream(&key, BASE..=BASE + 89, 0);
+    harness.elapsed_ms = 44_000;
+    let sessions = [
+        (&parts, Some(create_notice(BASE + 25, target))),
+        (&target_parts, Some(return_notice)),
+        (&parts, None),
+    ];
+    let play_session = |(parts, notice): (&Vec<Part>, Option<LiveMessage>)| {
+        let channel = parts[0].header.channel;
+        harness.events.clear();
+        if harness.viewer.channel() != Some(channel) {
+            harness.viewer.watch(harness.now(), channel, StartAt::Live);
+        }
+        for relay in &mut harness.relays {
+            (relay.archive, relay.parts) = (Some(parts.clone()), parts.clone());
+            relay.keys.push(key.clone());
+        }
+        let is_raid = |(_, event): &(u64, ViewerEvent)| matches!(event, ViewerEvent::Raid { .. });
+        while harness.elapsed_ms < 60_000 && !harness.events.iter().any(is_raid) {
+            let notice = notice.clone().filter(|_| harness.elapsed_ms >= notice_ms);
+            harness.relays[0].notices = Vec::from_iter(notice);
+            harness.run_for(10);
+        }
+        // An application switches before it reads the parts that follow the report.
+        let raid_index = harness.events.iter().position(is_raid);
+        harness.events.truncate(raid_index.unwrap_or(usize::MAX));
+        let plays = harness.list_plays();
+        let get_second = |(_, play): &(u64, &Play)| play.part.header.position.sequence - BASE;
+        assert!(!plays.is_empty() || !harness.list_gaps().is_empty());
+        Some((get_second(plays.first()?), get_second(plays.last()?)))
+    };
+    sessions.into_iter().filter_map(play_session).collect()
+}
+
+#[test]
+fn late_raid_leaves_its_channel_where_a_live_viewer_did() {
+    let seconds = follow_return_raid(Playback::Lossless, 0);
+    assert_eq!(seconds, [(23, 27), (25, 36), (34, 59)]);
+    let seconds = follow_return_raid(Playback::Streamed, 0);
+    assert_eq!(seconds, [(25, 36), (34, 59)]);
+}
+
+#[test]
+fn late_return_raid_continues_from_the_last_played_keyframe() {
+    let seconds = follow_return_raid(Playback::Lossless, 48_000);
+    assert!(seconds[0].1 >= 47, "{seconds:?}");
+    assert_eq!(seconds[2], (seconds[0].1, 59));
 }

@@ -63,6 +63,8 @@ pub(super) struct Timeline {
     pub renditions: Box<Renditions>,
     /// The session goes back to the keyframe before its first position.
     pub starts_at_keyframe: bool,
+    /// No later sequence is due.
+    pub release_limit: Option<u64>,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
     margin_ms: u16,
     /// The session's state is `Live`.
@@ -142,6 +144,7 @@ impl Timeline {
                 start != StartAt::Live,
             )),
             starts_at_keyframe: playback == Playback::Lossless && start == StartAt::Live,
+            release_limit: None,
             margin_ms: 0,
             is_live: false,
         }
@@ -361,7 +364,8 @@ impl Timeline {
         }
     }
 
-    fn declare_gap(&mut self, events: &mut EventQueue) {
+    /// Declares the skips so far, without waiting for the next released part.
+    pub fn declare_gap(&mut self, events: &mut EventQueue) {
         if let Some((first, next)) = self.uncovered.zip(self.next)
             && first < next
         {
@@ -699,8 +703,16 @@ impl Timeline {
                 .is_some_and(|link| header.previous != Some(link) && !self.is_unlinked_show(header))
     }
 
-    /// Returns whether the player has room for `header`. Only a paced rewind ever waits.
+    /// Returns `release_limit` once a part has been released.
+    pub fn get_release_limit(&self) -> Option<u64> {
+        self.last.as_ref().and(self.release_limit)
+    }
+
+    /// Returns whether the player has room for `header`. Only a paced rewind or a delayed raid ever waits.
     pub fn is_due(&self, now: Instant, header: &PartHeader) -> bool {
+        if (self.get_release_limit()).is_some_and(|limit| header.position.sequence > limit) {
+            return false;
+        }
         let Some(last) = self.last.as_ref().filter(|_| self.is_rewinding) else {
             return true;
         };

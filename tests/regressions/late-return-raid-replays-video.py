@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
-"""A raids B, and B raids A. A viewer that was stopped meanwhile plays the same frames of A twice. --control does not stop the viewers."""
+"""A raids B, and B raids A. A viewer that was stopped meanwhile must play no frame of A twice. --control does not stop the viewers."""
 import collections
 import signal
 import subprocess
+import sys
 import time
+from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "known_issues"))
 from client_harness import IS_CONTROL, require, run_script, start_cluster
 from media_harness import RtmpEncoder, encode_tags, list_frame_ranges, list_frames, mark_frames
 
