@@ -123,3 +123,23 @@ fn join_starts_at_a_keyframe_that_is_twenty_seconds_old() {
         );
     }
 }
+
+#[test]
+fn viewer_that_joins_long_after_the_last_keyframe_ends_with_the_broadcast() {
+    for playback in [Playback::Streamed, Playback::Paced] {
+        for (join_ms, has_ended) in [(50_000, true), (61_000, false)] {
+            let mut harness = Harness::new(5, |config| config.playback = playback);
+            harness.set_drafts((10..=60).map(|second| {
+                let mut draft = gust_log::PartDraft {
+                    capture_time_ms: (BASE + second) * 1000,
+                    ..Default::default()
+                };
+                (draft.flags.is_last, draft.flags.is_end) = (true, second == 60);
+                draft
+            }));
+            harness.elapsed_ms = join_ms;
+            harness.watch_for(12_000);
+            assert_eq!(harness.has_state(ViewerState::Ended), has_ended);
+        }
+    }
+}

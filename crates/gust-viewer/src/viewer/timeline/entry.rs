@@ -188,6 +188,19 @@ impl Timeline {
             })
     }
 
+    /// Passes an end marker that is signed while the session waits for a keyframe, since none can follow.
+    pub(super) fn end_without_entry(&mut self, now: Now) {
+        if let Some(head) = self.window.head().filter(|head| head.header.flags.is_end)
+            && self.playback != Playback::Lossless
+            && !self.is_rewinding
+            && self.uncovered.is_none()
+            && head.position >= self.get_first_eligible(now)
+            && self.is_awaiting_old_keyframe(now)
+        {
+            self.advance_past(head.header.clone());
+        }
+    }
+
     /// Returns whether relays still hold `position` for a live join.
     pub fn is_after_newest_keyframe(&self, now: Now, position: Position) -> bool {
         let edge = self.iter_eligible(now).last();

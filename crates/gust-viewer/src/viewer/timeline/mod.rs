@@ -152,6 +152,7 @@ impl Timeline {
 
     /// Releases every part of the window that is due.
     pub fn release_parts(&mut self, now: Now, events: &mut EventQueue) {
+        self.end_without_entry(now);
         while let Some(position) = self.choose_position(now)
             && let Some(slot) = self.window.get_slot(position)
             && !self.is_link_broken(&slot.header)
