@@ -42,7 +42,12 @@ impl Publisher {
         let first_sequence = (self.head.as_ref().filter(|_| is_in_broadcast))
             .map_or(u64::MAX, |head| head.broadcast.first_sequence);
         let ranges = self.spool.list_backlog(now, first_sequence, &self.homes);
-        if ranges.is_empty() {
+        // After the end no header outdates the last notice, so an empty one must.
+        let is_final = ranges.is_empty()
+            && matches!(self.phase, Phase::Saving { .. })
+            && self.homes.iter_responsive(now).next().is_some()
+            && (self.backlog.notice.as_ref()).is_some_and(|notice| !notice.ranges.is_empty());
+        if ranges.is_empty() && !is_final {
             return;
         }
         let domain_count = self.discovery.directory.domain_count();
@@ -58,7 +63,9 @@ impl Publisher {
         let previous_seconds = notice.as_ref().map_or(0, |notice| notice.unix_seconds);
         let unix_seconds = clock.to_sequence(now);
         notice.take_if(|_| {
-            is_broadcast_start || unix_seconds >= previous_seconds + NOTICE_INTERVAL_SECONDS
+            is_broadcast_start
+                || is_final
+                || unix_seconds >= previous_seconds + NOTICE_INTERVAL_SECONDS
         });
         let notice = notice.get_or_insert_with(|| {
             recipients.clear();

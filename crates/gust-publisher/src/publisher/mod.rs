@@ -310,6 +310,7 @@ impl Publisher {
         self.send_parts(now.instant);
         self.sign_parts(now.instant)?;
         if let Some(result) = self.compute_final_result(now.instant) {
+            self.announce_backlog(now.instant, false);
             self.stop_publishing(now.instant, result);
         }
         Ok(())

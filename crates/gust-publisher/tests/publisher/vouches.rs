@@ -133,6 +133,20 @@ fn backlog_is_announced_before_a_new_broadcast_and_only_until_it_is_uploaded() {
 }
 
 #[test]
+fn last_backlog_notice_before_the_exit_is_empty() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(5);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(20);
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.restart_publisher();
+    encoder.stream_for(2);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    let notices = list_backlog_notices(&encoder.network.sent_messages);
+    assert!(!notices[0].is_empty() && notices[notices.len() - 1].is_empty());
+}
+
+#[test]
 fn backlog_that_every_relay_refuses_is_not_announced() {
     let mut encoder = Encoder::start();
     encoder.network.set_behaviour(0..20, Behaviour::DiskFull);

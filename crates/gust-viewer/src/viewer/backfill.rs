@@ -213,12 +213,9 @@ impl Backfill {
             .window
             .head()
             .map_or(0, |head| head.position.sequence);
-        let ended_start = (timeline.window.head())
-            .filter(|head| head.header.flags.is_end)
-            .map(|head| head.header.broadcast.first_sequence);
         timeline
             .publisher_backlog
-            .expire_notices(now.instant, head_sequence, ended_start);
+            .expire_notices(now.instant, head_sequence);
         let Some(missing) = timeline
             .get_first_missing()
             .filter(|_| timeline.is_lossless())

@@ -37,16 +37,16 @@ impl PublisherBacklog {
     }
 
     /// Drops the notices that `head_sequence` or a later notice has outdated. A publisher's silence
-    /// outdates none, since it may be cut off. But it exits without a last notice, so one that names a sequence
-    /// before `ended_start`, the start of an ended broadcast, must be renewed.
-    pub fn expire_notices(&mut self, now: Instant, head_sequence: u64, ended_start: Option<u64>) {
+    /// outdates none, since it may be cut off.
+    pub fn expire_notices(&mut self, now: Instant, head_sequence: u64) {
         let times = self.notices.iter().map(|(notice, _)| notice.unix_seconds);
-        let newest_seconds = times.fold(head_sequence, u64::max);
+        let newest_seconds = times.max().unwrap_or(0);
         self.notices.retain_mut(|(notice, expires_at)| {
-            if notice.unix_seconds + BACKLOG_NOTICE_SECONDS <= newest_seconds + RENEWAL_SECONDS {
+            if notice.unix_seconds + BACKLOG_NOTICE_SECONDS <= head_sequence + RENEWAL_SECONDS {
                 expires_at.get_or_insert(now + Duration::from_secs(RENEWAL_SECONDS));
-            } else if (notice.ranges.iter()).any(|&(first, _)| Some(first) < ended_start) {
-                expires_at.get_or_insert(now + Duration::from_secs(BACKLOG_NOTICE_SECONDS));
+            } else if notice.unix_seconds < newest_seconds {
+                let remaining_seconds = BACKLOG_NOTICE_SECONDS - RENEWAL_SECONDS;
+                expires_at.get_or_insert(now + Duration::from_secs(remaining_seconds));
             }
             expires_at.is_none_or(|expires_at| now < expires_at)
         });

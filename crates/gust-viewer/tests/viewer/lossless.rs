@@ -1228,6 +1228,46 @@ fn recording_that_returns_after_the_end_waits_for_a_past_raid() {
     );
 }
 
+/// Returns a recording at 42 s. Its second broadcast has ended, and notices of the first one's backlog stop.
+fn start_backlog_of_earlier_broadcast() -> Show {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=34, false);
+    append_broadcast(&mut parts, &create_key(1), 35..=40, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    (show.outage_ms, show.upload_delay_ms) = (25_000..35_000, 45_000);
+    show.run_until(42_000);
+    for relay in &mut show.harness.relays {
+        relay.notices.clear();
+    }
+    show
+}
+
+#[test]
+fn backlog_of_an_earlier_broadcast_is_awaited_through_an_outage_after_the_end() {
+    let mut show = start_backlog_of_earlier_broadcast();
+    show.harness.run_for(40_000);
+    show.assert_complete(90_000);
+}
+
+#[test]
+fn empty_notice_ends_the_wait_for_a_lost_segment() {
+    let mut show = start_recording(22..=40);
+    (show.outage_ms, show.upload_delay_ms) = (25_000..30_000, 1_000_000);
+    show.run_until(42_000);
+    let key = create_key(100);
+    let notice = key.sign_record(BacklogNotice {
+        channel: get_channel(),
+        delegation_hash: key.delegation.hash(),
+        delegated_sequence: BASE,
+        unix_seconds: BASE + 42,
+        ranges: Vec::new(),
+    });
+    show.harness.send_from(0, LiveMessage::Backlog(notice));
+    show.harness.run_for(20_000);
+    assert_eq!(show.harness.list_gaps().len(), 1);
+    assert_eq!(show.harness.viewer.state(), ViewerState::Ended);
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_last_notice_of_an_ended_show_delays_the_gap_of_a_lost_segment() {
