@@ -230,7 +230,7 @@ impl Gap {
     pub const END_OF_SEGMENT: u16 = u16::MAX;
 
     /// Creates the gap that covers the non-empty range `positions`.
-    pub(crate) fn from_range(positions: Range<Position>, reason: GapReason) -> Self {
+    pub fn from_range(positions: Range<Position>, reason: GapReason) -> Self {
         let Position { sequence, part } = positions.end;
         let last = match part.checked_sub(1) {
             Some(part) => Position::new(sequence, part),

@@ -1,19 +1,21 @@
 //! Serves verified parts as an HLS stream, for players that cannot verify.
 
+mod cursor;
 mod playlist;
 mod split;
 
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::{Extension, Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use gust_log::{ChannelId, Link, Rendition, RenditionSet};
-use gust_viewer::{Play, PlayedRendition};
+use gust_viewer::{Gap, Play, PlayedRendition};
 use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
+use cursor::PlayerCursor;
 use playlist::{ChannelKey, Playlist};
 use split::split_fragment;
 
@@ -37,6 +39,7 @@ pub struct HlsGateway {
     played_name: Option<String>,
     /// The served renditions that the publisher has omitted since their last media.
     omitted_names: Vec<String>,
+    cursor: PlayerCursor,
     is_rewind: bool,
     is_ended: bool,
 }
@@ -112,15 +115,30 @@ impl HlsGateway {
         self.is_ended && !self.is_replaying() && !self.is_full()
     }
 
+    /// Returns the ranges that a player has skipped because they had left the playlist.
+    pub fn take_gaps(&mut self) -> Vec<Gap> {
+        self.cursor.take_gaps()
+    }
+
+    /// Returns the number of listed segments that the player has yet to request, or 0 without a player.
+    pub fn count_unrequested(&self) -> usize {
+        (self.cursor.get_requested()).map_or(0, |(index, _)| {
+            self.variants.borrow()[index].playlist.count_unrequested()
+        })
+    }
+
     /// Returns the HTTP routes of the playlist and its segments.
     pub fn build_router(&self) -> axum::Router {
         axum::Router::new()
             .route(PLAYLIST_PATH, get(serve_playlist))
             .route(
                 "/{name}",
-                get(async |state, Path(name)| serve_file(state, Path((0, name))).await),
+                get(async |state, cursor, Path(name)| {
+                    serve_file(state, cursor, Path((0, name))).await
+                }),
             )
             .route("/{variant}/{name}", get(serve_file))
+            .layer(Extension(self.cursor.clone()))
             // Pages of any origin may play the stream, which is public.
             .layer(axum::middleware::map_response(
                 async |response: Response| ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response),
@@ -317,6 +335,7 @@ impl HlsGateway {
                     Err(error) => result = Err(error),
                 }
             }
+            self.cursor.observe_variants(variants);
         });
         result
     }
@@ -358,6 +377,7 @@ async fn serve_playlist(State(mut variants): State<Variants>) -> Response {
 
 async fn serve_file(
     State(mut variants): State<Variants>,
+    Extension(cursor): Extension<PlayerCursor>,
     Path((index, name)): Path<(usize, String)>,
 ) -> Response {
     let number: Option<u64> = name.strip_suffix(".m4s").and_then(|text| text.parse().ok());
@@ -372,7 +392,12 @@ async fn serve_file(
         Some(match name.split_once('.')? {
             (_, "m3u8") => build_response(PLAYLIST_TYPE, playlist.to_string()),
             (number, "m4s") => {
-                build_response("video/mp4", playlist.get_segment(number.parse().ok()?)?)
+                let number = number.parse().ok()?;
+                let (position, data) = playlist.get_segment(number)?;
+                if let Some(position) = position {
+                    cursor.record_request(index, number, position);
+                }
+                build_response("video/mp4", data)
             }
             (number, "mp4") => {
                 build_response("video/mp4", playlist.get_init(number.parse().ok()?)?)

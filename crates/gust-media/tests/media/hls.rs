@@ -6,7 +6,7 @@ use gust_log::{
 };
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
 use gust_media::transmux::MediaChunk;
-use gust_viewer::{Play, PlayedRendition};
+use gust_viewer::{Gap, Play, PlayedRendition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -216,9 +216,13 @@ async fn discarded_segments_are_no_longer_served() {
     }
 }
 
-/// Signs each part of a clip as one segment, with the key `serial`.
 fn create_plays(serial: u64) -> Vec<Play> {
-    let parts = split_into_parts(&transmux_tags(read_tags(&encode_clip(""))));
+    sign_clip(serial, &encode_clip(""))
+}
+
+/// Signs each part of `clip` as one segment, with the key `serial`.
+fn sign_clip(serial: u64, clip: &bytes::Bytes) -> Vec<Play> {
+    let parts = split_into_parts(&transmux_tags(read_tags(clip)));
     let drafts = parts.iter().map(|part| PartDraft {
         payload: Payload::new(part.payload.clone()),
         init: parts[0].init.clone().map(Payload::new),
@@ -382,4 +386,36 @@ async fn known_issue_live_playlist_omits_a_new_keys_video_until_its_keyframe() {
     gateway.end_stream();
     let playlist = fetch_response(address, PLAYLIST_PATH).await;
     assert!(playlist.contains(".m4s"), "known issue");
+}
+
+#[tokio::test]
+async fn a_live_playlist_reports_the_unlisted_segments_that_its_player_skips() {
+    let plays = sign_clip(1, &encode_clip("-t 18"));
+    let keyframes = plays
+        .iter()
+        .filter(|play| play.part.header.flags.is_keyframe);
+    let starts = Vec::from_iter(keyframes.map(|play| play.part.header.position.sequence));
+    for (numbers, expected) in [([1, 2], vec![]), ([7, 8], vec![(1, 7)])] {
+        let (mut gateway, address) = start_gateway().await;
+        for play in &plays {
+            gateway.push_play(play).unwrap();
+            if play.part.header.position.sequence == starts[2] {
+                fetch_segment(address, 0).await.unwrap();
+            }
+        }
+        for number in numbers {
+            fetch_segment(address, number).await.unwrap();
+        }
+        let gaps = gateway.take_gaps().into_iter();
+        // A segment starts with the part that completes its keyframe.
+        let find_number = |sequence| starts.partition_point(|&start| start <= sequence) - 1;
+        let get_range = |gap: Gap| {
+            (
+                find_number(gap.first.sequence),
+                find_number(gap.last.sequence + 1),
+            )
+        };
+        let ranges = Vec::from_iter(gaps.map(get_range));
+        assert_eq!(ranges, expected);
+    }
 }

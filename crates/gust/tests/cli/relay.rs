@@ -278,3 +278,22 @@ fn a_reload_keeps_the_report_of_a_failed_disk() {
     wait_for_log(&cluster, 0, "reloaded the configuration");
     assert!(is_reported());
 }
+
+#[test]
+fn viewer_waits_among_blocking_relays_until_the_carriers_return() {
+    let mut cluster = Cluster::start(9, 9);
+    let block = format!("block = [{:?}]", cluster.channel);
+    for index in 0..6 {
+        reload_config(&cluster, index, "block = []", &block);
+    }
+    (6..9).for_each(|index| cluster.kill_relay(index));
+    let viewer = cluster.spawn_viewer("viewer", &[]);
+    wait_until("the warning", TIMEOUT, || {
+        viewer.read_stderr().contains("do not admit")
+    });
+    (6..9).for_each(|index| cluster.restart_relay(index));
+    (6..9).for_each(|index| cluster.wait_until_ready(index));
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    publisher.feed_stdin(&[1; 1_000_000], 10_000);
+    viewer.wait_for_state("live", TIMEOUT);
+}

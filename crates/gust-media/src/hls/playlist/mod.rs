@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use gust_log::{ChannelId, Link};
+use gust_log::{ChannelId, Link, Position};
 
 use crate::Fragment;
 
@@ -120,14 +120,22 @@ impl Playlist {
         )
     }
 
-    pub fn get_segment(&self, number: u64) -> Option<Bytes> {
-        let (_, data) = self
+    /// Returns the start of the first segment after `number`, if that is retained but no longer listed.
+    pub fn find_unlisted_position(&self, number: u64) -> Option<Position> {
+        let numbers = number + 1..self.first_listed_number;
+        let (info, _) = (self.segments.iter()).find(|(info, _)| numbers.contains(&info.number))?;
+        Some(info.links.first()?.position)
+    }
+
+    /// Returns the position of the first part of segment `number`, and its bytes.
+    pub fn get_segment(&self, number: u64) -> Option<(Option<Position>, Bytes)> {
+        let (info, data) = self
             .segments
             .iter()
             .find(|(info, _)| info.number == number)?;
         self.next_requested_number
             .fetch_max(number + 1, Ordering::Relaxed);
-        Some(data.clone())
+        Some((info.links.first().map(|link| link.position), data.clone()))
     }
 
     /// Returns whether more media could remove a segment that no player has reached from the playlist.

@@ -9,6 +9,7 @@ use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
 use gust_net::client::Watcher;
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
 
+use super::report::Reporter;
 use crate::listener::spawn_http_server;
 use crate::shutdown::ShutdownSignal;
 
@@ -150,12 +151,27 @@ impl HlsOutput {
         }))
     }
 
-    /// Keeps serving while players fetch the last segments.
+    /// Reports the video that a player has missed.
+    pub fn report_gaps(&mut self, reporter: &mut Reporter) {
+        for gap in self.gateway.take_gaps() {
+            reporter.report_gap(&gap, true);
+        }
+    }
+
+    /// Keeps serving while players fetch the last segments, and for as long as one that is behind advances.
     pub async fn drain_players(&mut self, shutdown: &mut ShutdownSignal) {
-        let mut drained = pin!(tokio::time::timeout(DRAIN_DURATION, shutdown.recv()));
+        let mut drained = pin!(tokio::time::sleep(DRAIN_DURATION));
+        let mut previous_count = self.gateway.count_unrequested();
         loop {
             tokio::select! {
-                _ = &mut drained => return,
+                () = &mut drained => {
+                    let count = self.gateway.count_unrequested();
+                    if count == 0 || count >= std::mem::replace(&mut previous_count, count) {
+                        return;
+                    }
+                    drained.set(tokio::time::sleep(DRAIN_DURATION));
+                }
+                () = shutdown.recv() => return,
                 () = self.apply_previous_record() => {}
             }
         }

@@ -103,6 +103,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     let mut raid = None;
     loop {
         if let Some(hls) = &mut hls {
+            hls.report_gaps(&mut reporter);
             raid = hls.poll_raid(&config)?;
         }
         if let Some((target, start)) = raid.take() {
@@ -112,6 +113,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         }
         if let Some(hls) = hls.as_mut().filter(|hls| hls.is_finished()) {
             hls.drain_players(&mut shutdown).await;
+            hls.report_gaps(&mut reporter);
             break output.check_file()?;
         }
         let is_hls_full = hls.as_ref().is_some_and(HlsOutput::is_full);

@@ -12,8 +12,8 @@ use serde_json::json;
 use crate::events::EventWriter;
 use crate::silent_relays::append_silent_relays;
 
-/// It is an error if `--only-relay` refuses the connection within this time of the start. Later it is an
-/// outage, and so are silence and the refusal of a whole network, which may be restarting.
+/// It is an error if `--only-relay` refuses the connection or the channel within this time of the start. Later
+/// it is an outage, and so are silence and the refusal of a whole network, which may be restarting.
 const STARTUP_DURATION: Duration = Duration::from_secs(6);
 
 pub struct Reporter {
@@ -47,7 +47,7 @@ impl Reporter {
     pub fn report_event(&mut self, event: &ViewerEvent, watcher: &Watcher) -> anyhow::Result<()> {
         match event {
             ViewerEvent::Play(play) => self.report_play(play, watcher.state()),
-            ViewerEvent::Gap(gap) => self.report_gap(gap),
+            ViewerEvent::Gap(gap) => self.report_gap(gap, false),
             ViewerEvent::Flush => self.events.write_event("flush", json!({})),
             ViewerEvent::State(state) => {
                 self.log_message(describe_state(*state));
@@ -121,7 +121,8 @@ impl Reporter {
         self.events.write_event("play", fields)
     }
 
-    fn report_gap(
+    /// Reports a gap of every output, or one that `is_hls_only`.
+    pub fn report_gap(
         &mut self,
         &Gap {
             first,
@@ -129,10 +130,16 @@ impl Reporter {
             reason,
             superseded_from,
         }: &Gap,
+        is_hls_only: bool,
     ) {
         let reason = reason.as_str();
+        let scope = if is_hls_only {
+            ", only for the HLS player"
+        } else {
+            ""
+        };
         self.log_message(&format!(
-            "gap in sequences {} to {}: {reason}",
+            "gap in sequences {} to {}: {reason}{scope}",
             first.sequence, last.sequence
         ));
         let mut fields = json!({
@@ -140,6 +147,9 @@ impl Reporter {
             "last_sequence": last.sequence,
             "reason": reason,
         });
+        if is_hls_only {
+            fields["output"] = "hls".into();
+        }
         if first.part > 0 {
             fields["first_part"] = first.part.into();
         }
@@ -174,11 +184,13 @@ impl Reporter {
             self.played_bytes.is_none() && self.started_at.elapsed() < STARTUP_DURATION;
         let is_final = match warning {
             ViewerWarning::Unreachable => {
-                self.is_pinned && watcher.last_failure().is_some() && !watcher.has_silent_relay()
+                watcher.last_failure().is_some() && !watcher.has_silent_relay()
             }
             warning => warning == ViewerWarning::NotAdmitted,
         };
-        if is_startup && is_final || warning == ViewerWarning::UnconfirmedEnd && !self.serves_hls {
+        if self.is_pinned && is_startup && is_final
+            || warning == ViewerWarning::UnconfirmedEnd && !self.serves_hls
+        {
             anyhow::bail!(message);
         }
         self.status_line.suspend(|| tracing::warn!("{message}"));

@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""`gust watch --hls --output FILE` fetches what an outage missed, and removes it from the playlist before a player can request it.
+"""`gust watch --hls --output FILE` fetches what an outage missed. What leaves the playlist before the player requests it must be a gap.
 
 Trigger: the viewer is stopped for 25 s. --control omits that.
 """
 import signal
+import sys
 import time
+from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "known_issues"))
 from client_harness import IS_CONTROL, require, run_script, start_cluster
 from media_harness import HlsPlayer, RtmpEncoder, encode_tags, list_frame_ranges, mark_frames
 

@@ -1,0 +1,64 @@
+//! Detects the segments that leave a live playlist before its player requests them.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use gust_log::Position;
+use gust_viewer::{Gap, GapReason};
+
+use super::Variant;
+
+/// Follows the segment requests of the most advanced player. Clones share their state.
+#[derive(Clone, Debug, Default)]
+pub(super) struct PlayerCursor(Arc<Mutex<CursorState>>);
+
+#[derive(Debug, Default)]
+struct CursorState {
+    /// The variant index and the number of the latest requested segment.
+    requested: Option<(usize, u64)>,
+    /// The start of the next segment, once that has left the playlist.
+    unlisted_position: Option<Position>,
+    gaps: Vec<Gap>,
+}
+
+impl PlayerCursor {
+    /// Records a request for segment `number` of the variant at `index`, which starts at `position`.
+    pub fn record_request(&self, index: usize, number: u64, position: Position) {
+        let mut state = self.lock_state();
+        let previous = state.requested.filter(|requested| requested.0 == index);
+        if previous >= Some((index, number)) {
+            return;
+        }
+        state.requested = Some((index, number));
+        // Variants number their segments independently, and positions can go back at a raid.
+        if let Some(first) = state.unlisted_position.take()
+            && previous.map_or(first < position, |(_, previous)| previous + 1 < number)
+        {
+            let end = match first < position {
+                true => position,
+                false => Position::new(first.sequence + 1, 0),
+            };
+            (state.gaps).push(Gap::from_range(first..end, GapReason::Late));
+        }
+    }
+
+    /// Records whether the player's next segment is still listed. Call it after adding a part to `variants`.
+    pub fn observe_variants(&self, variants: &[Variant]) {
+        let mut state = self.lock_state();
+        if let (Some((index, number)), None) = (state.requested, state.unlisted_position) {
+            state.unlisted_position = variants[index].playlist.find_unlisted_position(number);
+        }
+    }
+
+    /// Returns the variant index and the number of the latest requested segment.
+    pub fn get_requested(&self) -> Option<(usize, u64)> {
+        self.lock_state().requested
+    }
+
+    pub fn take_gaps(&self) -> Vec<Gap> {
+        std::mem::take(&mut self.lock_state().gaps)
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, CursorState> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
