@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::{self, SystemTime};
 
 use gust_wire::{Instant, Now};
+use rustix::time::{ClockId, clock_gettime};
 
 /// A monotonic clock and a wall clock. Tests replace it to skew or step the wall clock.
 pub trait Clock: Send + Sync {
@@ -28,6 +29,28 @@ impl Clock for SystemClock {
             unix_ms: unix_time.as_millis() as u64,
         }
     }
+}
+
+/// Like [`SystemClock`], but its instants count a suspend of the machine.
+pub(crate) struct BootClock;
+
+#[cfg(target_os = "linux")]
+const BOOT_CLOCK_ID: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const BOOT_CLOCK_ID: ClockId = ClockId::Monotonic;
+
+impl Clock for BootClock {
+    fn now(&self) -> Now {
+        Now {
+            instant: read_boot_clock(),
+            ..SystemClock.now()
+        }
+    }
+}
+
+/// Reads a monotonic clock that counts a suspend of the machine.
+pub fn read_boot_clock() -> Instant {
+    INITIAL_INSTANT + time::Duration::try_from(clock_gettime(BOOT_CLOCK_ID)).unwrap_or_default()
 }
 
 pub(crate) fn read_monotonic_clock() -> Instant {

@@ -19,7 +19,7 @@ mod transport;
 #[doc = include_str!("../../../docs/client-library.md")]
 struct ClientLibraryManual;
 
-pub use clock::{Clock, SystemClock};
+pub use clock::{Clock, SystemClock, read_boot_clock};
 pub use driver::{ConnectionFailure, Driver, DriverOptions};
 pub use http::serve_http;
 pub use transport::socket::{ByteStream, Dialer, connect_stream};

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use gust_wire::Network;
 
 use super::peers::SeedRefresh;
 use super::{DeliveryError, PeerCache, query_records};
+use crate::clock::BootClock;
 use crate::random::{generate_seed, generate_short_seed};
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
@@ -73,7 +75,11 @@ pub enum StatusError {
 impl Watcher {
     /// Creates an idle watcher. Fails only if the system's random source does.
     pub fn new(config: ViewerConfig) -> io::Result<Self> {
-        Self::with_options(config, DriverOptions::default())
+        let options = DriverOptions {
+            clock: Arc::new(BootClock),
+            ..DriverOptions::default()
+        };
+        Self::with_options(config, options)
     }
 
     /// Like [`Watcher::new`], with another clock or dialer.

@@ -54,6 +54,8 @@ pub(super) struct Backfill {
     is_restarting: bool,
     /// A relay that has caught up with the network has sent the channel's records.
     has_records: bool,
+    /// The position from which a search since the viewer's last outage found nothing saved.
+    tail_position: Option<Position>,
     /// The cause of the latest [`ViewerWarning::UnconfirmedEnd`].
     silent_holders: Vec<Advertisement>,
 }
@@ -102,6 +104,7 @@ impl Backfill {
             revoked_range: RevokedRange::default(),
             is_restarting: false,
             has_records: false,
+            tail_position: None,
             silent_holders: Vec::new(),
         }
     }
@@ -117,6 +120,14 @@ impl Backfill {
     /// Returns whether the archive may yet supply parts.
     pub fn may_supply_parts(&self) -> bool {
         self.is_running() || self.is_restarting
+    }
+
+    /// Returns whether the session has played all that the archive holds.
+    pub fn has_reached_tail(&self, timeline: &Timeline) -> bool {
+        match timeline.has_reached_end() {
+            true => !(timeline.is_rewinding() && self.may_supply_parts()),
+            false => self.tail_position.is_some() && self.tail_position == timeline.next_position(),
+        }
     }
 
     /// Discards what the fetch has read ahead. The next maintenance starts a new one.
@@ -208,6 +219,7 @@ impl Backfill {
         // The publisher's notices could not arrive. A fetch may reconnect before the links that bring them.
         if self.timer.is_interrupted() {
             self.vouch_deadline = now.instant + VOUCH_TIMEOUT;
+            self.tail_position = None;
         }
         let head_sequence = timeline
             .window
@@ -456,6 +468,8 @@ impl Backfill {
                 }
                 if is_tail {
                     timeline.declare_disputed_gap(events);
+                    self.tail_position =
+                        (timeline.get_first_missing()).filter(|_| is_conclusive && is_rest_absent);
                 }
                 fetch.needs_retry = (timeline.get_first_missing())
                     .is_none_or(|missing| missing.sequence <= hole.last_sequence);

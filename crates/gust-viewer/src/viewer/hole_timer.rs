@@ -21,7 +21,7 @@ const TAIL_TIMEOUT: Duration = Duration::from_millis(3300);
 pub(super) const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(60);
 /// How long relays that neither supply nor deny a segment can hold up later video that is available.
 /// Malicious ones could otherwise do so without limit.
-const MAX_INCONCLUSIVE_DURATION: Duration = Duration::from_secs(300);
+pub(super) const MAX_INCONCLUSIVE_DURATION: Duration = Duration::from_secs(300);
 /// After a signed end that no known video follows, such relays are reported at this interval.
 const END_WARNING_INTERVAL: Duration = Duration::from_secs(40);
 

@@ -4,18 +4,20 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use gust_log::{ChannelControl, ChannelId, Delegated, RaidNotice, Rejection};
+use gust_log::{ChannelControl, ChannelId, Delegated, Position, RaidNotice, Rejection};
 use gust_wire::{
     ConnectionId, ControlMessage, Instant, LiveMessage, Message, Now, Start, Subscription,
     SubscriptionMode,
 };
 
+use super::backfill::Backfill;
 use super::events::EventQueue;
+use super::hole_timer::MAX_INCONCLUSIVE_DURATION;
 use super::link::Link;
 use super::pool::Pool;
 use super::records::compute_records_timeout;
 use super::timeline::{MIN_CLOCK_OFFSET_MS, Timeline};
-use crate::{Playback, ViewerEvent};
+use crate::{GapReason, Playback, ViewerEvent};
 
 /// A raid notice may be this many sequences ahead of the publisher's clock.
 const MAX_RAID_DISTANCE: u64 = 10;
@@ -137,6 +139,18 @@ impl Raid {
                 == 0
     }
 
+    /// Returns whether the archive may hold video up to the notice. No relay announces that of an expired key.
+    fn is_awaiting_archive(&self, now: Instant, timeline: &Timeline, backfill: &Backfill) -> bool {
+        let is_behind = (timeline.next_position())
+            .map_or(timeline.playback() == Playback::Lossless, |next| {
+                timeline.is_lossless() && next.sequence <= self.notice.sequence
+            });
+        self.is_delayed
+            && is_behind
+            && !backfill.has_reached_tail(timeline)
+            && now - self.received_at.max(timeline.released_at()) < MAX_INCONCLUSIVE_DURATION
+    }
+
     /// Ends the subscriptions, and returns the records that they brought.
     fn finish(self, pool: &mut Pool) -> ChannelControl {
         for &(connection, _) in &self.subscriptions {
@@ -238,7 +252,9 @@ impl Raids {
         // The head may be stale: after a pause of the viewer, the notice is read before newer headers.
         let time_ms = timeline.estimate_head_time_ms(now);
         let (start, sequence) = (timeline.get_session_start(now, time_ms), time_ms / 1000);
-        if notice.sequence > sequence + MAX_RAID_DISTANCE {
+        // That estimate lacks a suspend until the next proof.
+        let step_ms = (now.unix_ms).saturating_sub(timeline.clock.get_unix_ms(now.instant));
+        if notice.sequence > sequence + step_ms / 1000 + MAX_RAID_DISTANCE {
             return Err(Rejection::Replayed);
         }
         let start_sequence = self.followed_sequence.unwrap_or(start.sequence);
@@ -269,13 +285,16 @@ impl Raids {
         &mut self,
         now: Now,
         timeline: &mut Timeline,
+        backfill: &Backfill,
         control: &ChannelControl,
         events: &mut EventQueue,
     ) {
         let Some(raid) = &mut self.current else {
             return;
         };
-        if has_output_left(now, raid.notice.sequence, timeline, events) {
+        if has_output_left(now, raid.notice.sequence, timeline, events)
+            || raid.is_awaiting_archive(now.instant, timeline, backfill)
+        {
             return;
         }
         let is_ending = timeline.has_reached_end()
@@ -295,6 +314,11 @@ impl Raids {
             && !control.is_revoked(raid.notice.serial())
         {
             if timeline.get_release_limit().is_some() {
+                let reason = match timeline.is_lossless() {
+                    true => GapReason::Unavailable,
+                    false => GapReason::Late,
+                };
+                timeline.skip_to(Position::new(raid.notice.sequence, 0), reason);
                 timeline.declare_gap(events);
             }
             raid.reported_at = Some(now.instant);

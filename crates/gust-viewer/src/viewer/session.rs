@@ -301,6 +301,7 @@ impl Session {
             self.raids.report_raid(
                 context.now,
                 &mut self.timeline,
+                &self.backfill,
                 self.authenticator.control(),
                 context.events,
             );

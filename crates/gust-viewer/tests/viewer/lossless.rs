@@ -1228,6 +1228,58 @@ fn recording_that_returns_after_the_end_waits_for_a_past_raid() {
     );
 }
 
+/// Stops a viewer at `suspended_ms`, until the key of a show that raids in its last second has expired. The
+/// relays hold `stored_count` parts, and send each after 3 s. Returns the events up to the raid.
+fn return_to_expired_raid(playback: Playback, suspended_ms: u64, stored_count: usize) -> Harness {
+    let key = create_session_key(&get_identity(), 1, BASE..=BASE + 50);
+    let mut parts = create_broadcast(&key, 25..=35);
+    parts.truncate(stored_count);
+    let mut show = Show::start(parts, playback, StartAt::Live);
+    show.run_until(suspended_ms);
+    show.suspend_until(200_000);
+    show.run_until(200_100);
+    let target = gust_log::fixtures::derive_key("identity", 1)
+        .public_key()
+        .into();
+    for relay in &mut show.harness.relays {
+        relay.notices = vec![create_notice(BASE + 35, target)];
+        relay.filter = Some(Box::new(|message| {
+            let is_data = matches!(message, Message::Archive(ArchiveMessage::Data { .. }));
+            vec![(3000 * u64::from(is_data), message)]
+        }));
+    }
+    show.harness.run_for(40_000);
+    let mut events = show.harness.events.iter();
+    let raid_index = events.position(|(_, event)| *event == ViewerEvent::Raid { target });
+    show.harness.events.truncate(raid_index.unwrap());
+    show.harness
+}
+
+#[test]
+fn raid_of_an_expired_show_follows_its_saved_video_and_a_gap_for_the_rest() {
+    for suspended_ms in [23_000, 28_000] {
+        for (stored_count, gap_count) in [(55, 0), (52, 0), (50, 0), (40, 1)] {
+            let harness = return_to_expired_raid(Playback::Lossless, suspended_ms, stored_count);
+            assert_eq!(
+                (harness.list_plays().len(), harness.list_gaps().len()),
+                (stored_count, gap_count),
+                "{}",
+                harness.describe_events()
+            );
+        }
+    }
+}
+
+#[test]
+fn pipe_gets_a_gap_up_to_a_raid_that_no_video_follows() {
+    let harness = return_to_expired_raid(Playback::Streamed, 28_000, 50);
+    let gap = harness.list_gaps()[0];
+    assert_eq!(
+        (gap.last.sequence, gap.reason),
+        (BASE + 34, GapReason::Late)
+    );
+}
+
 /// Returns a recording at 42 s. Its second broadcast has ended, and notices of the first one's backlog stop.
 fn start_backlog_of_earlier_broadcast() -> Show {
     let mut parts = Vec::new();

@@ -416,3 +416,14 @@ fn late_return_raid_continues_from_the_last_played_keyframe() {
     assert!(seconds[0].1 >= 47, "{seconds:?}");
     assert_eq!(seconds[2], (seconds[0].1, 59));
 }
+
+#[test]
+fn player_is_told_of_a_raid_in_a_suspend_that_its_monotonic_clock_missed() {
+    let (_, target) = start_with_target();
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
+    harness.elapsed_ms += 30_000;
+    harness.suspended_ms = 30_000;
+    harness.send_from(0, create_notice(BASE + 43, target));
+    harness.run_for(2500);
+    assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+}

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use gust_net::{Clock, SystemClock};
 use gust_wire::Instant;
-use rustix::time::{ClockId, clock_gettime};
 
 pub use self::byte_stream::ByteStreamClock;
 
@@ -27,15 +26,9 @@ const DELAY_WINDOW: Duration = Duration::from_millis(1500);
 /// A minimum delay that changes by less over three windows is steady.
 const MAX_DELAY_CHANGE: Duration = Duration::from_millis(40);
 
-/// A clock that counts a suspend, during which a source on another machine goes on.
-#[cfg(target_os = "linux")]
-const INPUT_CLOCK: ClockId = ClockId::Boottime;
-#[cfg(not(target_os = "linux"))]
-const INPUT_CLOCK: ClockId = ClockId::Monotonic;
-
-/// Reads the clock on which input is dated.
+/// Reads the clock on which input is dated. A source on another machine goes on during a suspend.
 pub fn read_input_clock() -> Instant {
-    Instant::default() + Duration::try_from(clock_gettime(INPUT_CLOCK)).unwrap_or_default()
+    gust_net::read_boot_clock()
 }
 
 /// Converts an `instant` of [`read_input_clock`] to the publisher's clock.
