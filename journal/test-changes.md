@@ -424,3 +424,12 @@ last slice, in four streams instead of one. The expected failure became a compar
 | Publisher: `known_issue_carriers_beyond_rank_64_…` became `a_start_uses_rank_64_…` | It demanded the use of ranks that no fetch knows. The new test requires rank 64 to work, and the true reason beyond it |
 `a_revocation_covers_a_live_key_that_is_newer_than_the_revokers_clock`, `a_key_from_a_fast_clock_is_revoked_although_most_bootstrap_relays_are_down` and
 `key_commands_on_a_wrong_clock_use_the_time_of_the_network` write a second state file in their set-up, because an offline delegation now refuses a serial far ahead of the clock. The key's serial and every check are the same.
+
+
+## Storage checks restored after that review
+
+| Change | Why |
+|---|---|
+| P4 rejects a save without three domains of the searched ranks, and follows those ranks as relays join | Stricter. A relay still counts for 40 s after it leaves them: 10 s for the roster to spread, and 30 s until a publisher reads it |
+| The rewind in `wide_storage` before the revocation checks its exit and error again | Stricter. It keeps running beside the next one, since waiting 40 s first would let repair restore the plain copies |
+| The expected failure of a show behind formerly blocking relays is a normal test | Fixed. Its relays now state a recent start, as real ones do. A second test uses the real relay code |

@@ -158,7 +158,7 @@ fn build_setup() -> Setup {
         channels: vec![
             ChannelInfo {
                 site: 0,
-                searched_relays: (0..20).collect(),
+                searched_relays: (0..20).map(|relay| (relay, Time::MIN..Time::MAX)).collect(),
                 witnesses: Vec::new(),
                 mbit_s: 2.0
             };

@@ -1,5 +1,7 @@
 //! What the checker must know about a run besides its history.
 
+use std::ops::Range;
+
 use crate::{ChannelRank, Criteria, Goals, RelayIndex, SiteIndex, Time};
 
 /// The fixed facts of a run.
@@ -65,8 +67,8 @@ pub struct ChannelInfo {
     pub mbit_s: f64,
     /// The relays through which its forks must meet. Only needed for a leak or an equivocation.
     pub witnesses: Vec<RelayIndex>,
-    /// The relays that a fetch asks, which are the only ones that can save its segments.
-    pub searched_relays: Vec<RelayIndex>,
+    /// The relays that a fetch asks, and when. Only they can save its segments.
+    pub searched_relays: Vec<(RelayIndex, Range<Time>)>,
 }
 
 impl Setup {

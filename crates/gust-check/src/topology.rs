@@ -265,10 +265,17 @@ impl Topology {
     /// Returns when the streamer of `channel` is connected to honest, searched relays with disk space in three domains.
     pub fn compute_save_quorum(&self, setup: &Setup, channel: &crate::ChannelInfo) -> IntervalSet {
         let mut domains = BTreeMap::<&str, IntervalSet>::new();
-        let relays = self.iter_honest_relays();
-        for (index, relay) in relays.filter(|(index, _)| channel.searched_relays.contains(index)) {
+        for (index, period) in channel.searched_relays.iter().cloned() {
+            let Some(relay) = self
+                .relays
+                .get(index as usize)
+                .filter(|relay| relay.is_honest)
+            else {
+                continue;
+            };
             let usable = self
                 .compute_reachability(channel.site, index)
+                .clip(period)
                 .subtract(&relay.disk_full);
             domains
                 .entry(&setup.relays[index as usize].domain)

@@ -1,5 +1,7 @@
 //! Checks a finished run and writes its report files.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Context;
@@ -36,11 +38,11 @@ pub fn check_run(
         site: channel.site,
         mbit_s: channel.mbit_s,
         witnesses: if channel.is_contested {
-            list_first_ranks(plan, &rank_keys, channel.rank, HOME_COUNT)
+            list_witnesses(plan, &rank_keys, channel.rank)
         } else {
             Vec::new()
         },
-        searched_relays: list_first_ranks(plan, &rank_keys, channel.rank, SEARCHED_RANK_COUNT),
+        searched_relays: list_searched_relays(plan, &rank_keys, channel.rank),
     });
     let setup = Setup {
         name: scenario.name.clone(),
@@ -71,32 +73,47 @@ pub fn check_run(
     gust_check::check_history(&setup, history)
 }
 
-/// Returns the relays that have the first `count` ranks of a channel both at the start and
-/// once every relay has joined.
+/// Returns the relays that are homes of a channel both at the start and once every relay has joined.
+fn list_witnesses(plan: &Plan, rank_keys: &[RankKey], rank: ChannelRank) -> Vec<RelayIndex> {
+    let [mut initial, last] =
+        [0, Time::MAX].map(|time| list_first_ranks(plan, rank_keys, rank, HOME_COUNT, time));
+    initial.retain(|relay| last.contains(relay));
+    initial
+}
+
+/// Returns the relays that have a searched rank of a channel, for each period between changes of the roster.
+fn list_searched_relays(
+    plan: &Plan,
+    rank_keys: &[RankKey],
+    rank: ChannelRank,
+) -> Vec<(RelayIndex, Range<Time>)> {
+    let start_times = plan.relays.iter().map(|relay| relay.start_time);
+    let end_times = BTreeSet::from_iter(start_times.filter(|&time| time > 0).chain([Time::MAX]));
+    let (mut searched, mut start_time) = (Vec::new(), Time::MIN);
+    for end_time in end_times {
+        let relays = list_first_ranks(plan, rank_keys, rank, SEARCHED_RANK_COUNT, end_time - 1);
+        searched.extend(relays.iter().map(|&relay| (relay, start_time..end_time)));
+        start_time = end_time;
+    }
+    searched
+}
+
+/// Returns the relays that have the first `count` ranks of a channel at `time`.
 fn list_first_ranks(
     plan: &Plan,
     rank_keys: &[RankKey],
     rank: ChannelRank,
     count: usize,
+    time: Time,
 ) -> Vec<RelayIndex> {
     let channel = derive_key(plan, Party::Streamer(rank)).public_key().into();
-    let [initial, last] = [0, Time::MAX].map(|time| {
-        let started = (0..)
-            .zip(&plan.relays)
-            .filter(|(_, relay)| relay.start_time <= time);
-        let (relays, keys): (Vec<RelayIndex>, Vec<RankKey>) = started
-            .map(|(index, _)| (index, rank_keys[index as usize]))
-            .unzip();
-        let order = compute_storage_order(channel, &keys, count);
-        order
-            .into_iter()
-            .map(|index| relays[index])
-            .collect::<Vec<_>>()
-    });
-    initial
-        .into_iter()
-        .filter(|relay| last.contains(relay))
-        .collect()
+    let (relays, keys): (Vec<RelayIndex>, Vec<RankKey>) = (0..)
+        .zip(&plan.relays)
+        .filter(|(_, relay)| relay.start_time <= time)
+        .map(|(index, _)| (index, rank_keys[index as usize]))
+        .unzip();
+    let order = compute_storage_order(channel, &keys, count);
+    order.into_iter().map(|index| relays[index]).collect()
 }
 
 /// Writes `report.json` and `report.html` into `output_directory`, creating it if needed.

@@ -19,6 +19,9 @@ const TOLERATED_LOSS_COUNT: usize = 2;
 const DATA_SHARD_COUNT: usize = 8;
 /// Lost copies are rebuilt within this time, after which more relays may be lost.
 const REPAIR_TIME: Time = 30 * SECOND;
+/// A relay may count toward a save for this long after others have taken its rank: the roster spreads
+/// within 10 s, and a publisher reads it every 30 s.
+const ROSTER_TIME: Time = 40 * SECOND;
 
 /// `quorum` is when the streamer is connected to three domains.
 pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summary) {
@@ -31,6 +34,12 @@ pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summ
             .map(|&(_, length)| u64::from(length))
             .sum(),
     );
+    let searched_relays = &context.setup.get_channel(channel.rank).searched_relays;
+    let is_searched = |relay, time: Time| {
+        searched_relays.iter().any(|(index, period)| {
+            *index == relay && period.start <= time && time - ROSTER_TIME < period.end
+        })
+    };
     for (&sequence, segment) in &channel.segments {
         let Some(time) = segment.saved_time else {
             continue;
@@ -47,6 +56,10 @@ pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summ
                 context.describe_relays(ackers, time)
             );
             summary.add_violation(context.build_violation(Property::P4, time, message));
+        } else if find_acknowledged_header(context, sequence, segment, is_searched).is_none() {
+            let message =
+                format!("segment {sequence} was called saved on ranks that no fetch searches");
+            summary.add_violation(context.build_violation(Property::P4, time, message));
         }
     }
     check_save_times(context, quorum, summary);
@@ -57,12 +70,22 @@ pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summ
 
 /// Returns the signed header that relays in three true domains had acknowledged at the save.
 fn find_saved_header(context: &Context, sequence: u64, segment: &SegmentLog) -> Option<Digest> {
+    find_acknowledged_header(context, sequence, segment, |_, _| true)
+}
+
+/// The same among the acks whose relay and time are `is_counted`.
+fn find_acknowledged_header(
+    context: &Context,
+    sequence: u64,
+    segment: &SegmentLog,
+    is_counted: impl Fn(RelayIndex, Time) -> bool,
+) -> Option<Digest> {
     let saved_time = segment.saved_time?;
     let mut domains = BTreeMap::<Digest, BTreeSet<&str>>::new();
     for &(_, relay, header) in segment
         .acks
         .iter()
-        .filter(|&&(time, ..)| time <= saved_time)
+        .filter(|&&(time, relay, _)| time <= saved_time && is_counted(relay, time))
     {
         domains
             .entry(header)

@@ -104,7 +104,7 @@ impl Run {
                     site: 0,
                     mbit_s: 2.0,
                     witnesses: vec![0, 1, 2],
-                    searched_relays: (0..20).collect()
+                    searched_relays: (0..20).map(|relay| (relay, Time::MIN..Time::MAX)).collect()
                 };
                 2
             ],

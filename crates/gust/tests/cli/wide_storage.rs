@@ -61,9 +61,11 @@ fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: 
         "the fetch differs"
     );
 
-    let _ = fs::remove_file(cluster.path("rewind.jsonl"));
+    // An earlier viewer may still be running.
+    let mut names = (0..).map(|index| format!("rewind-{index}"));
+    let name = names.find(|name| !cluster.path(&format!("{name}.jsonl")).exists());
     let started_at = Instant::now();
-    let viewer = cluster.spawn_viewer("rewind", &["--from", &sequences.start().to_string()]);
+    let viewer = cluster.spawn_viewer(&name.unwrap(), &["--from", &sequences.start().to_string()]);
     viewer.wait_for_events("play", 1);
     let rewind_delay = started_at.elapsed();
     wait_until("the end of the rewind", TIMEOUT, || {
@@ -127,9 +129,10 @@ fn segments_take_eight_times_their_size_and_outlive_all_homes_and_a_revocation()
     assert_eq!(viewer.wait_for_exit(), Some(0));
 
     destroy_copies(&cluster, 3);
-    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    let earlier_viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
     assert_success(cluster.run(REVOKE));
     let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
+    assert_unconfirmed_end(earlier_viewer, &payload);
     assert_unconfirmed_end(viewer, &payload);
 }
 
