@@ -129,7 +129,8 @@ async fn query_confirmed_status(
 }
 
 /// Repeats a `query` that says offline while the search for a quorum suggests that a partition has just
-/// healed: it took long, or a relay has stored a recent segment beyond the head.
+/// healed: it took long, or a relay has stored a recent segment beyond the head. Also repeats it while the
+/// head of an unfinished broadcast is as recent as that of a live one.
 async fn confirm_status(
     query: impl AsyncFn() -> anyhow::Result<ChannelStatus>,
     count_domains_holding: impl AsyncFn(u64) -> anyhow::Result<usize>,
@@ -147,6 +148,11 @@ async fn confirm_status(
             status.reason,
             Some(StallReason::Delayed | StallReason::EncoderStopped)
         );
+        let is_interrupted =
+            status.reason == Some(StallReason::StreamerOffline) && next_sequence > recent_sequence;
+        if is_interrupted && query_count < MAX_QUERY_COUNT {
+            continue;
+        }
         // Claims are unsigned, so those of a minority only cost time.
         if has_flowing_headers
             || domain_count == 0 && (query_count > 1 || searched_at.elapsed() < MAX_SEARCH_DURATION)
@@ -164,6 +170,9 @@ async fn confirm_status(
 mod tests {
     use std::cell::Cell;
 
+    use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+    use gust_log::{ChannelVerifier, VerifiedHeader};
+
     use super::*;
 
     /// Returns the state of a channel whose first `offline_count` queries say offline.
@@ -171,6 +180,15 @@ mod tests {
         offline_count: usize,
         search_duration: Duration,
         domain_count: usize,
+    ) -> Option<ChannelState> {
+        confirm_state_with_head(offline_count, search_duration, domain_count, None).await
+    }
+
+    async fn confirm_state_with_head(
+        offline_count: usize,
+        search_duration: Duration,
+        domain_count: usize,
+        head: Option<VerifiedHeader>,
     ) -> Option<ChannelState> {
         let query_count = Cell::new(0);
         let query = async || {
@@ -183,7 +201,7 @@ mod tests {
                 },
                 reason: is_offline.then_some(StallReason::StreamerOffline),
                 available_range: None,
-                head: None,
+                head: head.clone(),
                 profile: Default::default(),
                 renditions: Vec::new(),
                 revocation_floor: 0,
@@ -195,6 +213,24 @@ mod tests {
             Ok(domain_count)
         };
         Some(confirm_status(query, search).await.ok()?.state)
+    }
+
+    #[tokio::test]
+    async fn interruption_of_under_five_seconds_is_not_offline() {
+        for (age_seconds, offline_count, expected) in [
+            (2, 2, ChannelState::Live),
+            (2, 3, ChannelState::Offline),
+            (7, 1, ChannelState::Offline),
+        ] {
+            let sequence = get_unix_ms() / 1000 - age_seconds;
+            let key = create_session_key(&derive_key("channel", 0), 1, sequence..=sequence);
+            let header = create_stream(&key, sequence..=sequence, 0).remove(0).header;
+            let head = ChannelVerifier::new(header.channel)
+                .verify_header(header)
+                .unwrap();
+            let state = confirm_state_with_head(offline_count, Duration::ZERO, 0, Some(head));
+            assert_eq!(state.await, Some(expected));
+        }
     }
 
     #[tokio::test]

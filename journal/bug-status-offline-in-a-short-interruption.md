@@ -1,0 +1,9 @@
+# `gust status` said `offline` two seconds into an interruption
+
+- **Found by:** a model tester, once. It repeated on real processes in three of three pauses of the publisher, of 2.6 to 3.4 s.
+- **Decision:** `live` means that the newest media is at most 5 s old, so `offline` must not be said of a younger head without an end marker.
+- **Cause:** the query took a viewer's stall reason, which names the streamer after 2 s without a header.
+- **Fix:** the command repeats the query, at most twice, while the head is that recent. All three pauses then gave `live`.
+- **Cost:** just after a publisher is killed, the answer takes 6.5 s instead of 2.2 s. The head's age is by the local clock, so one
+  that is several seconds ahead gets the earlier answer. So does the library's single `query_status`.
+- **Test:** `interruption_of_under_five_seconds_is_not_offline`.
