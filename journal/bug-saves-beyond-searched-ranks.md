@@ -14,7 +14,7 @@
 - **Rejected:** asking 64 ranks. With 2% of the relays down, three of 64 are silent for 14% of channels, and three of 20 for 0.7%.
 - **Cost:** a publisher that reaches under three domains of those ranks keeps its spool until the partition ends. On a side with
   half, a third or a tenth of a large network, that is 0.02%, 1.8% or 68% of channels (calculated).
-  A domain with little weight may have none of those ranks, and then cannot stand in for a large one. 0.5.0 publishers keep the bug.
+  A domain with little weight may have none of those ranks, and then cannot stand in for a large one. For 0.5.0 publishers, [relays apply the rule](bug-old-publisher-saves-beyond-searched-ranks.md).
 - **Test:** `tests/regressions/saves-beyond-searched-ranks.py`, and
   `a_start_with_27_of_30_relays_paused_stores_within_8_s_and_saves_only_on_searched_ranks`, whose predecessor demanded the unsafe save.
   So did `every_command_works_while_27_of_30_relays_are_paused`, whose survivors are now the last that can save.

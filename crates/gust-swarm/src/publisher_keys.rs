@@ -45,6 +45,11 @@ impl PublisherKeys {
         (proved_channel == channel && serial >= control.records().floor(channel)).then_some(serial)
     }
 
+    /// Returns whether `connection` has proved a key, even one that is now revoked.
+    pub fn has_proof(&self, connection: ConnectionId) -> bool {
+        self.keys.contains_key(&connection)
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.keys.remove(&connection);
     }

@@ -565,7 +565,8 @@ impl Protocols {
                     .add_channel(environment.now.instant, channel, environment.rng);
                 self.listings.announce_segment(environment, channel, id);
                 if is_sealed {
-                    self.saves.send_receipt(environment, channel, id, &origins);
+                    self.saves
+                        .send_receipt(environment, channel, id, &origins, &self.replication);
                 }
             }
             CatalogEvent::Refused {

@@ -60,6 +60,8 @@ struct ChannelReplication {
     histories: BTreeMap<RelayId, ReplicaHistory>,
     /// Rounds without segments that were due since the latest statement.
     statement_round_count: u32,
+    /// [`Round::blocking_relays`] of the latest round that ended.
+    blocking_relays: BTreeSet<RelayId>,
 }
 
 #[derive(Debug)]
@@ -71,6 +73,8 @@ struct Round {
     offered: BTreeMap<RelayId, Coverage>,
     /// What the relays hold that are offered no more in this round.
     limits: BTreeMap<RelayId, Coverage>,
+    /// The relays that refused the channel, other than for lack of space.
+    blocking_relays: BTreeSet<RelayId>,
     withholding_count: usize,
     lagging_count: usize,
     /// The five copies are settled, and `offer` goes to the relays beyond them.
@@ -119,6 +123,11 @@ struct Link {
 impl Replication {
     pub fn is_dialled(&self, connection: ConnectionId) -> bool {
         self.links.relays.contains_key(&connection)
+    }
+
+    /// Returns whether `relay` refused `channel` in the latest round, other than for lack of space.
+    pub fn is_blocking(&self, channel: ChannelId, relay: RelayId) -> bool {
+        (self.channels.get(&channel)).is_some_and(|state| state.blocking_relays.contains(&relay))
     }
 
     /// Schedules rounds for `channel` at a random phase.
@@ -264,6 +273,7 @@ impl Replication {
                 expected_audit_hash,
                 offered: BTreeMap::new(),
                 limits: BTreeMap::new(),
+                blocking_relays: BTreeSet::new(),
                 withholding_count: 0,
                 lagging_count: 0,
                 is_supplementary: false,
@@ -306,6 +316,9 @@ impl Replication {
                 .is_some_and(|offered| offered.includes_sequence(audit.sequence))
         });
         let partial = partial.filter(|_| status == ReplicaStatus::Refused);
+        if status == ReplicaStatus::Refused && partial.is_none() {
+            round.blocking_relays.insert(relay);
+        }
         let claimed = partial.as_ref().map_or_else(Coverage::default, |partial| {
             Coverage::from_reply(
                 environment.catalog.index(),
@@ -416,6 +429,7 @@ impl Replication {
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
+            state.blocking_relays = std::mem::take(&mut round.blocking_relays);
             let settled = Coverage::from_blocks(&round.offer.blocks);
             round.offer.blocks = summarize_channel(
                 environment,

@@ -13,6 +13,7 @@ use super::assembly::{Assembler, DISCARD_TIMEOUT, is_linked};
 use super::catalog::{Origin, is_backlog};
 use super::disk::measure_part;
 use super::environment::Environment;
+use super::replicate::Replication;
 use crate::WorkClass;
 
 /// Beyond the budget, all backlogs together get one operation in this time: two typical segments a second.
@@ -172,14 +173,24 @@ impl Saves {
     }
 
     /// Acknowledges a sealed segment, unless the relay has yet to catch up on control records.
+    ///
+    /// A 0.5.0 publisher, which proves no key, counts the receipts of any rank. It gets none from a
+    /// relay that clients do not search.
     pub fn send_receipt(
         &self,
         environment: &mut Environment,
         channel: ChannelId,
         id: SegmentId,
         origins: &[Origin],
+        replication: &Replication,
     ) {
-        let recipients = self.find_recipients(channel, origins);
+        let mut recipients = self.find_recipients(channel, origins);
+        let roster = environment.control.records().roster();
+        let is_blocking = |relay| replication.is_blocking(channel, relay);
+        recipients.retain(|&connection| {
+            environment.publisher_keys.has_proof(connection)
+                || (environment.placement).is_searched(roster, channel, is_blocking)
+        });
         if recipients.is_empty()
             || !environment
                 .control

@@ -523,6 +523,53 @@ fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() 
 }
 
 #[test]
+fn show_is_found_just_after_the_relays_that_blocked_it_restart_without_the_block() {
+    let mut network = VirtualNetwork::start(60);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    for is_blocked in [true, false] {
+        for &index in &order[..50] {
+            network.hosts[index].channel_policy.blocked =
+                is_blocked.then(get_channel).into_iter().collect();
+            network.restart_relay(index);
+        }
+        network.run_for_seconds(1);
+        network.store_parts(&order[50..53], &parts);
+        network.start_fetch(network.configure_fetch(order[0], SEQUENCES));
+        let items = network.finish_fetch();
+        assert!(matches!(items[0], FetchItem::Segment(_)), "{items:?}");
+        assert!(collect_parts(&items) == parts);
+    }
+}
+
+#[test]
+fn unsearched_rank_gives_no_receipt_to_a_publisher_that_proves_no_key() {
+    let count_receipts = |network: &mut VirtualNetwork, index| {
+        let replies = network.store_parts(&[index], &sign_stream(1, SEQUENCES, 0));
+        (replies.iter())
+            .filter(|reply| matches!(reply, Message::Archive(ArchiveMessage::Receipt(_))))
+            .count()
+    };
+    for is_blocked in [false, true] {
+        let mut network = VirtualNetwork::start(30);
+        let order = network.get_order();
+        for &index in &order[..5] {
+            network.cut_power(index);
+            if is_blocked {
+                network.hosts[index].channel_policy.blocked = [get_channel()].into();
+                network.start_relay(index);
+            }
+        }
+        let indices = [19, 20, 24, 25].map(|rank| order[rank]);
+        let counts = indices.map(|index| count_receipts(&mut network, index));
+        assert_eq!(counts, [10, 0, 0, 0]);
+        network.run_for_seconds(25);
+        let counts = indices.map(|index| count_receipts(&mut network, index));
+        let passed_count = 10 * usize::from(is_blocked);
+        assert_eq!(counts, [10, passed_count, passed_count, 0]);
+    }
+}
+
+#[test]
 fn relay_on_a_new_host_is_refilled_although_its_old_connections_stay_open() {
     let mut network = VirtualNetwork::start(3);
     network.store_parts(&[0, 1, 2], &sign_stream(1, SEQUENCES, 0));

@@ -11,6 +11,8 @@ use crate::fetch::types::FetchConfig;
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 pub(super) const WIDE_SEARCH_DEPTH: usize = gust_log::SEARCHED_RANK_COUNT;
+/// A relay has its pointers again within this time after a start. That normally takes 15 s.
+const POINTER_RECOVERY_SECONDS: u64 = 60;
 
 #[derive(Clone, Copy)]
 pub struct Answers<'a> {
@@ -42,6 +44,27 @@ impl<'a> Answers<'a> {
                 .iter()
                 .filter(|holder| holder.is_blocking)
                 .count()
+    }
+
+    /// Returns whether most homes have started too recently to point to the holders on later ranks, which
+    /// saved the channel if the first ranks blocked it until then.
+    pub(super) fn may_lack_pointers(self, now: Instant) -> bool {
+        // A holder behind a proxy does not send its clock.
+        let fallback_clock = self.holders.iter().find_map(|holder| holder.clock);
+        let uptimes_seconds = self.iter_homes().flatten().filter_map(|home| {
+            let (instant, unix_ms) = home.clock.or(fallback_clock)?;
+            let sequence = unix_ms / 1000 + (now - instant).as_secs();
+            Some(sequence.saturating_sub(home.listing.as_ref()?.started_at_sequence?))
+        });
+        let recent = uptimes_seconds.filter(|&seconds| seconds < POINTER_RECOVERY_SECONDS);
+        recent.count() >= SAVED_DOMAIN_COUNT
+    }
+
+    /// Returns whether any home lists a segment of the channel.
+    pub(super) fn has_home_claim(self) -> bool {
+        self.iter_homes().flatten().any(|home| {
+            home.previous_sequence().is_some() || home.get_claims_from(0).next().is_some()
+        })
     }
 
     pub fn is_searching(self) -> bool {

@@ -153,13 +153,12 @@ impl Search {
             self.add_holder(now, outbox, Holder::new(contact, Origin::Bootstrap));
         }
         self.update_proxy_connections(outbox);
+        let wide_depth = self.compute_wide_depth(now);
         let depth = match self.is_wide {
-            true => self.answers().compute_search_depth().max(self.width),
+            true => wide_depth.max(self.width),
             false => HOME_COUNT,
         };
-        if self.answers().compute_search_depth() > WIDE_SEARCH_DEPTH
-            && self.order.len() >= WIDE_SEARCH_DEPTH
-        {
+        if wide_depth > WIDE_SEARCH_DEPTH && self.order.len() >= WIDE_SEARCH_DEPTH {
             self.extend_order(now, outbox);
         }
         let is_asked = |relay: &&Advertisement| {
@@ -557,6 +556,19 @@ impl Search {
                 holder.request_order(now, outbox, self.config.channel, MAX_RELAYS_PER_MESSAGE);
             }
         }
+    }
+
+    /// Returns how many ranks a wide search asks. Without pointers it asks all, unless it is a viewer's
+    /// search of a channel that the homes store: after an outage, every viewer runs one.
+    fn compute_wide_depth(&self, now: Instant) -> usize {
+        let answers = self.answers();
+        if self.is_wide
+            && (self.config.mode != FetchMode::Playback || !answers.has_home_claim())
+            && answers.may_lack_pointers(now)
+        {
+            return MAX_RELAYS_PER_MESSAGE;
+        }
+        answers.compute_search_depth()
     }
 
     /// Asks the introducers for the ranks beyond those that they have named.

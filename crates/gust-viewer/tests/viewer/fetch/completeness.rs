@@ -10,7 +10,8 @@ use gust_log::{
     delegate_key,
 };
 use gust_viewer::fetch::{
-    Bound, FetchConfig, FetchItem, MissingRange, MissingReason, RecordingReader, RecordingWriter,
+    Bound, FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason, RecordingReader,
+    RecordingWriter,
 };
 use gust_wire::SegmentId;
 
@@ -683,18 +684,28 @@ fn search_asks_a_further_rank_for_each_relay_that_blocks_the_channel() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_show_behind_relays_that_have_stopped_blocking_is_not_found() {
+fn show_behind_relays_that_have_restarted_without_their_block_is_found() {
     let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 3, true));
     (relays[22..].iter_mut()).for_each(|relay| relay.store_parts(&parts));
-    for (behaviour, message) in [
-        (Behaviour::Block, "set-up"),
-        (Behaviour::Honest, "known issue"),
-    ] {
-        (relays[..5].iter_mut()).for_each(|relay| relay.behaviour = behaviour);
-        let mut config = configure_fetch(FIRST..=FIRST + 2);
-        config.bootstrap.truncate(2);
-        let output = collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch());
-        assert!(output.as_ref() == Some(&parts), "{message}");
+    (relays[..5].iter_mut()).for_each(|relay| relay.started_at_sequence = FIRST + 3585);
+    for silent_count in [0, 2] {
+        silence_relays(&mut relays[..silent_count]);
+        for mode in [FetchMode::Recording, FetchMode::Playback] {
+            let mut config = configure_fetch(FIRST..=FIRST + 2);
+            config.bootstrap.truncate(2);
+            config.mode = mode;
+            let mut network = ModelNetwork::new(&relays, config, 0);
+            assert!(collect_output(network.finish_fetch()).as_ref() == Some(&parts));
+            assert!(network.time_ms <= 10_000);
+        }
     }
+}
+
+#[test]
+fn silent_ranks_beyond_the_searched_ones_fail_no_fetch_after_a_restart() {
+    let parts = sign_broadcast(&[], 1, 0, 3, true);
+    let mut relays = store_on_homes(&parts, 0);
+    (relays.iter_mut()).for_each(|relay| relay.started_at_sequence = FIRST + 3599);
+    silence_relays(&mut relays[22..]);
+    assert_output(&relays, LAST_SHOW, Some(&parts));
 }
