@@ -433,3 +433,13 @@ last slice, in four streams instead of one. The expected failure became a compar
 | P4 rejects a save without three domains of the searched ranks, and follows those ranks as relays join | Stricter. A relay still counts for 40 s after it leaves them: 10 s for the roster to spread, and 30 s until a publisher reads it |
 | The rewind in `wide_storage` before the revocation checks its exit and error again | Stricter. It keeps running beside the next one, since waiting 40 s first would let repair restore the plain copies |
 | The expected failure of a show behind formerly blocking relays is a normal test | Fixed. Its relays now state a recent start, as real ones do. A second test uses the real relay code |
+| The loop of the exchange test is a helper | Same checks |
+
+Five of the testers' scripts can no longer reach the state that they test. These replace them on real processes:
+
+| Script | Why its set-up fails | Replacement |
+|---|---|---|
+| The doctor counts released segments | Nothing releases | `tests/regressions/doctor-counts-holes.py`, which fails on 0.5.0 |
+| A default fetch skips an overlapped broadcast | A second encoder waits | `tests/regressions/default-fetch-skips-overlapped-broadcast.py` |
+| A rewind plays either branch, or ignores the deciding vouch | The same | `rewinds_play_only_the_branch_that_a_vouch_decides_for`: ten viewers each, with exact bytes |
+| A change of authority drops the denials of 0.4.0 | `init --replace` refuses until `--unlisted` decides | `tests/regressions/authority-change-lifts-unlisted-denials.py`, which fails on 0.5.0 |

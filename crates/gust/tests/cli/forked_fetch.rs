@@ -11,7 +11,9 @@ use gust_net::files::TomlFile;
 use gust_viewer::fetch::{RecordingReader, RecordingWriter};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Network, Node, Now, Outbox};
 
-use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify};
+use crate::harness::{
+    Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify, wait_until,
+};
 
 #[derive(Default)]
 struct Uploader {
@@ -153,6 +155,54 @@ fn neither_branch_is_fetched_until_a_later_key_vouches_for_one() {
         1,
     );
     assert_eq!(fork.fetch_parts(&[]), fork.parts[..10]);
+}
+
+#[test]
+fn rewinds_play_only_the_branch_that_a_vouch_decides_for() {
+    // With floor 2 only the revoked branch has a vouch. With floor 3 both are revoked, and both have one.
+    for floor in [2, 3] {
+        let mut cluster = Cluster::start(5, 5);
+        let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 100;
+        let branches = [1, 2].map(|serial| {
+            create_stream(
+                &create_key(serial, sequence),
+                sequence..=sequence + 2,
+                serial as u32,
+            )
+        });
+        (branches.iter()).for_each(|parts| store_parts(&cluster, 5, parts));
+        let (channel, identity) = (branches[0][0].header.channel, derive_key("channel", 0));
+        let revocation = Signed::sign(Revocation { channel, floor }, &identity);
+        submit_revocation(&cluster, ControlRecord::Revocation(revocation));
+        for parts in &branches[..floor as usize - 1] {
+            let links = Vec::from_iter(parts.chunks(5).map(|parts| parts[4].header.link()));
+            let vouches = Statement::sign_vouches(&SessionKey::from_identity(&identity), &links);
+            send_messages(
+                &cluster,
+                5,
+                vouches.into_iter().map(ArchiveMessage::Statement),
+                1,
+            );
+        }
+        cluster.channel = channel.to_string();
+        let viewers = Vec::from_iter((0..10).map(|index| {
+            let first_sequence = (sequence + index % 3).to_string();
+            cluster.spawn_viewer(&format!("viewer-{index}"), &["--from", &first_sequence])
+        }));
+        for (index, viewer) in viewers.iter().enumerate() {
+            let mut expected = Vec::new();
+            if floor == 2 {
+                (branches[0][5 * (index % 3)..].iter())
+                    .for_each(|part| expected.extend_from_slice(&part.payload));
+                wait_until("the output of the rewind", TIMEOUT, || {
+                    viewer.read_stdout().len() >= expected.len()
+                });
+            } else {
+                viewer.wait_for_events("gap", 1);
+            }
+            assert_eq!(viewer.read_stdout(), expected);
+        }
+    }
 }
 
 #[test]
