@@ -135,6 +135,7 @@ fn create_seeds() -> [Vec<u8>; 6] {
     }
     store.submit(DiskRequest::WriteStatement {
         token: 0,
+        can_use_reserve: false,
         clock_seconds: 1,
         statement: gust_log::Statement::sign_seal(
             &FIXTURE.session_key,

@@ -144,6 +144,11 @@ impl Fetch {
         self.driver.node().fetcher.silent_relays()
     }
 
+    /// See [`Fetcher::count_blocking_relays`].
+    pub fn count_blocking_relays(&self) -> usize {
+        self.driver.node().fetcher.count_blocking_relays()
+    }
+
     /// Returns the latest connection failure, which may explain an unreachable range.
     pub fn last_failure(&self) -> Option<&ConnectionFailure> {
         self.driver.last_failure()

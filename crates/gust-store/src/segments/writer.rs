@@ -10,7 +10,7 @@ use std::sync::mpsc::Receiver;
 use gust_log::{Part, Statement};
 use gust_swarm::archive::{
     DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions, compute_pinned_quota,
-    compute_unproven_quota,
+    compute_unproven_quota, compute_unreserved_quota,
 };
 use gust_wire::Shard;
 
@@ -261,8 +261,10 @@ impl Writer {
                         token,
                         clock_seconds,
                         statement,
+                        can_use_reserve,
                     } => {
-                        if let Err(error) = self.append_statement(token, &statement, clock_seconds)
+                        if let Err(error) =
+                            self.append_statement(token, &statement, clock_seconds, can_use_reserve)
                         {
                             let result = Err(report_error(&self.directory, &error));
                             self.responses
@@ -337,6 +339,7 @@ impl Writer {
             u64::from(header.length) + extra_length as u64,
             options.class,
             is_evictable,
+            false,
         )?;
         let active = self.active_files[usize::from(is_evictable)].insert(active);
         active.length += header.length;
@@ -363,6 +366,7 @@ impl Writer {
         token: u64,
         statement: &Statement,
         clock_seconds: u64,
+        can_use_reserve: bool,
     ) -> io::Result<()> {
         let bytes = format::encode_statement(statement, clock_seconds)?;
         self.close_unreadable_file();
@@ -370,6 +374,7 @@ impl Writer {
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Required,
             false,
+            can_use_reserve,
         )?;
         let active = self.active_files[0].insert(active);
         active.clock_seconds = clock_seconds;
@@ -393,6 +398,7 @@ impl Writer {
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Supplementary,
             is_evictable,
+            false,
         )?;
         let active = self.active_files[usize::from(is_evictable)].insert(active);
         active.clock_seconds = clock_seconds;
@@ -445,8 +451,14 @@ impl Writer {
         byte_count: u64,
         class: WriteClass,
         is_evictable: bool,
+        can_use_reserve: bool,
     ) -> io::Result<ActiveFile> {
-        if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > self.quota_bytes.load(Relaxed)
+        let compute_limit = |quota_bytes| match can_use_reserve {
+            true => quota_bytes,
+            false => compute_unreserved_quota(quota_bytes),
+        };
+        let configured_bytes = self.quota_bytes.load(Relaxed);
+        if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > compute_limit(configured_bytes)
         {
             self.discount_deleted_files();
         }
@@ -455,15 +467,13 @@ impl Writer {
             .file_system
             .measure_free_bytes(&self.directory.path);
         let used_bytes = self.measure_usage();
-        let quota_bytes = self
-            .quota_bytes
-            .load(Relaxed)
-            .min(used_bytes.saturating_add(free_bytes));
+        let quota_bytes = configured_bytes.min(used_bytes.saturating_add(free_bytes));
+        let limit_bytes = compute_limit(quota_bytes);
         let required_bytes = used_bytes + byte_count + FILE_OVERHEAD_BYTES;
         let is_reserved = match class {
             WriteClass::Required => false,
             WriteClass::Supplementary if is_evictable => {
-                required_bytes + EVICTABLE_PREFIX_LENGTH > quota_bytes
+                required_bytes + EVICTABLE_PREFIX_LENGTH > limit_bytes
             }
             WriteClass::Supplementary => required_bytes > compute_pinned_quota(quota_bytes),
             WriteClass::Unproven => {
@@ -473,7 +483,7 @@ impl Writer {
         if is_reserved {
             return Err(io::Error::other(SpaceReserved));
         }
-        if required_bytes > quota_bytes && !self.evict_files(required_bytes - quota_bytes) {
+        if required_bytes > limit_bytes && !self.evict_files(required_bytes - limit_bytes) {
             return Err(io::Error::new(
                 ErrorKind::QuotaExceeded,
                 format!(

@@ -345,6 +345,36 @@ fn corrupt_record_is_never_returned_and_spares_its_neighbours() {
 }
 
 #[test]
+fn full_store_has_a_reserve_for_statements_within_its_quota() {
+    const QUOTA_BYTES: u64 = 600_000;
+    let directory = TempDir::new().unwrap();
+    let store = TestStore::open_with(directory.path(), StoreOptions::new(QUOTA_BYTES));
+    let segments = create_segments(800);
+    assert!((segments.iter()).any(|parts| store.write_segment(parts, 5) == Err(DiskError::Full)));
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
+    let [_, reserved_count] = [false, true].map(|can_use_reserve| {
+        let write_statement = |&token: &u64| {
+            store.store.submit(DiskRequest::WriteStatement {
+                token,
+                can_use_reserve,
+                clock_seconds: 5,
+                statement: Statement::sign_seal(&key, segments[0][0].header.link()),
+            });
+            let response = store.responses.recv().unwrap();
+            matches!(
+                response,
+                DiskResponse::StatementWritten { result: Ok(_), .. }
+            )
+        };
+        (0..100).take_while(write_statement).count()
+    });
+    assert!(reserved_count > 0);
+    let files = fs::read_dir(directory.path().join("segments")).unwrap();
+    let lengths = files.map(|entry| entry.unwrap().metadata().unwrap().len());
+    assert!(lengths.sum::<u64>() <= QUOTA_BYTES);
+}
+
+#[test]
 fn quota_is_hard_across_restarts_until_files_expire() {
     const QUOTA_BYTES: u64 = 20_000;
     let (directory, segments) = (TempDir::new().unwrap(), create_segments(20));
@@ -409,6 +439,7 @@ fn statements_survive_a_power_loss_and_expire_with_their_segment() {
         store.store.submit(expire(10));
         store.store.submit(DiskRequest::WriteStatement {
             token: 0,
+            can_use_reserve: false,
             clock_seconds: 10,
             statement: statement.clone(),
         });
@@ -771,6 +802,7 @@ fn deleted_or_damaged_statements_are_reported_once() {
         let store = TestStore::open(directory.path());
         store.store.submit(DiskRequest::WriteStatement {
             token: 0,
+            can_use_reserve: false,
             clock_seconds: 5,
             statement: Statement::sign_seal(&key, create_segments(1)[0][0].header.link()),
         });

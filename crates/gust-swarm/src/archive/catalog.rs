@@ -427,28 +427,34 @@ impl Catalog {
         );
     }
 
-    /// Verifies and stores a seal or vouch, and then acknowledges it to `sender`.
+    /// Verifies and stores a seal or vouch, and then acknowledges it to `sender`. `floor` is the channel's revocation floor.
     pub fn write_statement(
         &mut self,
         now: Now,
         statement: Statement,
         sender: Option<ConnectionId>,
+        floor: u64,
     ) -> Result<(), Rejection> {
+        let (channel, index) = (statement.channel(), &self.index);
+        // `gust key vouch` needs a relay to take all its vouches, even those of expired segments.
+        let can_use_reserve = !index.get_range(channel, statement.sequences()).is_empty()
+            || (index.get_entries(channel).first()).is_some_and(|entry| entry.id.serial < floor);
+        let is_only_full = self.retry_at < self.repair_at;
         if self.statements.contains(&statement)
             && !(sender.is_some() && self.statements.is_volatile(&statement))
         {
             self.events
                 .extend(sender.map(|sender| CatalogEvent::StatementStored(statement, sender)));
-        } else if now.instant >= self.retry_at {
+        } else if now.instant >= self.retry_at || can_use_reserve && is_only_full {
             let retained =
                 self.compute_retained_from(now)..=now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS;
             let (write, clock_seconds) = (
                 statements::PendingWrite { statement, sender },
                 self.read_retention_clock(now.instant),
             );
-            if let Some(request) = self
-                .statements
-                .start_write(write, retained, clock_seconds)?
+            if let Some(request) =
+                self.statements
+                    .start_write(write, retained, clock_seconds, can_use_reserve)?
             {
                 self.disk.push(DiskClass::Current, request, 0);
             }
@@ -752,7 +758,7 @@ impl Catalog {
     }
 
     /// Returns whether `id` is complete, or has a seal that is stored or being written.
-    fn has_signed_end(&self, channel: ChannelId, id: SegmentId) -> bool {
+    pub fn has_signed_end(&self, channel: ChannelId, id: SegmentId) -> bool {
         let stored = self
             .statements
             .iter_range(channel, id.sequence..=id.sequence, 0);

@@ -22,6 +22,8 @@ pub enum DiskRequest {
         token: u64,
         clock_seconds: u64,
         statement: Statement,
+        /// It may take the space above [`compute_unreserved_quota`].
+        can_use_reserve: bool,
     },
     /// Stores a shard. Answered by `ShardWritten` once it is durable. If it `is_evictable`, it is treated
     /// like a [`WriteClass::Supplementary`] segment. Otherwise [`compute_pinned_quota`] limits it.
@@ -168,6 +170,13 @@ pub struct Recovered {
 /// Returns the approximate size of `part` in memory or on disk, with 400 bytes for its signed header.
 pub(super) fn measure_part(part: &Part) -> u64 {
     (400 + part.payload.len() + part.init.as_ref().map_or(0, |init| init.len())) as u64
+}
+
+/// Returns `quota_bytes` without the reserve for statements about stored segments, which a revocation
+/// would otherwise make unfetchable on a full relay. The vouches of two hours take about 270 kB.
+pub fn compute_unreserved_quota(quota_bytes: u64) -> u64 {
+    const BLOCK_BYTES: u64 = 4096;
+    quota_bytes - (quota_bytes / 128 / BLOCK_BYTES * BLOCK_BYTES).min(64 << 20)
 }
 
 /// Returns the total usage up to which a store with `quota_bytes` takes shards that it cannot evict.

@@ -109,12 +109,14 @@ impl Environment<'_> {
         statement
             .delegation()
             .check_network(self.control.network_id())?;
+        let floor = self.control.records().floor(channel);
         if !self.is_storage_candidate(channel)
-            || statement.is_void(self.control.records().floor(channel))
+            || statement.is_void(floor)
             || sender.is_some() && statement.is_late_vouch(self.now.unix_ms)
         {
             return Ok(());
         }
-        self.catalog.write_statement(self.now, statement, sender)
+        self.catalog
+            .write_statement(self.now, statement, sender, floor)
     }
 }

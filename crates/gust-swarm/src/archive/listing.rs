@@ -111,15 +111,13 @@ fn create_listing(
     };
     (listing.pointers).extend(control.records().list_former_holders(channel));
     listing.pointers.truncate(MAX_LISTING_POINTERS);
-    if listing.is_blocked == Some(true) {
-        return listing;
-    }
+    let is_blocked = listing.is_blocked == Some(true);
     let (first_sequence, mut last_sequence) = sequences.into_inner();
     let entries = catalog.index().get_entries(channel);
     let (earlier, entries) =
         entries.split_at(entries.partition_point(|entry| entry.id.sequence < first_sequence));
     // The segments of a shard are listed like stored ones, since the relay can rebuild them.
-    let rebuildable = environment.shards.iter_segments(channel);
+    let rebuildable = (environment.shards.iter_segments(channel)).filter(|_| !is_blocked);
     let earlier = earlier
         .last()
         .map(|entry| entry.id)
@@ -129,9 +127,12 @@ fn create_listing(
         .map(|id| id.sequence)
         .filter(|&sequence| sequence < first_sequence)
         .max();
+    // A relay that blocks the channel serves nothing, but must not deny what it acknowledged. It omits
+    // the fragment at which the block cut a live stream.
     let stored = entries
         .iter()
         .map(|entry| entry.id)
+        .filter(|&id| !is_blocked || catalog.has_signed_end(channel, id))
         .take(2 * MAX_LISTING_LENGTH);
     let mut ids: Vec<_> = stored
         .chain(rebuildable.filter(|id| id.sequence >= first_sequence && !is_repair))

@@ -29,6 +29,7 @@ struct Record {
     parts: Box<[Part]>,
     options: WriteOptions,
     statement: Option<Statement>,
+    can_use_reserve: bool,
     shard: Option<Box<Shard>>,
     is_evictable: bool,
     clock_seconds: u64,
@@ -92,10 +93,12 @@ impl MemoryStore {
                 token,
                 clock_seconds,
                 statement,
+                can_use_reserve,
             } => {
                 let record = Record {
                     length: measure_statement(&statement) as u32,
                     statement: Some(statement),
+                    can_use_reserve,
                     clock_seconds,
                     ..Record::default()
                 };
@@ -224,7 +227,11 @@ impl MemoryStore {
 
     fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
         let length = u64::from(record.length);
-        if record.is_evictable && self.used_bytes + length > self.quota_bytes
+        let limit_bytes = match record.can_use_reserve {
+            true => self.quota_bytes,
+            false => super::compute_unreserved_quota(self.quota_bytes),
+        };
+        if record.is_evictable && self.used_bytes + length > limit_bytes
             || record.is_pinned()
                 && self.used_bytes + length > compute_pinned_quota(self.quota_bytes)
             || record.options.class == WriteClass::Unproven
@@ -232,7 +239,7 @@ impl MemoryStore {
         {
             return Some(record.create_response(token, Err(DiskError::Reserved)));
         }
-        let excess_bytes = (self.used_bytes + length).saturating_sub(self.quota_bytes);
+        let excess_bytes = (self.used_bytes + length).saturating_sub(limit_bytes);
         let eviction = (excess_bytes > 0).then(|| self.evict_records(excess_bytes));
         if let Some(None) = eviction {
             return Some(record.create_response(token, Err(DiskError::Full)));

@@ -40,7 +40,7 @@ use rustc_hash::FxHashMap;
 use self::catalog::{Catalog, CatalogEvent, Origin};
 pub use self::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_pinned_quota, compute_unproven_quota,
+    WriteOptions, compute_pinned_quota, compute_unproven_quota, compute_unreserved_quota,
 };
 use self::disk_queue::DiskClass;
 use self::environment::Environment;

@@ -398,9 +398,11 @@ impl Replication {
         }
         // A download costs a whole segment, so it is spent only on channels that have lost a copy.
         if is_copy
-            && matches!(status, ReplicaStatus::Complete { .. })
             && (*is_degraded || round.has_skipped())
             && let Some(audit) = audit
+            && (matches!(status, ReplicaStatus::Complete { .. })
+                || (round.limits.get(&relay))
+                    .is_some_and(|held| held.includes_sequence(audit.sequence)))
             && let Some(entry) =
                 environment
                     .catalog

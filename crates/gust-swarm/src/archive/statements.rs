@@ -112,6 +112,7 @@ impl Statements {
         write: PendingWrite,
         retained: RangeInclusive<u64>,
         clock_seconds: u64,
+        can_use_reserve: bool,
     ) -> Result<Option<DiskRequest>, Rejection> {
         let statement = &write.statement;
         let is_pending = |other: &PendingWrite| {
@@ -127,7 +128,11 @@ impl Statements {
         statement.verify(statement.channel())?;
         let statement = statement.clone();
         self.writes.insert(self.next_token, write);
-        Ok(Some(self.create_request(statement, clock_seconds)))
+        Ok(Some(self.create_request(
+            statement,
+            clock_seconds,
+            can_use_reserve,
+        )))
     }
 
     /// Completes a write, and returns it if it reached `file`.
@@ -171,7 +176,7 @@ impl Statements {
         for statement in std::mem::take(&mut self.unwritten) {
             if is_needed(&statement) {
                 self.renewals.insert(self.next_token, statement.clone());
-                requests.push(self.create_request(statement, clock_seconds));
+                requests.push(self.create_request(statement, clock_seconds, true));
             } else if let Some(set) = self.channels.get_mut(&statement.channel()) {
                 set.remove(&statement);
                 self.volatile_hashes.remove(&statement.hash());
@@ -181,13 +186,19 @@ impl Statements {
         requests
     }
 
-    fn create_request(&mut self, statement: Statement, clock_seconds: u64) -> DiskRequest {
+    fn create_request(
+        &mut self,
+        statement: Statement,
+        clock_seconds: u64,
+        can_use_reserve: bool,
+    ) -> DiskRequest {
         let token = self.next_token;
         self.next_token += 1;
         DiskRequest::WriteStatement {
             token,
             clock_seconds,
             statement,
+            can_use_reserve,
         }
     }
 

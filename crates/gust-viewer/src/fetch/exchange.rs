@@ -24,6 +24,8 @@ pub struct StatementExchange {
     next_tick_at: Instant,
     /// Until then, relays that refuse as busy are dialled again.
     retry_deadline: Option<Instant>,
+    /// A relay that had answered was dropped because it did not acknowledge a statement.
+    has_refusal: bool,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +48,7 @@ impl StatementExchange {
             outbox: Outbox::default(),
             next_tick_at: now.instant,
             retry_deadline: Some(now.instant + BUSY_TIMEOUT),
+            has_refusal: false,
         };
         exchange.handle_timeout(now);
         exchange
@@ -69,7 +72,7 @@ impl StatementExchange {
 
     /// Returns whether any relay has answered.
     pub fn has_answer(&self) -> bool {
-        self.search.answers().count_synchronized() > 0
+        self.has_refusal || self.search.answers().count_synchronized() > 0
     }
 
     /// Returns the verified statements that the relays sent.
@@ -166,6 +169,7 @@ impl Node for StatementExchange {
             if !holder.is_usable() && !upload.pending.is_empty() {
                 *upload = Upload::default();
             } else if !upload.pending.is_empty() && now >= upload.sent_at + 2 * RESPONSE_TIMEOUT {
+                self.has_refusal = true;
                 self.search.fail_holder(&mut self.outbox, index);
             } else if upload.pending.is_empty() && holder.is_usable() && holder.relay().is_some() {
                 for statement in self

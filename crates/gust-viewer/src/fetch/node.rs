@@ -69,6 +69,11 @@ impl Fetcher {
         self.range.silent_relays()
     }
 
+    /// See [`RangeFetcher::count_blocking_relays`].
+    pub fn count_blocking_relays(&self) -> usize {
+        self.range.count_blocking_relays()
+    }
+
     /// See [`RangeFetcher::control`].
     pub fn control(&self) -> &ChannelControl {
         self.range.control()

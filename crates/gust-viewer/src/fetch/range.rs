@@ -135,6 +135,11 @@ impl RangeFetcher {
         &self.silent_relays
     }
 
+    /// Returns how many relays have said that they do not carry the channel.
+    pub fn count_blocking_relays(&self) -> usize {
+        self.search.answers().count_blocking()
+    }
+
     /// Returns the roster entry of a relay that has answered.
     pub fn find_advertisement(&self, id: RelayId) -> Option<&Advertisement> {
         let mut relays = self.search.holders().iter().flat_map(Holder::relay);
@@ -544,7 +549,7 @@ impl RangeFetcher {
     fn compute_retry_deadline(&self, now: Instant) -> Instant {
         let duration = self.search.config().retry_duration;
         let busy_deadline = self.released_at + BUSY_TIMEOUT.max(duration * 20);
-        if self.is_retry_exhausted {
+        if self.is_retry_exhausted || self.search.answers().is_proxy_blocking() {
             self.released_at
         } else if self.is_busy(now) {
             busy_deadline

@@ -3,9 +3,13 @@
 use std::ops::RangeInclusive;
 
 use gust_log::HOME_COUNT;
+use gust_viewer::fetch::FetchItem;
 use gust_wire::ArchiveMessage;
 
-use super::network::{START, VirtualNetwork, collect_parts, sign_large_stream, sign_stream};
+use super::network::{
+    START, VirtualNetwork, collect_parts, sign_large_stream, sign_stream, sign_vouches,
+};
+use super::repair::withhold_segments;
 
 const SEGMENT_COUNT: u64 = 100;
 const SEQUENCES: RangeInclusive<u64> = START + 1 - SEGMENT_COUNT..=START;
@@ -104,4 +108,46 @@ fn full_relays_do_not_displace_the_pointers_to_holders_beyond_the_searched_ranks
     network.store_parts(&order[20..23], &parts);
     network.run_for_seconds(40);
     assert_eq!(collect_parts(&network.fetch_range(sequences)), parts);
+}
+
+#[test]
+fn after_a_loss_full_relays_that_serve_nothing_are_replaced() {
+    let mut network = start_with_full_homes(14);
+    let order = network.get_order();
+    (order[1..4].iter()).for_each(|&index| withhold_segments(&mut network, index));
+    network.cut_power(order[4]);
+    network.run_for_seconds(120);
+    let mut holders = network.find_holders(*SEQUENCES.start()..=*SEQUENCES.start());
+    holders.retain(|index| !order[1..4].contains(index));
+    assert!(holders.len() >= 3, "{holders:?}");
+}
+
+#[test]
+fn full_relays_take_the_vouches_for_their_revoked_segments() {
+    let (mut network, parts) = (
+        VirtualNetwork::start(3),
+        sign_stream(1, START - 299..=START, 0),
+    );
+    let unstored = sign_stream(1, START - 320..=START - 301, 0);
+    for index in 0..3 {
+        network.store_parts(&[index], &parts);
+        let stored_bytes = network.get_relay(index).archive_stats().stored_bytes;
+        network.hosts[index]
+            .disk
+            .set_quota(stored_bytes + stored_bytes / 100);
+        let vouches = unstored.chunks(5).flat_map(|parts| sign_vouches(2, parts));
+        assert!(network.send_messages(index, vouches).len() < 20);
+    }
+    network.revoke_keys(2);
+    for index in 0..3 {
+        network.store_parts(&[index], &sign_stream(2, START..=START, 0));
+        let vouches = [&unstored[..10], &parts[..10]].map(|parts| sign_vouches(2, parts));
+        assert_eq!(network.send_messages(index, vouches.concat()).len(), 2);
+    }
+    let items = network.fetch_range(START - 299..=START - 298);
+    assert_eq!(collect_parts(&items), parts[..10]);
+    assert!(
+        (items.iter())
+            .all(|item| matches!(item, FetchItem::Segment(segment) if !segment.is_revoked))
+    );
 }

@@ -542,6 +542,25 @@ fn show_is_found_just_after_the_relays_that_blocked_it_restart_without_the_block
 }
 
 #[test]
+fn segments_whose_holders_block_the_channel_are_unreachable() {
+    let mut network = VirtualNetwork::start(10);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    for &index in &order[..HOME_COUNT] {
+        assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+        network.hosts[index].channel_policy.blocked = [get_channel()].into();
+        network.restart_relay(index);
+    }
+    network.run_for_seconds(30);
+    for item in network.fetch_range(SEQUENCES) {
+        assert!(
+            matches!(item, FetchItem::Missing(range) if range.reason == MissingReason::Unreachable),
+            "{item:?}"
+        );
+    }
+}
+
+#[test]
 fn unsearched_rank_gives_no_receipt_to_a_publisher_that_proves_no_key() {
     let count_receipts = |network: &mut VirtualNetwork, index| {
         let replies = network.store_parts(&[index], &sign_stream(1, SEQUENCES, 0));

@@ -38,12 +38,7 @@ impl<'a> Answers<'a> {
 
     /// Returns how many ranks may have saved a segment. Those that block the channel do not count toward the limit.
     pub(super) fn compute_search_depth(self) -> usize {
-        WIDE_SEARCH_DEPTH
-            + self
-                .holders
-                .iter()
-                .filter(|holder| holder.is_blocking)
-                .count()
+        WIDE_SEARCH_DEPTH + self.count_blocking()
     }
 
     /// Returns whether most homes have started too recently to point to the holders on later ranks, which
@@ -255,8 +250,29 @@ impl<'a> Answers<'a> {
         let possible = self.list_possible_holders(&sequences, |_| false);
         let silent = possible
             .into_iter()
-            .filter(|&(_, is_silent)| is_silent && !self.is_single_disk);
+            .filter(|&(_, is_silent)| {
+                is_silent && !self.is_single_disk && !self.is_proxy_blocking()
+            })
+            .filter(|(relay, _)| {
+                self.find_holder(relay)
+                    .is_none_or(|holder| !holder.is_blocking)
+            });
         silent.map(|(relay, _)| relay.clone()).collect()
+    }
+
+    /// Returns how many relays have said that they do not carry the channel.
+    pub fn count_blocking(self) -> usize {
+        self.holders
+            .iter()
+            .filter(|holder| holder.is_blocking)
+            .count()
+    }
+
+    /// Returns whether the relay of a pinned fetch does not carry the channel, and so forwards nothing.
+    pub fn is_proxy_blocking(self) -> bool {
+        let mut direct = self.holders.iter().filter(|holder| holder.proxy.is_none());
+        self.holders.iter().any(|holder| holder.proxy.is_some())
+            && direct.all(|holder| holder.is_blocking)
     }
 
     /// Returns the first ranks that may have acknowledged a segment of `sequences` that `is_needed` and

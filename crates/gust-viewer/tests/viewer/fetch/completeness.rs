@@ -709,3 +709,20 @@ fn silent_ranks_beyond_the_searched_ones_fail_no_fetch_after_a_restart() {
     silence_relays(&mut relays[22..]);
     assert_output(&relays, LAST_SHOW, Some(&parts));
 }
+
+#[test]
+fn fetch_through_a_blocking_relay_is_not_retried_and_names_no_silent_relay() {
+    let mut relays = create_relays();
+    let config = FetchConfig {
+        bootstrap: vec![gust_wire::Contact::from_relay(&relays[0].advertisement)],
+        is_pinned: true,
+        retry_duration: Duration::from_secs(15),
+        ..configure_fetch(FIRST..=FIRST + 2)
+    };
+    (relays.iter_mut()).for_each(|relay| relay.behaviour = Behaviour::Delay { delay_ms: 60_000 });
+    relays[0].behaviour = Behaviour::Block;
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    assert!(collect_output(network.finish_fetch()).is_none());
+    assert!(network.time_ms < 10_000 && network.fetcher.silent_relays().is_empty());
+    assert_eq!(network.fetcher.count_blocking_relays(), 1);
+}

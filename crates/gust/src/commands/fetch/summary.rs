@@ -222,6 +222,11 @@ impl Summary {
         } else if let Some(failure) = fetch.last_failure() {
             causes.push(format!("the last connection failure was {failure}"));
         }
+        if let count @ 1.. = fetch.count_blocking_relays() {
+            causes.push(format!(
+                "the channel is blocked on {count} of the relays that answered, by their operators or by the network's authority"
+            ));
+        }
         if let Some((sequences, last)) = fetch.sequences().zip(self.last_header.as_ref()) {
             causes.push(format!(
                 "--from {} --to {} fetches the part before it",
