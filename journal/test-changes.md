@@ -410,6 +410,11 @@ A model that wrote none of the changes reviewed them by reading, and ran nothing
 
 After the review, the lone relay's expected failure was restored, three others were added, and the README gained the remaining fork.
 
+## Browser gaps
+
+The browser tests of encoders and of a pause allow a catch-up gap only after a recorded stall, and a resumed encoder may no
+longer be called `delayed`. One pause uses the key instead of the button. All three are stricter.
+
 ## Late renditions
 
 `assert_stopped_track_is_omitted` required the omission mark from the first late cut, on the same input on which the expected

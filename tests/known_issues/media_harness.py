@@ -108,7 +108,7 @@ class RtmpEncoder(threading.Thread):
                 self.send_message(1, struct.pack(">I", 0xffffff))
                 self.send_command(b"_result", "connect", 1, {"app": "live", "tcUrl": "rtmp://127.0.0.1/live"})
                 self.send_command(b"_result", "createStream", 2, None)
-                self.send_command(b"onStatus", "publish", 3, None, "secret", "live", stream_id=1)
+                self.send_command(b"onStatus", "publish", 3, None, self.url.path.rpartition("/")[2], "live", stream_id=1)
                 start = time.monotonic()
                 for timestamp_ms, tag_type, body in self.tags:
                     time.sleep(max(0, start + timestamp_ms / 1000 / self.speed - time.monotonic()))

@@ -75,7 +75,7 @@ const GAP_TEXTS: Record<string, string> = {
   late: "skipped to return to live",
   encoder: "while the encoder was disconnected",
   restart: "between two broadcasts",
-  revoked: "signed by a revoked key",
+  revoked: "because a key was revoked",
   compromised: "while the channel was compromised",
   undecodable: "that this browser could not decode",
 };

@@ -107,6 +107,50 @@ describeSuite("continuity", () => {
     await assertNoSkip(fixture);
   });
 
+  testPlayer("offers the replay of a revoked show after a later vouch", async (fixture) => {
+    const { cluster, player } = fixture;
+    await cluster.generateIdentity();
+    await cluster.runCommand(
+      "gust key delegate --identity identity.key --valid-for 1h --output session.key",
+    );
+    const { link, publisher, rtmpUrl } = await cluster.startPublisher("--session-key session.key");
+    cluster.startEncoder(await cluster.encodeClip({ seconds: 6 }), rtmpUrl);
+    await publisher.waitForLog(/encoder disconnected/);
+    await publisher.stop("SIGINT");
+    await cluster.runCommand(REVOKE_COMMAND);
+    await cluster.runCommand(
+      "gust key vouch --identity identity.key --network network.toml --state-directory state",
+    );
+    await startReplay(fixture, link);
+    await player.waitForIndex(5.5 * FRAME_RATE);
+    await assertNoSkip(fixture);
+  });
+
+  testPlayer("reports the whole wait for a keyframe after a revocation", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    await openLink((await cluster.startBroadcast({ options: "-g 450" })).link);
+    const { unixMs: startMs } = await player.waitForFrames();
+    const { first } = (await player.readStatus()).timeline!;
+    await cluster.runCommand(REVOKE_COMMAND);
+    await player.waitForIndex(16 * FRAME_RATE);
+    await player.waitForNotice(/revoked/);
+    const { frames, notices, states } = await player.readRecording();
+    const steps = frames.map(
+      ({ index }, position) => index - (frames[position - 1]?.index ?? index),
+    );
+    const { text } = notices.find(({ text }) => text.includes("revoked"))!;
+    const skippedSeconds = Math.max(...steps) / FRAME_RATE;
+    assert.ok(Math.abs(Number(/\d+/.exec(text)) - skippedSeconds) < 1.5, `${skippedSeconds} s`);
+    const reasons = states.filter(({ unixMs }) => unixMs > startMs).map(({ reason }) => reason);
+    assert.doesNotMatch(reasons.join(), /slow_connection|relays_busy|delayed/);
+    // Each seek starts a session, which must keep the timeline of the revoked key.
+    for (let round = 0; round < 6; round++) {
+      await player.page.keyboard.press(round % 3 === 2 ? "End" : "ArrowLeft");
+      await player.waitForFrames({ state: round % 3 === 2 ? "live" : "rewind", count: 1 });
+      assert.equal((await player.readStatus()).timeline!.first, first);
+    }
+  });
+
   testPlayer("replays a show from its start, before a revocation", async (fixture) => {
     const { cluster, player, openLink } = fixture;
     await broadcastClips(fixture, [{ clipId: 2, seconds: 3 }]);
@@ -130,7 +174,9 @@ describeSuite("continuity", () => {
   testInBothBrowsers("plays the rest of an ended show after a pause", async (fixture) => {
     const { player } = fixture;
     await startReplay(fixture, (await broadcastClips(fixture, [{ seconds: 10 }])).link);
-    await player.page.click("#pause");
+    // The click on Replay has hidden the focused button.
+    await player.page.keyboard.press("k");
+    await player.waitForState("paused");
     await sleep(2500);
     await player.page.click("#pause");
     await player.waitForIndex(9.5 * FRAME_RATE);

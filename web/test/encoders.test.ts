@@ -61,13 +61,15 @@ async function playStream({ cluster, player, openLink }: Fixture, options: strin
   const { link, rtmpUrl } = await cluster.startPublisher();
   await openLink(link);
   await player.waitForReason("encoder_stopped", "No video");
+  const startMs = Date.now();
   cluster.startEncoder(clip, `${NO_INTERLEAVING} ${rtmpUrl}`);
   const first = await player.waitForFrames({ count: 1, startMs: 0 });
   await player.waitForIndex(LAST_FRAME_INDEX);
   const { states, notices, holeTimes } = await player.readRecording();
   assert.deepEqual(holeTimes, []);
+  const hasStall = await player.hasStallSince(startMs);
   assert.deepEqual(
-    notices.filter(({ text }) => !CATCH_UP_NOTICE.test(text)),
+    notices.filter(({ text }) => !(hasStall && CATCH_UP_NOTICE.test(text))),
     [],
   );
   assert.deepEqual(player.warnings, []);

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { broadcastClips } from "./support/show";
 import { waitUntil } from "./support/wait";
@@ -33,6 +34,31 @@ describeSuite("files", () => {
       assert.equal((await disclaimer.innerText()).includes("C2PA"), name === "show.mp4");
       const { x, width } = (await disclaimer.boundingBox())!;
       assert.ok(x + width <= 360);
+    }
+  });
+
+  testInBothBrowsers("reports a gap in the highest rendition, and plays on", async (fixture) => {
+    const { cluster, player } = fixture;
+    await cluster.generateIdentity();
+    const { link, publisher, rtmpUrl } = await cluster.startPublisher();
+    const encoder = fileURLToPath(new URL("support/stopping_encoder.py", import.meta.url));
+    await cluster.runCommand(`python3 -B ${encoder} ${rtmpUrl}`);
+    await publisher.stop("SIGINT");
+    await fetchShow(fixture, link);
+    await cluster.runCommand(`gust export show.gust --channel ${link} --output show.mp4`);
+    for (const name of ["show.gust", "show.mp4"]) {
+      await player.page.reload();
+      await openFile(fixture, name);
+      await player.waitForState("file");
+      assert.equal((await player.readStatus()).gapCount, 1);
+      await player.page.evaluate(() =>
+        Object.assign(document.querySelector("gust-player")!, { muted: true }).play(),
+      );
+      await player.waitForNotice(/^Gap: [4-6] s missing/);
+      await waitUntil("the video after the gap", async () => {
+        const { timeline, state } = await player.readStatus();
+        return state === "file" && timeline!.current > 8;
+      });
     }
   });
 

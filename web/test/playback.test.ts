@@ -178,8 +178,9 @@ describeSuite("playback", () => {
         .map(({ text }) => Number(/^Gap: (\d+) s skipped/.exec(text)?.[1]));
       assert.ok(Math.abs(skipped - (resumeMs - pauseMs) / 1000) <= 1, JSON.stringify(notices));
       // A busy browser may fall behind and skip again, but no further gap repeats the pause.
+      const maxSeconds = (await player.hasStallSince(resumeMs)) ? 4 : 0;
       assert.ok(
-        others.every((other) => other < 4),
+        others.every((other) => other < maxSeconds),
         JSON.stringify(notices),
       );
       await waitUntil("one notice for each counted gap", () =>
@@ -288,5 +289,7 @@ describeSuite("playback", () => {
     assert.notEqual(await player.page.textContent("#channel"), target);
     await player.page.getByText("Go there").click();
     await player.waitForFrames({ clipId: 2 });
+    await player.page.keyboard.press("k");
+    await player.waitForState("paused");
   });
 });

@@ -86,7 +86,7 @@ describeSuite("reasons for no video", () => {
     });
     encoder.child.kill("SIGCONT");
     await player.waitForFrames();
-    assert.doesNotMatch((await reasons.jsonValue()).join(), /slow_connection|relays_busy/);
+    assert.doesNotMatch((await reasons.jsonValue()).join(), /slow_connection|relays_busy|delayed/);
   });
 
   testPlayer("names a denied channel", async ({ cluster, player, openLink }) => {

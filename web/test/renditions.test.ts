@@ -46,6 +46,19 @@ describeSuite("renditions", () => {
     }
   });
 
+  testPlayer("reports the skip after audio was chosen during a live pause", async (fixture) => {
+    const { player, openLink } = fixture;
+    await openLink(await startRenditions(fixture));
+    await player.waitForFrames();
+    await player.page.click("#pause");
+    await player.page.selectOption("#quality", "audio");
+    await sleep(5000);
+    assert.equal((await player.readStatus()).state, "paused");
+    await player.page.click("#pause");
+    await player.waitForNotice(/^Gap: ([5-9]|\d\d+) s skipped/);
+    await player.page.getByText("Audio only").waitFor();
+  });
+
   testPlayer("changes the quality of a replay at its position", async (fixture) => {
     const { player } = fixture;
     const clip: ClipOptions = { size: [320, 180], seconds: 40 };

@@ -2,7 +2,7 @@
 
 use std::io::{BufReader, Cursor, Read};
 
-use gust_log::ChannelId;
+use gust_log::{ChannelId, Manifest};
 use gust_media::clip::{Clip, ClipError, is_mp4, open_recording, verify_clip, write_clip};
 use gust_media::{Mp4Error, PlayedPart};
 use gust_viewer::GapReason;
@@ -85,14 +85,38 @@ fn read_gaps(
 ) -> Result<(RecordingContents, Vec<(f64, Gap)>), ClipError> {
     let mut reader = RecordingReader::new(recording, channel)?;
     let (mut media, mut gaps, mut next_position) = (MediaStream::new(), Vec::new(), None);
+    let (mut manifest, mut omission_index) = (None, None);
+    // A playback time inside the last fragment, and the capture time at its end.
+    let mut last_times = None;
     while let Some(part) = reader.read_part()? {
         let header = &part.header;
         if next_position.replace(header.next_position()) != Some(header.position) {
             media.handle_gap(GapReason::Restart.as_str());
         }
+        if let Some(init) = &part.init {
+            manifest = Manifest::from_init(init).ok().flatten();
+        }
+        // The movie keeps the time of an omitted rendition, so `media` must not splice there.
+        if omission_index.is_some()
+            || (manifest.as_ref()).is_some_and(|manifest| manifest.is_omitted(0, header))
+        {
+            let (time_seconds, end_ms) =
+                *last_times.get_or_insert((f64::EPSILON, header.capture_time_ms));
+            let gap = Gap {
+                seconds: header.capture_time_ms.saturating_sub(end_ms) as f64 / 1000.0,
+                reason: GapReason::Unavailable.as_str(),
+            };
+            gaps.truncate(*omission_index.get_or_insert(gaps.len()));
+            gaps.push((time_seconds, gap));
+        }
         // The conversion to MP4 reports a payload that is not video.
         let fragments = media.push_part(PlayedPart::from(&part), header.capture_time_ms, false);
         for fragment in fragments.unwrap_or_default() {
+            let duration_seconds = fragment.end_seconds - fragment.start_seconds;
+            let end_ms =
+                (header.capture_time_ms).saturating_add((duration_seconds * 1000.0) as u64);
+            last_times = Some((fragment.start_seconds + duration_seconds / 2.0, end_ms));
+            omission_index = None;
             gaps.extend(fragment.gap.map(|gap| (fragment.start_seconds, gap)));
         }
     }

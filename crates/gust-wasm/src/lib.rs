@@ -13,8 +13,8 @@ use std::collections::VecDeque;
 use gust_log::{ChannelId, ControlRecord, Rejection};
 use gust_media::{InitSegment, PlayedPart};
 use gust_viewer::{
-    Play, Playback, PlayedRendition, RenditionChoice, StartAt, Viewer, ViewerConfig, ViewerEvent,
-    ViewerState,
+    Play, Playback, PlayedRendition, RenditionChoice, StallReason, StartAt, Viewer, ViewerConfig,
+    ViewerEvent, ViewerState,
 };
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
@@ -232,6 +232,7 @@ impl BrowserViewer {
     /// Reports the capture time of the frame on display.
     #[wasm_bindgen(js_name = handleDisplayed)]
     pub fn handle_displayed(&mut self, capture_time_ms: f64) {
+        self.media.handle_displayed();
         self.viewer
             .handle_displayed(read_clocks(), capture_time_ms as u64);
     }
@@ -267,7 +268,15 @@ impl BrowserViewer {
             has_ended: range.has_ended,
         });
         self.range = range.or(self.range);
-        let reason = self.viewer.stall_reason().map(|reason| reason.as_str());
+        let reason = match (self.viewer.state(), self.viewer.stall_reason()) {
+            // The viewer knows only that no frame is displayed.
+            (
+                ViewerState::Stalled,
+                None
+                | Some(StallReason::Delayed | StallReason::SlowConnection | StallReason::RelaysBusy),
+            ) if self.media.is_awaiting_keyframe() => Some(StallReason::AwaitingKeyframe),
+            (_, reason) => reason,
+        };
         let renditions = self
             .viewer
             .manifest()
@@ -277,7 +286,7 @@ impl BrowserViewer {
         serde_wasm_bindgen::to_value(&SessionStatus {
             state: self.viewer.state().as_str(),
             reason: if self.is_video {
-                reason
+                reason.map(|reason| reason.as_str())
             } else {
                 Some("not_video")
             },

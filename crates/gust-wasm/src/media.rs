@@ -6,6 +6,9 @@ use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::output::{Fragment, Gap};
 
+/// Media that is further behind the headers has a delivery problem.
+const MAX_BACKLOG_MS: u64 = 3000;
+
 #[wasm_bindgen]
 extern "C" {
     #[wasm_bindgen(thread_local_v2, js_namespace = navigator, js_name = userAgent)]
@@ -21,6 +24,8 @@ pub struct MediaStream {
     end_capture_time_ms: Option<u64>,
     /// Why parts are missing since that fragment.
     gap_reason: Option<&'static str>,
+    /// The capture time of the newest media, if some was discarded since the last displayed frame.
+    undisplayed_time_ms: Option<u64>,
 }
 
 impl MediaStream {
@@ -31,6 +36,7 @@ impl MediaStream {
             head_capture_time_ms: 0,
             end_capture_time_ms: None,
             gap_reason: None,
+            undisplayed_time_ms: None,
         }
     }
 
@@ -43,6 +49,17 @@ impl MediaStream {
         self.gap_reason.get_or_insert(reason);
     }
 
+    pub fn handle_displayed(&mut self) {
+        self.undisplayed_time_ms = None;
+    }
+
+    /// Returns whether media keeps up with the headers, and only the lack of a keyframe stops the picture.
+    pub fn is_awaiting_keyframe(&self) -> bool {
+        self.undisplayed_time_ms.is_some_and(|time_ms| {
+            self.head_capture_time_ms.saturating_sub(time_ms) < MAX_BACKLOG_MS
+        })
+    }
+
     pub fn push_part(
         &mut self,
         part: PlayedPart,
@@ -50,6 +67,10 @@ impl MediaStream {
         is_audio_removed: bool,
     ) -> Result<Vec<Fragment>, Mp4Error> {
         self.adapter.set_audio_removed(is_audio_removed);
+        let is_discarded = self.assembler.needs_keyframe() && !part.is_keyframe;
+        if !part.payload.is_empty() && (is_discarded || self.undisplayed_time_ms.is_some()) {
+            self.undisplayed_time_ms = Some(capture_time_ms);
+        }
         let mut fragments = Vec::new();
         for fragment in self.assembler.push_part(part)? {
             let Some(fragment) = self.adapter.adapt_fragment(fragment) else {

@@ -18,6 +18,7 @@ export interface Frame {
 /** A state of the player, which began at `unixMs`. */
 export interface StateEntry {
   state: string | null;
+  reason?: Reason;
   unixMs: number;
   /** The player's timers ran after this time and kept the state. A frozen page does not extend it. */
   confirmedMs: number;
@@ -25,6 +26,8 @@ export interface StateEntry {
 
 /** Frames that a busy browser may drop in a row without interrupting playback. */
 const MAX_INDEX_STEP = FRAME_RATE / 2;
+/** A longer interval between two fragments can leave a correct player a second behind. */
+const MAX_MEDIA_INTERVAL_MS = 700;
 
 declare global {
   interface Window {
@@ -39,6 +42,10 @@ declare global {
       underrunTimes: number[];
       /** The media times at which the buffer has had a hole. They do not depend on the machine's speed. */
       holeTimes: number[];
+      /** When the page ran again after a freeze. */
+      freezeEndTimes: number[];
+      /** When each message that is large enough to hold media arrived. */
+      mediaTimes: number[];
     };
   }
 }
@@ -172,6 +179,18 @@ export class PlayerPage {
     return { inputMs, origin: frames[frames.length - later.length - 1], target };
   }
 
+  /** Returns whether the page froze or the media paused after `startMs`, which justifies a skip to live. */
+  async hasStallSince(startMs: number): Promise<boolean> {
+    const { freezeEndTimes, mediaTimes } = await this.readRecording();
+    const arrivalTimes = mediaTimes.filter((unixMs) => unixMs > startMs);
+    return (
+      freezeEndTimes.some((unixMs) => unixMs > startMs) ||
+      arrivalTimes
+        .slice(1)
+        .some((unixMs, index) => unixMs - arrivalTimes[index]! > MAX_MEDIA_INTERVAL_MS)
+    );
+  }
+
   async assertFramesInOrder(): Promise<void> {
     const { frames } = await this.readRecording();
     const positions = frames.map(({ clipId, index }) => (clipId << BARCODE.indexBitCount) + index);
@@ -199,7 +218,18 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
     inputTimes: [],
     underrunTimes: [],
     holeTimes: [],
+    freezeEndTimes: [],
+    mediaTimes: [],
   };
+  window.WebSocket = new Proxy(WebSocket, {
+    construct(target, parameters: [string, string]) {
+      const socket = new target(...parameters);
+      socket.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>) => {
+        if (data.byteLength > 1500) window.recording.mediaTimes.push(Date.now());
+      });
+      return socket;
+    },
+  });
   for (const type of ["click", "keydown"])
     addEventListener(type, () => window.recording.inputTimes.push(Date.now()), true);
   void new Promise((resolve) => addEventListener("DOMContentLoaded", resolve)).then(async () => {
@@ -208,12 +238,19 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
     if (!player?.shadowRoot) return;
     const video = player.shadowRoot.querySelector("video")!;
     player.addEventListener("statechange", () =>
-      states.push({ state: player.getAttribute("state"), unixMs: Date.now(), confirmedMs: 0 }),
+      states.push({
+        state: player.getAttribute("state"),
+        reason: player.status.reason,
+        unixMs: Date.now(),
+        confirmedMs: 0,
+      }),
     );
     // The player's own interval is shorter, so it has run between two calls.
     let previousMs = 0;
     setInterval(() => {
       if (states.length > 0) states.at(-1)!.confirmedMs = previousMs;
+      if (previousMs && Date.now() - previousMs > 200)
+        window.recording.freezeEndTimes.push(Date.now());
       previousMs = Date.now();
       const { buffered } = video;
       if (buffered.length > 1 && !holeTimes.includes(buffered.end(0)))

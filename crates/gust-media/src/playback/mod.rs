@@ -178,6 +178,11 @@ impl FragmentAssembler {
         part.previous_hash.is_some() && part.previous_hash == self.last_header_hash
     }
 
+    /// Returns whether parts are discarded until the next keyframe.
+    pub fn needs_keyframe(&self) -> bool {
+        !self.is_synchronized
+    }
+
     /// Discards the incomplete fragment, and every part before the next keyframe.
     pub fn restart_at_keyframe(&mut self) {
         self.is_synchronized = false;

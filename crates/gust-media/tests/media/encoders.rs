@@ -458,6 +458,8 @@ fn a_file_survives_a_change_of_the_audio_format() {
     assert_eq!(result, Ok(()));
     let [video, audio] = decode_timed_frames("-i -", &file);
     assert_eq!(video.len(), 180);
+    let audio_counts = clips.iter().map(|clip| decode_frames(clip).audio.len());
+    assert_eq!(audio.len(), audio_counts.sum::<usize>());
     assert!((audio.last().unwrap().0 - video[179].0).abs() <= MAX_TIME_ERROR_MS);
     assert!(audio.is_sorted_by(|first, second| second.0 - first.0 < 150));
 }

@@ -371,6 +371,22 @@ async fn a_rewind_serves_its_unrequested_segments_again_as_far_as_they_are_vouch
 }
 
 #[tokio::test]
+async fn a_live_playlist_resumes_with_a_discontinuity_after_a_revocation() {
+    let (mut gateway, address) = start_gateway().await;
+    for (index, play) in create_plays(1).iter().enumerate() {
+        gateway.push_play(play).unwrap();
+        if index == 10 {
+            gateway.discard_segments();
+        }
+    }
+    let playlist = fetch_response(address, PLAYLIST_PATH).await;
+    assert!(
+        playlist.contains("DISCONTINUITY-SEQUENCE:2\n"),
+        "{playlist}"
+    );
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn known_issue_live_playlist_omits_a_new_keys_video_until_its_keyframe() {
     let (mut gateway, address) = start_gateway().await;
