@@ -1,7 +1,7 @@
 //! Which branch `gust fetch` saves where a channel forked.
 
 use std::fs;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{ControlRecord, Part, Revocation, SessionKey, Signed, Statement};
@@ -203,6 +203,31 @@ fn rewinds_play_only_the_branch_that_a_vouch_decides_for() {
             assert_eq!(viewer.read_stdout(), expected);
         }
     }
+}
+
+#[test]
+fn fetch_succeeds_if_the_rest_of_a_partial_segment_is_uploaded_meanwhile() {
+    let cluster = Cluster::start(3, 3);
+    // The fetch passes the fragment, which is 5 s old, and then waits for the next sequence.
+    let start_time = Duration::from_secs(UNIX_EPOCH.elapsed().unwrap().as_secs() + 2);
+    let sequence = start_time.as_secs() - 6;
+    let sequences = sequence..=sequence + 2;
+    let parts = create_stream(&create_key(1, sequence), sequences.clone(), 0);
+    let uploads = [5, 0, 1, 2, 3, 4].map(|index| ArchiveMessage::Store {
+        part: parts[index].clone(),
+        is_final: index == 5,
+    });
+    send_messages(&cluster, 3, uploads.into_iter(), 1);
+    let channel = parts[0].header.channel;
+    let delay = start_time.saturating_sub(UNIX_EPOCH.elapsed().unwrap());
+    std::thread::sleep(delay + Duration::from_millis(100));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_secs(1));
+            store_parts(&cluster, 3, &parts[5..]);
+        });
+        assert_success(run_fetch(&cluster, &channel.to_string(), &sequences, &[]));
+    });
 }
 
 #[test]

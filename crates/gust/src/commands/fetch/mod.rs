@@ -19,7 +19,7 @@ use gust_viewer::fetch::{
 use tokio::sync::mpsc;
 
 use self::range::parse_bound;
-use self::summary::Summary;
+use self::summary::{OmissionError, Summary};
 use crate::options::ViewerOptions;
 use crate::shutdown::ShutdownSignal;
 use crate::staged_output::StagedOutput;
@@ -28,7 +28,7 @@ use crate::staged_output::StagedOutput;
 const WRITE_QUEUE_LENGTH: usize = 16;
 /// How long unreachable segments are retried. It outlasts the restart of a relay.
 const RETRY_DURATION: Duration = Duration::from_secs(15);
-/// Fetches of one range. Each further one follows an expiry, a revocation or a conflict proof.
+/// Fetches of one range. Each further one follows an expiry, a late upload, a revocation or a conflict proof.
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 #[derive(Args, Debug)]
@@ -99,14 +99,19 @@ async fn stage_recording(
     path: &Path,
 ) -> anyhow::Result<(StagedOutput, Summary, ChannelControl)> {
     let describe_failure = || format!("cannot write {}", path.display());
-    for _ in 0..MAX_ATTEMPT_COUNT {
+    for attempt_count in 1..=MAX_ATTEMPT_COUNT {
         let mut summary = Summary::new(&config)?;
         let mut fetch = Fetch::start(config.clone(), Default::default())?;
         let output = StagedOutput::create(path).with_context(describe_failure)?;
         let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
         let file = output.as_file().try_clone()?;
         let writer = tokio::task::spawn_blocking(|| write_segments(file, receiver));
-        download_segments(&mut fetch, sender, &mut summary).await?;
+        match download_segments(&mut fetch, sender, &mut summary).await {
+            Err(error) if error.is::<OmissionError>() && attempt_count < MAX_ATTEMPT_COUNT => {
+                continue;
+            }
+            result => result?,
+        }
         let writer = writer.await?.with_context(describe_failure)?;
         config.records = fetch.control().to_records();
         if let Some((gap, sequences)) = summary.expired_gap.take().zip(fetch.sequences()) {

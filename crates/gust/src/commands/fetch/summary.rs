@@ -19,6 +19,12 @@ use crate::silent_relays::append_silent_relays;
 
 const BRANCH_ADVICE: &str = "--all-branches saves every segment as evidence, and the streamer can restore its own with `gust key vouch`";
 
+/// A broadcast continues after these sequences, which were released as missing. Its publisher may
+/// have uploaded them since.
+#[derive(Debug, thiserror::Error)]
+#[error("sequences {0} to {1} were published, but no valid segment of them was found")]
+pub struct OmissionError(u64, u64);
+
 pub struct Summary {
     progress: ProgressBar,
     /// The range ends with the last show, so it names no later sequence.
@@ -142,8 +148,7 @@ impl Summary {
                 self.omitted
                     .last()
                     .is_some_and(|range| range.reason == MissingReason::Expired),
-                "sequences {first_omitted} to {} were published, but no valid segment of them was found",
-                sequence - 1
+                OmissionError(first_omitted, sequence - 1)
             );
             self.expired_gap = Some(first_omitted..=sequence - 1);
         }
