@@ -107,3 +107,24 @@ pub struct ArchiveStats {
     /// Audits that another relay failed.
     pub failed_audit_count: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_buffers_and_the_live_cache_can_exceed_the_memory_limit() {
+        let settings = ArchiveSettings {
+            memory_bytes: 128_000_000,
+            ..ArchiveSettings::new(gust_log::fixtures::derive_key("relay", 0), 0)
+        };
+        // Assembly, writes and reads have one limit each. Uploads and the proxy have half of one.
+        let archive_bytes = 4 * settings.max_buffered_bytes();
+        let cache_bytes = settings.memory_bytes / 4;
+        assert!(
+            archive_bytes + cache_bytes <= settings.memory_bytes,
+            "known issue"
+        );
+    }
+}
