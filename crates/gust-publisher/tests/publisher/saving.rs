@@ -564,3 +564,27 @@ fn channel_that_the_first_ranks_block_is_saved_on_later_ones() {
     assert!(encoder.publisher.status().saved_through.is_some());
     encoder.assert_lossless_finish();
 }
+
+#[test]
+fn a_full_spool_drains_as_soon_as_full_relays_store_again() {
+    for full_seconds in 30..38 {
+        let mut encoder = Encoder::start_with(TestNetwork::new(5, 5), |config| {
+            config.max_spool_bytes = 2_000_000
+        });
+        encoder.stream_for(4);
+        encoder.network.set_behaviour(0..5, Behaviour::DiskFull);
+        encoder.stream_for(full_seconds);
+        encoder.network.set_behaviour(0..5, Behaviour::Honest);
+        encoder.stream_for(2);
+        let spool_bytes = encoder.publisher.status().spool_bytes;
+        assert!(
+            spool_bytes < 1_000_000,
+            "{spool_bytes} bytes after {full_seconds} s"
+        );
+        assert!(
+            !encoder
+                .list_warnings()
+                .contains(&PublisherWarning::SpoolFull)
+        );
+    }
+}

@@ -115,6 +115,10 @@ impl Reputation {
     }
 
     pub fn record_receipt(&mut self, now: Instant) {
+        // A full disk has room again. A relay that is only busy has stored the live segments all along.
+        if self.is_full(now) && self.storage_failed_at > Some(self.receipt_at) {
+            self.next_offer_at = now;
+        }
         self.receipt_at = now;
         self.offer_backoff.reset();
     }
