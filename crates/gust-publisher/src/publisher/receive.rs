@@ -99,11 +99,14 @@ impl Publisher {
             self.next_tick_at = self.next_tick_at.min(now.instant);
         }
         // These arrive even if nothing reaches the relay.
-        if !matches!(
-            message,
+        let is_unsolicited = match message {
             Message::Live(LiveMessage::Challenge { .. })
-                | Message::Session(SessionMessage::Load { .. })
-        ) {
+            | Message::Session(SessionMessage::Load { .. }) => true,
+            // A silent home is sent no header, so it only repeats an old request.
+            Message::Live(LiveMessage::GetParts { .. }) => !home.is_responsive(now.instant),
+            _ => false,
+        };
+        if !is_unsolicited {
             home.handle_message(now.instant);
         }
         match message {

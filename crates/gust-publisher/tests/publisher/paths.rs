@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gust_log::HOME_COUNT;
-use gust_wire::SessionMessage;
+use gust_wire::{LiveMessage, SessionMessage};
 
 use crate::delivery::measure_stream;
 use crate::encoder::{CHUNK_LENGTH, Encoder, PART_DURATION};
@@ -172,4 +172,25 @@ fn a_silent_new_push_home_gets_no_time_for_slow_start() {
     encoder.push_chunk(chunk);
     encoder.run_for(Duration::from_millis(800));
     assert_eq!(encoder.list_push_homes(), [0, 1, 2]);
+}
+
+#[test]
+fn repeated_requests_from_homes_that_receive_nothing_do_not_return_the_push_to_them() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(10);
+    let header = encoder.parts.last().unwrap().header.clone();
+    encoder.network.set_behaviour(0..5, Behaviour::Silent);
+    encoder.stream_for(6);
+    let expected = encoder.list_push_homes();
+    assert!(expected.last() >= Some(&HOME_COUNT));
+    for index in 0..HOME_COUNT {
+        let request = LiveMessage::GetParts {
+            channel: header.channel,
+            first: header.position,
+            last: header.position,
+        };
+        encoder.network.send_to_publisher(index, request);
+        encoder.stream_for(1);
+    }
+    assert_eq!(encoder.list_push_homes(), expected);
 }
