@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""A rewind waits 5 minutes for a show whose holders all block the channel, before it plays the next one.
+
+With --control one holder does not block it. Takes about 35 s.
+"""
+import contextlib
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "regressions"))
+from network_harness import IS_CONTROL, create_network, list_domains, run_scenario
+
+
+def run_rewind() -> tuple[bool, str]:
+    with create_network(list_domains(10, 5), bootstrap_count=10) as network:
+        network.start_network()
+        for relay in network.find_homes()[IS_CONTROL:]:
+            relay.set_option("block", f'["{network.channel}"]')
+            relay.process.send_signal(signal.SIGHUP)
+        time.sleep(3)
+        publisher = network.start_publisher(3, 20_000)
+        publisher.wait_for_exit(90)
+        output_path = network.directory / "output"
+        viewer = network.start_client("watch", network.channel, "--from", "-10m", "--output", output_path)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            viewer.process.wait(20)
+        output = output_path.read_bytes()
+        return not output.endswith(publisher.payload), f"the rewind wrote {len(output)} bytes within 20 s"
+
+
+run_scenario(run_rewind)
