@@ -66,6 +66,7 @@ export class ChannelPlayer implements Player {
 
   updateStatus(): PlayerStatus {
     const playback = this.#playback;
+    playback.checkSuspension();
     this.#trackPause();
     this.#applyBackPressure();
     this.#session.updateViewer();

@@ -1,6 +1,7 @@
 import { LatencyController } from "./latency-controller";
 import { MediaBuffer, TIME_OFFSET_SECONDS } from "./media-buffer";
 import type { Fragment, Gap } from "./session";
+import { SuspensionMonitor } from "./suspension-monitor";
 
 /** Excess buffer above which a seek is better than faster playback, in seconds. */
 const SEEK_THRESHOLD_SECONDS = 1;
@@ -23,7 +24,10 @@ const MAX_BUFFER_SECONDS = 12;
 /** A picture that has not advanced for this long is frozen. */
 const FREEZE_TIMEOUT_MS = 1500;
 
-type FragmentTimes = Omit<Fragment, "data" | "init">;
+type FragmentTimes = Omit<Fragment, "data" | "init"> & {
+  /** A seek of the player has passed it. */
+  isSkipped?: boolean;
+};
 
 export interface PlaybackListener {
   /** A frame with this capture time on the publisher's clock is on screen. */
@@ -40,6 +44,7 @@ export class Playback {
   readonly #video: HTMLVideoElement;
   readonly #listener: PlaybackListener;
   readonly #latency = new LatencyController();
+  readonly #suspension = new SuspensionMonitor();
   readonly #listeners = new AbortController();
   #frameCallback = 0;
   #buffer: MediaBuffer | undefined;
@@ -197,6 +202,13 @@ export class Playback {
     if (isPaused) this.#video.pause();
   }
 
+  /** Reports what the browser skipped by itself. Call it several times per fragment, also in a seek. */
+  checkSuspension(): void {
+    const seconds = this.#suspension.takeSkippedSeconds();
+    if (seconds > MIN_GAP_SECONDS)
+      this.#listener.handleGap({ seconds, reason: this.isFollowingEdge ? "late" : "suspended" });
+  }
+
   /** Steers the playhead. Call it several times per fragment. */
   updatePosition(): void {
     const video = this.#video;
@@ -250,7 +262,9 @@ export class Playback {
     const isSkipping = this.isFollowingEdge && edgeSeconds > firstSeconds;
     this.#seekStartMs = performance.now();
     this.#latency.handleSeek();
-    buffer.startAt(isSkipping ? edgeSeconds + START_LEAD_SECONDS : firstSeconds);
+    const startSeconds = isSkipping ? edgeSeconds + START_LEAD_SECONDS : firstSeconds;
+    this.#markSkipped(0, startSeconds);
+    buffer.startAt(startSeconds);
   }
 
   /** Falls back to muted playback, then to a paused state, as the autoplay policy requires. */
@@ -330,15 +344,32 @@ export class Playback {
   #seekTo(seconds: number): void {
     this.#seekStartMs = performance.now();
     this.#latency.handleSeek();
+    this.#markSkipped(this.#video.currentTime, seconds);
     this.#video.currentTime = seconds;
+  }
+
+  #markSkipped(start: number, end: number): void {
+    for (const times of this.#captureTimes)
+      if (times.endSeconds > start && times.startSeconds < end) times.isSkipped = true;
   }
 
   /** `currentTime` follows the audio, and advances even while the picture is frozen. */
   #observeFrames(): void {
-    this.#frameCallback = this.#video.requestVideoFrameCallback((_now, { mediaTime }) => {
-      this.#observeFrames();
-      this.#reportDisplayed(mediaTime);
-    });
+    this.#frameCallback = this.#video.requestVideoFrameCallback(
+      (_now, { mediaTime, presentedFrames }) => {
+        this.#observeFrames();
+        const passedDurations = this.#captureTimes
+          .slice(1)
+          .filter(
+            ({ endSeconds, hasVideo, isSkipped }) =>
+              endSeconds <= mediaTime && hasVideo && !isSkipped,
+          )
+          .map(({ startSeconds, endSeconds }) => endSeconds - startSeconds);
+        const { droppedVideoFrames } = this.#video.getVideoPlaybackQuality();
+        this.#suspension.handleFrame(passedDurations, presentedFrames, droppedVideoFrames);
+        this.#reportDisplayed(mediaTime);
+      },
+    );
   }
 
   /** Makes one gap of everything between the interruption and the frame at `mediaSeconds`. */

@@ -77,6 +77,7 @@ const GAP_TEXTS: Record<string, string> = {
   restart: "between two broadcasts",
   revoked: "because a key was revoked",
   compromised: "while the channel was compromised",
+  suspended: "while the browser was suspended",
   undecodable: "that this browser could not decode",
 };
 

@@ -236,6 +236,22 @@ describeSuite("continuity", () => {
     assert.ok(lastIndex >= 6 * FRAME_RATE, `the first clip stopped at frame ${lastIndex}`);
   });
 
+  testPlayer(
+    "reports the silent video that passed while the browser was stopped",
+    async (fixture) => {
+      const { player } = fixture;
+      const { link } = await broadcastClips(fixture, [{ seconds: 12, options: "-an" }]);
+      const devtools = await player.page.context().browser()!.newBrowserCDPSession();
+      await startReplay(fixture, link);
+      const { processInfo } = await devtools.send("SystemInfo.getProcessInfo");
+      const renderers = processInfo.filter(({ type }) => type === "renderer");
+      renderers.forEach(({ id }) => process.kill(id, "SIGSTOP"));
+      await sleep(5000);
+      renderers.forEach(({ id }) => process.kill(id, "SIGCONT"));
+      await player.waitForNotice(/^Gap: [2-7] s while the browser was suspended/);
+    },
+  );
+
   // Headless Chromium never hides a tab.
   testPlayer(
     "keeps the position of a replay in a hidden tab",
