@@ -119,3 +119,17 @@ Real processes in [namespaces](repair-budget.md), four power losses a run, 63 lo
 | After, two runs | 2.1 to 2.6, and 1.8 to 2.3 | 3.3 to 4.3, and 3.0 to 4.4 |
 
 The median gains about 0.3 s, and the slowest viewer shows no clear gain. Sixteen simulated seeds showed none.
+
+## A pause of every relay, 0.5.0 against e7a6d2e
+
+Real processes on an otherwise idle virtual machine: 40 relays on 12 cores, 200 channels, 2,000 viewers and a pause of 10 s. The two
+builds alternated, six runs each. The second three also recorded messages, to look for the cause of the one failure.
+
+| | Seconds until 99% are live and stay so | Relay CPU 30 s after the resume, % |
+|---|---|---|
+| 0.5.0 | 3, 4, 3, 4, 4, 3 | 71, 59, 87, 70, 86, 68 |
+| e7a6d2e | **over 40**, 4, 4, 3, 4, 4 | 98, 67, 94, 68, 64, 59 |
+
+In the failed run all viewers were live after 4 s, and 5% stalled again after 38 s. Its virtual CPUs waited 37 s for the host, against 2 to
+23 s in the others. The first guess was a burst of supplementary copies, and the three recorded runs showed none at that time. In both
+builds, backlogs, repair and spreading together can saturate the relays again after the recovery. That may be the cause; it is not shown.
