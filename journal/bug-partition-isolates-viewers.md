@@ -21,11 +21,6 @@
 - **Later fix:** A viewer asked for its reserve only after its join period, so one that joined 3 s before a partition had none. It
   now asks once it plays. That removed the three such viewers of `partition-without-seeds`, seed 2. Over nine seeds, six
   viewers that joined before the partition are still isolated.
-- **Third fix:** Traces of four such viewers showed three causes. One relay could supply up to three of the reserve's five shares. The
-  quick dials ended halfway, since their limit was the length of a shrinking list. And five colluders from the reserve ended the search
-  for good. Each relay now supplies one share, and a viewer that any relay answers dials its whole reserve once, at a cost of up to 40 dials.
-  Isolated viewers that had played before the partition fell from 7 to 3 on four seeds that chose it, and from 3 to 1 on seeds 101 to 112.
-  The first two changes alone gained nothing. A viewer that colluders keep live dials only once a second, and can still need about a minute.
 - **No fix:** The other eleven joined during it and never connected. In the traced cases, as on seed 3 of `leak-partition`, the viewer kept
   dialling every address of its link and seeds, and none was on its side.
 - **Tests:** `partition::*` of the viewer.

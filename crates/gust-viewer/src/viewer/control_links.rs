@@ -60,8 +60,6 @@ pub(super) struct ControlLinks {
     /// The seeds' addresses, until the first partition adds some to `introducers`.
     seeded: Vec<Arc<[Contact]>>,
     reserve: Reserve,
-    /// The whole reserve was dialled since most bootstrap relays last answered.
-    is_reserve_exhausted: bool,
     /// Links to bootstrap relays that have timed out since most of them last answered.
     timeout_count: usize,
     /// Since when the viewer has been starved or has awaited a record.
@@ -312,7 +310,6 @@ impl Pool {
             self.control_links.cut_off_at = Some(now.instant);
             self.add_seeded_introducers();
         } else {
-            self.control_links.is_reserve_exhausted = self.control_links.timeout_count * 2 > target;
             self.control_links.reset_probes(now.instant);
         }
         if !is_urgent && bootstrap_count * 2 > target && self.count_busy_relays() == 0 {
@@ -329,20 +326,15 @@ impl Pool {
     fn request_reserve(&mut self, now: Instant) {
         let state = &self.control_links;
         let asked = (self.links.iter())
-            .find(|link| {
-                link.is_bootstrap
-                    && link.is_responsive(now)
-                    && !state.reserve.has_asked(link.address)
-            })
-            .filter(|_| state.reserve.request_count() < self.control_link_target());
+            .filter(|link| link.is_bootstrap && link.is_responsive(now))
+            .take(self.control_link_target())
+            .nth(state.reserve.request_count());
         if let Some(link) =
             asked.filter(|_| !state.introducers.is_empty() && state.discovery.is_none())
         {
-            let (connection, address) = (link.connection, link.address);
+            let connection = link.connection;
             self.send_sample_request(connection, MAX_DISCOVERED_COUNT);
-            self.control_links
-                .reserve
-                .record_request(connection, address);
+            self.control_links.reserve.record_request(connection);
         }
     }
 
@@ -390,7 +382,13 @@ impl Pool {
         let mut contacts = self.list_lost_relays(now.instant, is_urgent, is_cut_off);
         let is_partial = is_cut_off && !self.is_isolated(now.instant);
         // In an outage of every relay, the reserve would only add handshakes to the recovery.
-        let probe_limit = contacts.len().max(DIAL_BURST as usize);
+        let probe_limit = match is_cut_off
+            && (1..=self.control_link_target() / 2)
+                .contains(&self.count_independent_links(now.instant))
+        {
+            true => usize::MAX,
+            false => contacts.len().max(DIAL_BURST as usize),
+        };
         let verified_count = contacts.len();
         if is_cut_off {
             let reserve = self
@@ -404,12 +402,8 @@ impl Pool {
             self.append_unlinked(now.instant, reserve, &mut contacts);
         }
         // A partition may have left only relays that have no link, so each gets an early first dial.
-        // The list shrinks with each dial of the reserve, so its length does not bound those.
-        let probe_limit = match is_partial && contacts.len() > verified_count {
-            true => MAX_REDIALLED_COUNT,
-            false => contacts.len().min(probe_limit),
-        };
-        let is_probe = is_cut_off && self.control_links.probe_count < probe_limit;
+        let is_probe =
+            is_cut_off && self.control_links.probe_count < contacts.len().min(probe_limit);
         self.control_links.probe_count += usize::from(is_cut_off);
         // The introducers then get one turn in three, in addition to those of the viewer's own relays.
         if is_partial && !is_probe && !self.control_links.probe_count.is_multiple_of(3) {
@@ -465,18 +459,7 @@ impl Pool {
         let late_count =
             self.count_links(|link| state.urgent_since.is_some() && link.is_unresponsive(now));
         (state.timeout_count + late_count) * 2 > target
-            && (self.count_independent_links(now) < target || self.has_untried_reserve())
-    }
-
-    /// Colluders may have supplied all of the reserve's relays that have answered so far.
-    fn has_untried_reserve(&self) -> bool {
-        let state = &self.control_links;
-        !state.is_reserve_exhausted
-            && (state.reserve.iter_contacts(self.config.transport)).any(|contact| {
-                let address = AddressKey::new(&contact.address);
-                !state.redialled.contains(&address)
-                    && self.count_links(|link| link.address == address) == 0
-            })
+            && self.count_independent_links(now) < target
     }
 
     /// Counts the responsive links that no single relay has chosen.

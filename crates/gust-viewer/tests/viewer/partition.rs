@@ -1,7 +1,7 @@
 //! A viewer that can reach only a few relays, which it has yet to connect to.
 
 use gust_viewer::{Playback, Viewer, ViewerConfig, ViewerEvent, ViewerState};
-use gust_wire::{Contact, Message, Network, RelayQuery, SessionMessage};
+use gust_wire::{Contact, Network};
 
 use crate::harness::{Harness, create_revocation};
 
@@ -102,56 +102,6 @@ fn a_viewer_that_is_left_one_colluder_finds_a_relay_of_its_reserve() {
         freeze_all_except(&mut harness, &[colluder, index]);
         harness.run_for(10_000);
         assert!(has_revocation(&harness), "seed {seed}");
-    }
-}
-
-#[test]
-fn colluders_in_the_reserve_do_not_end_the_search_for_an_honest_relay() {
-    for seed in 0..10 {
-        let mut harness = create_player(82, 5, seed);
-        let roster: Vec<_> = (harness.relays.iter())
-            .map(|relay| relay.advertisement.clone())
-            .collect();
-        let get_share = |supplier: usize| (10 + (supplier - 74) * 8)..(18 + (supplier - 74) * 8);
-        for supplier in 74..82 {
-            harness.relays[supplier].sample = roster[get_share(supplier)].to_vec();
-        }
-        harness.watch_for(15_000);
-        let mut suppliers: Vec<_> = (harness.sent.iter())
-            .filter(|(_, message)| {
-                matches!(
-                    message,
-                    Message::Session(SessionMessage::GetRelays {
-                        query: RelayQuery::Random,
-                        ..
-                    })
-                )
-            })
-            .map(|(index, _)| *index)
-            .collect();
-        suppliers.sort_unstable();
-        suppliers.dedup();
-        assert_eq!(suppliers.len(), 5, "seed {seed}");
-        let mut reachable: Vec<_> = suppliers[1..].iter().copied().flat_map(get_share).collect();
-        for &colluder in &reachable {
-            harness.relays[colluder].sample.clear();
-        }
-        let honest = find_undialled(&harness, get_share(suppliers[0]));
-        harness.relays[honest].records.push(create_revocation(2));
-        reachable.push(honest);
-        freeze_all_except(&mut harness, &reachable);
-        // The colluders deliver media, so the viewer dials one of about 50 relays each second.
-        harness.run_for(70_000);
-        assert!(has_revocation(&harness), "seed {seed}");
-
-        harness.run_for(15_000);
-        harness.dialled.clear();
-        harness.run_for(45_000);
-        assert!(
-            harness.dialled.len() <= 45,
-            "seed {seed}: {:?}",
-            harness.dialled
-        );
     }
 }
 

@@ -5,30 +5,24 @@ use gust_log::Advertisement;
 use gust_wire::{ConnectionId, Contact, Now, Transport};
 
 use crate::ViewerConfig;
-use crate::viewer::link::AddressKey;
 use crate::viewer::pool::is_certified;
 
 #[derive(Debug, Default)]
 pub(super) struct Reserve {
     /// Unverified entries, in random order.
     relays: Vec<Advertisement>,
-    /// Each relay supplies one share, since it may name only colluders.
-    asked: Vec<AddressKey>,
+    request_count: usize,
     /// The links whose sample is awaited.
     awaited: Vec<ConnectionId>,
 }
 
 impl Reserve {
     pub fn request_count(&self) -> usize {
-        self.asked.len()
+        self.request_count
     }
 
-    pub fn has_asked(&self, address: AddressKey) -> bool {
-        self.asked.contains(&address)
-    }
-
-    pub fn record_request(&mut self, connection: ConnectionId, address: AddressKey) {
-        self.asked.push(address);
+    pub fn record_request(&mut self, connection: ConnectionId) {
+        self.request_count += 1;
         self.awaited.push(connection);
     }
 
