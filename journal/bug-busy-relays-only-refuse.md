@@ -12,6 +12,8 @@
 - **Cost:** A connected viewer redials a busy relay up to 24 s later, or 36 s if the relay advises it.
 - **Attempt:** The same backoff for viewers without a connection let more of them in. Established viewers then fell to 99.0%
   live, and the revocation took up to 17 s.
+- **Later trace:** One of seeds 1 to 8 exceeds 10 s (10.2 s). That viewer had no connection and played nothing, and the revocation preceded
+  its first part. It had dialled only the link's five relays, which refused up to 8 s late. No further fix was tried.
 - **Test:** `partition::a_connected_viewer_rarely_dials_busy_relays`, and two expected failures of the lab.
 
 ## Timing promises that stay broken

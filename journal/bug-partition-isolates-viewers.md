@@ -21,6 +21,11 @@
 - **Later fix:** A viewer asked for its reserve only after its join period, so one that joined 3 s before a partition had none. It
   now asks once it plays. That removed the three such viewers of `partition-without-seeds`, seed 2. Over nine seeds, six
   viewers that joined before the partition are still isolated.
+- **Attempt, not kept:** Traces of four such viewers showed three causes. One relay can supply up to three of the reserve's five shares. The
+  quick dials end halfway, since their limit is the length of a shrinking list. And five colluders from the reserve end the search.
+  With one share for each relay, and the whole reserve dialled once any relay answers, isolated viewers that had played before the partition
+  fell from 7 to 3 on the four seeds that chose it, and from 3 to 1 on seeds 101 to 112. The first two changes alone gained nothing, and a viewer
+  that colluders keep live dials only once a second. `step_down_in_quality_waits_for_a_keyframe` failed in that build, and the failure was not traced.
 - **No fix:** The other eleven joined during it and never connected. In the traced cases, as on seed 3 of `leak-partition`, the viewer kept
   dialling every address of its link and seeds, and none was on its side.
 - **Tests:** `partition::*` of the viewer.

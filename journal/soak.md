@@ -105,3 +105,7 @@ In the virtual network with a retention of 100 s, the debug output of three rela
 within 5%, apart from two sets of fixed capacity. Nearly all growth was in the header history of the witness. It ignores the retention and stops at 32,768 headers, about 25 MB,
 which takes a relay that sees one header a second nine hours. That fits the 0.5 to 1.4 KB a second of the last two soaks, but was not
 confirmed on real processes. `archive_state_stops_growing_after_the_retention` keeps the check.
+
+## 2 h 10 min in real time, on e7a6d2e
+
+All 54 checks passed on two cores. It predates the reserve for vouches and the listings of blocking relays.

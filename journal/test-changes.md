@@ -448,3 +448,30 @@ Five of the testers' scripts can no longer reach the state that they test. These
 | A default fetch skips an overlapped broadcast | A second encoder waits | `tests/regressions/default-fetch-skips-overlapped-broadcast.py` |
 | A rewind plays either branch, or ignores the deciding vouch | The same | `rewinds_play_only_the_branch_that_a_vouch_decides_for`: ten viewers each, with exact bytes |
 | A change of authority drops the denials of 0.4.0 | `init --replace` refuses until `--unlisted` decides | `tests/regressions/authority-change-lifts-unlisted-denials.py`, which fails on 0.5.0 |
+
+## Review of the changes up to c6cfe8f
+
+An independent model reviewed `e7a6d2e..c6cfe8f8`. It ran the last five rows on real processes, and only read the others.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| Stopped rendition | Yes, it contradicted the test of a late one | **Looser in time**: the mark is due after 3.2 s, not 0.3 s. Four streams instead of one |
+| Briefly late rendition | Bug fixed | Stricter: every decoded frame |
+| Takeover after a dead primary | Yes, it demanded the start that forks | **60 s instead of 6 s**, the recorded cost of the fix. An early start is now forbidden |
+| Carriers beyond rank 64 | Arguably: no fetch knows those ranks | **No.** A known issue became a stated limit. Only rank 64 and the message are fixed |
+| Colluding homes hide a fork | Fixed for lasting forks | Same assertion. Brief forks have an expected failure, old ones none |
+| Set-up of three revocation tests | An offline delegation now refuses it | Same checks |
+| P4 | Incomplete | The checker is stricter. The **text is weaker**: a roster may be 40 s old |
+| Show behind formerly blocking relays | Fixed; its relays lacked a start time | Stricter, but the case with unreachable holders has no known issue |
+| `wide_storage`, browser gaps, audio frame count | Too loose | Stricter |
+| HLS backlog and return raid become regression tests | Fixed; HLS reports the skip as a gap | Same checks |
+| Helpers for exchanges, HLS and RTMP; pause by key | No | Same checks |
+| README drops two issues of 0.5.0 viewers and publishers | Partly fixed | **No.** The remainders are only upgrade notes |
+| `gust watch` waits if refused; `gust status` waits 5 s | Bugs fixed | Yes, but **`query_status` no longer matches the command**, as it is documented to |
+| Script: the doctor counts holes | Set-up unreachable | Yes, with an artificial hole. Fails on 0.5.0, passes now |
+| Script: overlapped broadcast | Set-up unreachable | Exact bytes, but success **now needs a vouch**. 0.5.0 returns the previous show; passes now |
+| Script: a change of authority lifts denials | Set-up refused | Same final check, with a lost ledger for 0.4.0. Lifts 2 of 2 on 0.5.0, none now |
+| Rewind ignores the deciding vouch | Set-up unreachable | Stricter: exact bytes. Fails 3 of 3 on 0.5.0, passes 3 of 3 now |
+| Rewind plays either branch | Set-up unreachable | **No**: it checks the output at the first gap, not at the exit. Passes now; on 0.5.0 the test fails before this case. The original, with 0.5.0 publishers, fails on 0.5.0 and passes now, though its **fetch still exits 3 after a vouch** |
+
+After the review, the README regained the dropped issues and gained the unlisted ones. The objections to tests remain.

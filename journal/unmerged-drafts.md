@@ -1,0 +1,28 @@
+# Drafts and leads without an outcome
+
+Each draft is in the history, and the next commit removes it.
+
+| Commit | Content | Why it is removed |
+|---|---|---|
+| 688f294 | Fixes, tests and journal files for a raid after a restart, a waiting file viewer's vouched show, and allow lists that hide a channel | No CI run and no tester |
+| 6e5d915 | Reserve links: isolated viewers fell from 3 to 1 over 12 unseen seeds (simulated) | `step_down_in_quality_waits_for_a_keyframe` got 99.970%, untraced |
+| 9a2bf06 | Expected failures for a stalled rewind (`explore` seeds 510371 and 510559) and for carriers beyond rank 64 | No CI run |
+
+A model tester of fetch found that a default fetch exits 1 if all five holders of a show block the channel and the next show starts about 1 s
+later elsewhere (4 of 4 runs; it passes with 20 s between them). The likely cause is bda5d4b, since which blocking relays list their segments.
+
+## Leads of model testers, seen once or only read
+
+- After a CPU overload, saves, fetches and status failed for minutes, possibly through the tester's firewall rules. In that run one viewer
+  skipped 7 saved parts without a gap, and another declared a `revoked` gap over saved parts.
+- A fetch says "never published" of signed, unsaved sequences after the publisher lost its state directory.
+- `gust status --only-relay` said `offline` for a live channel in a partition.
+- An exported key that expires during a pause stops the publisher without an end marker.
+- A raid notice up to 5 s old is not late, so a file misses 3 to 5 s of the target without a gap.
+- A `--lossless` pipe ended without its raid after two short outages around it.
+- `--from -3s` inside an ended show's last keyframe interval: a pipe exits 0 with no frames.
+- A fed standby publishes its whole queue as a new show after the primary's clean end.
+- A pipe that is cut off while the show ends and its key is revoked stays `revoked`. Viewers stay `stalled` if a raid's target ends during the switch.
+- `reissue --unlisted keep` may deny a relay again whose offline readmission is not yet submitted.
+- An offline `key delegate` may refuse after a far-ahead revocation floor from another machine.
+- `query_higher_floor` takes `NotAdmitted` to mean that there is no head.
