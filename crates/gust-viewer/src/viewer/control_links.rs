@@ -48,6 +48,9 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_DISCOVERY_DOUBLINGS: u8 = 6;
 /// Entries requested from a relay that is the only one to ask.
 const MAX_DISCOVERED_COUNT: usize = 8;
+/// Further control links while every relay blocks the channel, and how long each that does too is avoided.
+const TRIAL_LINK_COUNT: usize = 3;
+const BLOCKED_BACKOFF: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(super) struct ControlLinks {
@@ -286,6 +289,7 @@ impl Pool {
             return;
         }
         let target = self.control_link_target();
+        let trial_count = self.replace_blocking_links(now.instant);
         // While no relay answers, one dial at a time tests whether the network is back.
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
         let is_resuming = self.is_resuming(now.instant);
@@ -295,7 +299,7 @@ impl Pool {
             link.is_control() && (!is_lost || is_resuming && link.is_connected())
         };
         while (has_untried || !self.is_isolated(now.instant))
-            && self.count_links(is_usable) < target
+            && self.count_links(is_usable) < target + trial_count
             && self.has_spare_retry(now.instant)
             && self.has_spare_dial(now.instant)
             && self.add_control_link(now)
@@ -320,6 +324,24 @@ impl Pool {
         {
             self.reconnect_known_relay(now, is_urgent, is_cut_off);
         }
+    }
+
+    /// If every relay that has answered blocks the channel, closes one beyond the target and returns how many
+    /// further ones to try. Their referrals name only the homes, which may block it too.
+    fn replace_blocking_links(&mut self, now: Instant) -> usize {
+        let blocked_count = self.count_links(|link| link.subscription.is_blocked());
+        let answer_count = self.count_links(|link| link.subscription.has_answered());
+        let target = self.control_link_target();
+        if blocked_count < answer_count || blocked_count * 2 <= target || self.config.is_pinned {
+            return 0;
+        }
+        let is_substitute = |link: &Link| link.subscription.is_blocked() && !link.is_bootstrap;
+        if blocked_count > target
+            && let Some(index) = self.links.iter().position(is_substitute)
+        {
+            self.close_link(now, index, BLOCKED_BACKOFF);
+        }
+        TRIAL_LINK_COUNT
     }
 
     /// Asks the next bootstrap relay for its share of the reserve, if the viewer came through introducers.

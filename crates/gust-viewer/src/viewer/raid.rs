@@ -139,14 +139,18 @@ impl Raid {
                 == 0
     }
 
-    /// Returns whether the archive may hold video up to the notice. No relay announces that of an expired key.
+    /// Returns whether the archive may hold video up to the notice. The window lacks that of an expired key,
+    /// and a later broadcast is not awaited while an earlier one seems to run.
     fn is_awaiting_archive(&self, now: Instant, timeline: &Timeline, backfill: &Backfill) -> bool {
-        let is_behind = (timeline.next_position())
-            .map_or(timeline.playback() == Playback::Lossless, |next| {
-                timeline.is_lossless() && next.sequence <= self.notice.sequence
-            });
-        self.is_delayed
-            && is_behind
+        // A live viewer within the notice's segment does not wait for a publisher that was killed after its raid.
+        let end_sequence = self.notice.sequence + u64::from(self.is_delayed);
+        let is_behind = match timeline.next_position() {
+            Some(next) => timeline.is_lossless() && next.sequence < end_sequence,
+            None => self.is_delayed && timeline.playback() == Playback::Lossless,
+        };
+        is_behind
+            && (self.is_delayed || !timeline.is_stopped_by_revocation())
+            && timeline.playback() != Playback::Reported
             && !backfill.has_reached_tail(timeline)
             && now - self.received_at.max(timeline.released_at()) < MAX_INCONCLUSIVE_DURATION
     }

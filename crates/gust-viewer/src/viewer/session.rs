@@ -233,14 +233,12 @@ impl Session {
         if may_play && !is_checking_sources && !self.is_query {
             let newest = self.diagnosis.newest_header().map(|header| &**header);
             self.timeline.enter_missed_broadcast(now, newest);
+            if self.diagnosis.reason() == Some(StallReason::Revoked) {
+                self.timeline.enter_unannounced_broadcast(now);
+            }
             if matches!(
                 self.diagnosis.reason(),
-                Some(
-                    StallReason::NotLiveYet
-                        | StallReason::Ended
-                        | StallReason::StreamerOffline
-                        | StallReason::Revoked
-                )
+                Some(StallReason::NotLiveYet | StallReason::Ended | StallReason::StreamerOffline)
             ) {
                 self.timeline.enter_offline_channel(now, newest);
             }

@@ -20,6 +20,8 @@ pub(super) struct SubscriptionState {
     is_carrier: bool,
     /// Why the relay declined, and when it may be asked again, until it accepts a request for media.
     refusal: Option<(ReferralReason, Instant)>,
+    /// That refusal named other relays.
+    has_referred: bool,
 }
 
 impl SubscriptionState {
@@ -50,7 +52,13 @@ impl SubscriptionState {
     }
 
     /// Records a `Referral`, which leaves the subscription in `Control` mode.
-    pub fn record_refusal(&mut self, reason: ReferralReason, retry_at: Instant) {
+    pub fn record_refusal(
+        &mut self,
+        reason: ReferralReason,
+        retry_at: Instant,
+        has_referred: bool,
+    ) {
+        self.has_referred = has_referred;
         self.has_answered |= reason != ReferralReason::Unsynchronized;
         (self.mode, self.is_carrier) = (Some(SubscriptionMode::Control), false);
         (self.refusal, self.is_pending) = (Some((reason, retry_at)), false);
@@ -95,6 +103,11 @@ impl SubscriptionState {
 
     pub fn is_carrier(&self) -> bool {
         self.is_carrier
+    }
+
+    /// Returns whether the relay's operator blocks the channel. If the network does not admit it, no relay is named.
+    pub fn is_blocked(&self) -> bool {
+        self.has_referred && self.refusal() == Some(ReferralReason::NotAdmitted)
     }
 
     pub fn refusal(&self) -> Option<ReferralReason> {

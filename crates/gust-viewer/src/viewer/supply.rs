@@ -259,10 +259,12 @@ impl Supply {
         let (now, pool) = (context.now.instant, &mut *context.pool);
         let delay = pool.draw_retry_delay(retry_after);
         let link = &mut pool.links[index];
+        let has_referred = !relays.is_empty();
         if link.is_media() {
             self.search.insert_referral(link, relays);
         }
-        link.subscription.record_refusal(reason, now + delay);
+        link.subscription
+            .record_refusal(reason, now + delay, has_referred);
         if !link.is_control() {
             pool.close_link(now, index, REJECTION_BACKOFF.max(delay));
         }

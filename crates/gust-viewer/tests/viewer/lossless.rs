@@ -1280,6 +1280,30 @@ fn pipe_gets_a_gap_up_to_a_raid_that_no_video_follows() {
     );
 }
 
+#[test]
+fn fresh_raid_waits_for_a_broadcast_that_began_while_the_viewer_was_stopped() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=26, false);
+    append_broadcast(&mut parts, &create_key(1), 28..=32, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    show.run_until(25_000);
+    show.harness.elapsed_ms = 32_900;
+    send_notice(&mut show);
+    show.run_until(40_000);
+    assert_eq!(find_raid_sequence(&show.harness), Some(BASE + 32));
+}
+
+#[test]
+fn recording_that_starts_after_a_revocation_gets_the_vouched_rest_of_that_show() {
+    let parts = [(1, 0..=30), (2, 50..=55)]
+        .map(|(serial, seconds)| create_broadcast(&create_key(serial), seconds));
+    let mut show = Show::start(parts.concat(), Playback::Lossless, StartAt::Live);
+    show.outage_ms = 15_000..32_000;
+    show.revoke_keys(2);
+    show.run_until(60_000);
+    assert_eq!(show.harness.list_plays().len(), (11 + 6) * 5);
+}
+
 /// Returns a recording at 42 s. Its second broadcast has ended, and notices of the first one's backlog stop.
 fn start_backlog_of_earlier_broadcast() -> Show {
     let mut parts = Vec::new();

@@ -278,3 +278,27 @@ fn silence_of_expired_relays_is_not_the_streamers() {
     harness.watch_for(20_000);
     assert_eq!(list_reasons(&harness), [StallReason::Unreachable]);
 }
+
+#[test]
+fn viewer_whose_relays_all_block_the_channel_finds_another() {
+    let mut harness = Harness::new(8, |_| {});
+    let homes = Vec::from_iter(
+        harness.relays[..3]
+            .iter()
+            .map(|relay| relay.advertisement.clone()),
+    );
+    for relay in &mut harness.relays[..7] {
+        refuse_subscriptions(relay, ReferralReason::NotAdmitted);
+        let (mut refuse, homes) = (relay.filter.take().unwrap(), homes.clone());
+        relay.filter = Some(Box::new(move |message| {
+            let mut messages = refuse(message);
+            if let [(_, Message::Live(LiveMessage::Referral { relays, .. }))] = &mut messages[..] {
+                relays.clone_from(&homes);
+            }
+            messages
+        }));
+    }
+    harness.watch_for(4500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(list_reasons(&harness), []);
+}
