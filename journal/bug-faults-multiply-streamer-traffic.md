@@ -8,6 +8,8 @@
   each missing domain costs a copy, and holding it back would delay the save. In `machines-1000` a segment has 2 KB, so six
   freshness answers a second and the links to substitutes outweigh the stream. That does not grow with the audience.
 - **Failed attempt:** Uploading no spare copies during a broadcast left all four seeds over the limit, at 1.62 to 1.85.
+- **A second sweep:** 7 of seeds 510000 to 510599 reach 1.5 to 2.6 times (0.5.0: 6), all with a partition. In the six that were
+  traced, the excess is mostly its backlog: one or two uploads of each unsaved segment.
 - **Not tried:** A message that makes a returning relay fetch the backlog from a holder, which would help only after a
   partition has healed.
 - **Test:** `known_issue_faults_multiply_the_streamers_traffic`.

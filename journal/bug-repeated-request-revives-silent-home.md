@@ -24,9 +24,11 @@ Seeds 510000 to 510599, also before the fix, show no general regression of liven
 | Isolated viewers | 13 | 12 |
 | Another violation | 0 | 4 |
 
-Those four remain:
+Those four were not fixed:
 
 - **510371, 510559:** A rewind starts in a segment that a crash of the publisher cut short, and does not continue within 10 s.
+  In 510371 it keeps searching the hole after that segment, probably because the failed relays could hide a standby's broadcast
+  there. No fix was tried: `known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail`. 510559 no longer shows it.
 - **510090:** A save takes 10.4 s, with two holders destroyed, full disks and malicious relays. The substitute that saves it
   had refused a segment, and gets no offer of it for 8 s.
 - **510582:** The checker reports P2 when a thief starts a broadcast with the streamer's unrevoked key just after an end marker.

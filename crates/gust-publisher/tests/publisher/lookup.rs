@@ -129,3 +129,14 @@ fn a_start_uses_rank_64_and_otherwise_names_that_limit_and_the_blocks() {
         "{message}"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_carriers_beyond_rank_64_are_not_found() {
+    let mut network = TestNetwork::new(70, 70);
+    network.set_behaviour(0..64, Behaviour::NotAdmitting);
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.stream_for(30);
+    let refusal = Some(Err(PublishError::NotAdmitted));
+    assert_ne!(encoder.get_result(), refusal, "known issue");
+}
