@@ -21,7 +21,4 @@ later elsewhere (4 of 4 runs; it passes with 20 s between them). The likely caus
 - `--from -3s` inside an ended show's last keyframe interval: a pipe exits 0 with no frames.
 - A fed standby publishes its whole queue as a new show after the primary's clean end.
 - A pipe that is cut off while the show ends and its key is revoked stays `revoked`. Viewers stay `stalled` if a raid's target ends during the switch.
-- `reissue --unlisted keep` may deny a relay again whose offline readmission is not yet submitted.
-- An offline `key delegate` may refuse after a far-ahead revocation floor from another machine.
-- `query_higher_floor` takes `NotAdmitted` to mean that there is no head.
 - `explore --all-properties`: seed 510090 has a save of 10.4 s, and seed 510582 a P2 report that may be the checker's error.

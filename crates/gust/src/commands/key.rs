@@ -1,16 +1,17 @@
 //! `gust key`: creates, delegates and revokes a channel's keys.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand};
 use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, RecordKind, Revocation, SecretKey,
-    SessionKey, Signed, compute_min_serial, delegate_key, restrict_key,
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, RecordKey, RecordKind, Revocation,
+    SecretKey, SessionKey, Signed, compute_min_serial, delegate_key, restrict_key,
 };
 use gust_net::client::{
     StatusError, get_channel_directory, query_network_time, query_network_time_within,
@@ -19,7 +20,7 @@ use gust_net::client::{
 use gust_net::files::{TomlFile, generate_secret_key};
 use gust_net::{Clock, DriverOptions, SystemClock};
 use gust_viewer::{ChannelStatus, ViewerConfig, ViewerWarning};
-use gust_wire::{Network, Now};
+use gust_wire::{Admission, Network, Now};
 use serde::{Deserialize, Serialize};
 
 use super::vouch::{StateDirectoryOption, VouchArgs, restore_history, run_vouch};
@@ -38,8 +39,10 @@ const FLOOR_MARGIN: u64 = 1000;
 const SERIAL_FILE_NAME: &str = "serial.toml";
 /// Holds the highest floor alone.
 const FLOOR_FILE_NAME: &str = "floor.toml";
-/// Holds the highest floor that the relays have acknowledged.
+/// Holds the highest floor that the relays have acknowledged or reported.
 const CONFIRMED_FLOOR_FILE_NAME: &str = "confirmed-floor.toml";
+
+type ChannelRecords = BTreeMap<RecordKey, ControlRecord>;
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -132,6 +135,9 @@ async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
         network_floor != u64::MAX,
         "the channel is retired, so no new key can sign for it"
     );
+    if network_floor > 0 {
+        record_serial(channel, CONFIRMED_FLOOR_FILE_NAME, network_floor);
+    }
     let is_online = unix_ms.is_some() && floor.is_some();
     let unix_ms = unix_ms.unwrap_or_else(get_unix_ms);
     let serial = choose_key_serial(channel, unix_ms, network_floor, is_online)?;
@@ -173,20 +179,21 @@ fn choose_key_serial(
     let default_floor =
         (unix_ms + CLOCK_TOLERANCE_SECONDS * 1000).max(network_floor.saturating_add(FLOOR_MARGIN));
     // A stored value above it comes from a fast clock. Offline, the present clock may be the wrong one.
-    let [floor, highest_serial] = [FLOOR_FILE_NAME, SERIAL_FILE_NAME].map(|file_name| {
+    let file_names = [FLOOR_FILE_NAME, CONFIRMED_FLOOR_FILE_NAME, SERIAL_FILE_NAME];
+    let [floor, confirmed_floor, highest_serial] = file_names.map(|file_name| {
         Some(read_serial(channel, file_name))
             .filter(|&serial| !is_online || serial < default_floor - 1)
             .unwrap_or(0)
     });
-    let min_serial = compute_min_serial(unix_ms, floor.max(network_floor));
+    let min_serial = compute_min_serial(unix_ms, floor.max(confirmed_floor).max(network_floor));
     let serial = min_serial.max(highest_serial).saturating_add(1);
-    let covered_floor = default_floor.max(read_serial(channel, CONFIRMED_FLOOR_FILE_NAME));
+    let covered_floor = default_floor.max(confirmed_floor);
     ensure!(
         serial < covered_floor.saturating_add(FLOOR_MARGIN),
         "this machine has signed a serial that is {} s ahead of its clock, so `gust key revoke` on another machine \
          could miss the new key. Correct the clock, or repeat the command with --network where it reaches the relays. \
-         If the clock is right now, delete the keys that it issued while it was ahead, and {SERIAL_FILE_NAME} \
-         and {FLOOR_FILE_NAME} in {}",
+         If the clock is right now and no revocation succeeded while it was ahead, delete the keys that it issued \
+         then, and {SERIAL_FILE_NAME} and {FLOOR_FILE_NAME} in {}",
         (serial - unix_ms) / 1000,
         get_serial_path(channel, "")?.display()
     );
@@ -200,7 +207,9 @@ async fn query_time_and_floor(network: Network, channel: ChannelId) -> (Option<u
     };
     let floor = async {
         (tokio::time::timeout(OFFLINE_TIMEOUT, wait_for_running_relay(&network)).await).ok()?;
-        query_floor(&network, channel).await.ok()
+        Some(get_floor(
+            &query_records(&network, &[channel.into()]).await.ok()?,
+        ))
     };
     let clock = async {
         query_network_time(&network, channel)
@@ -212,12 +221,11 @@ async fn query_time_and_floor(network: Network, channel: ChannelId) -> (Option<u
     (clock.map(|clock| clock.now().unix_ms), floor)
 }
 
-async fn query_floor(network: &Network, channel: ChannelId) -> anyhow::Result<u64> {
-    let records = query_records(network, &[channel.into()]).await?;
+fn get_floor(records: &ChannelRecords) -> u64 {
     let floor = records
         .iter()
         .find(|(key, _)| key.kind == RecordKind::Floor);
-    Ok(floor.map_or(0, |(_, record)| record.version()))
+    floor.map_or(0, |(_, record)| record.version())
 }
 
 /// Continues from one reading of the relays' time.
@@ -307,12 +315,13 @@ async fn revoke_all_keys(
         (result @ Some(Ok(_)), Err(_)) => (result, check_floor().await),
         results => results,
     };
-    let Ok(Some(floor)) = check_result else {
+    let (higher_floor, check_result) = check_result.unwrap_or_else(|error| (None, Err(error)));
+    let Some(floor) = higher_floor else {
         let result = match result {
             Some(result) => result,
             None => submission.await,
         };
-        return Ok((result?, check_result.map(drop)));
+        return Ok((result?, check_result));
     };
     if floor != u64::MAX {
         eprintln!(
@@ -320,18 +329,21 @@ async fn revoke_all_keys(
         );
         record_floor(channel, floor);
     }
-    Ok((submit_revocation(identity, network, floor).await?, Ok(())))
+    Ok((
+        submit_revocation(identity, network, floor).await?,
+        check_result,
+    ))
 }
 
-/// Returns the floor that a revocation at `start` needed, if `floor` was too low. Without the network's
-/// `clock`, `start` has the local time.
+/// Returns the floor that a revocation at `start` needed, if `floor` was too low, and an error if the
+/// channel's head is unknown. Without the network's `clock`, `start` has the local time.
 async fn query_higher_floor(
     network: &Network,
     channel: ChannelId,
     floor: u64,
     start: Now,
     clock: Option<Arc<dyn Clock>>,
-) -> anyhow::Result<Option<u64>> {
+) -> anyhow::Result<(Option<u64>, anyhow::Result<()>)> {
     let clock = match clock {
         Some(clock) => clock,
         None => (query_network_time_within(network, channel, LATE_CLOCK_TIMEOUT).await?)
@@ -351,16 +363,31 @@ async fn query_higher_floor(
         clock,
         ..DriverOptions::default()
     };
-    let status_floor =
+    let (status_floor, head_result) =
         match query_status_with_options(ViewerConfig::new(network), channel, options).await {
-            Ok(status) => find_higher_floor(&status, floor),
-            // Such a channel has no head.
+            Ok(status) => (find_higher_floor(&status, floor), Ok(())),
             Err(StatusError::Failed(ViewerWarning::NotAdmitted)) => {
-                find_floor_above(query_floor(network, channel).await?, floor)
+                let records = query_records(network, &[channel.into()]).await?;
+                // No relay serves a head of a channel that the network refuses. Otherwise only these relays block it.
+                let head_result = match is_admitted(network, &records) {
+                    true => Err(anyhow!(
+                        "the relays that answered block the channel, so its newest key is unknown"
+                    )),
+                    false => Ok(()),
+                };
+                (find_floor_above(get_floor(&records), floor), head_result)
             }
             Err(error) => return Err(error.into()),
         };
-    Ok(clock_floor.max(status_floor))
+    Ok((clock_floor.max(status_floor), head_result))
+}
+
+/// Returns whether `network` admits the channel whose `records` these are.
+fn is_admitted(network: &Network, records: &ChannelRecords) -> bool {
+    let is_denied = (records.values())
+        .any(|record| matches!(record, ControlRecord::Denial(denial) if denial.is_denied));
+    let is_granted = (records.values()).any(|record| matches!(record, ControlRecord::Grant(_)));
+    !is_denied && (is_granted || network.admission == Admission::Open)
 }
 
 /// Returns the floor that revokes the keys that were issued under `network_floor`, if `floor` does not.

@@ -15,6 +15,7 @@ use crate::harness::*;
 use crate::network::{
     list_ledger, reserve_port, run_line, spawn_line, start_relay, wait_for_rosters,
 };
+use crate::relay::reload_config;
 
 const AUTHORITY: &str = "--authority cluster-authority.key";
 const NETWORK: &str = "--network network.toml";
@@ -726,4 +727,88 @@ fn an_offline_delegation_writes_no_key_beyond_the_default_revocation() {
     let serial = run_key_command(&cluster, "state", "delegate --output key");
     assert!(serial >= floor && floor > fast_serial);
     assert!(run_key_command(&cluster, "second", &revoke) > serial);
+}
+
+/// Writes `serial` to the state files `names` of `machine`, as a clock that was ahead would, and returns their directory.
+fn write_serial_files(
+    cluster: &Cluster,
+    machine: &str,
+    names: &[&str],
+    serial: u64,
+) -> std::path::PathBuf {
+    let directory = gust_net::client::get_channel_directory(
+        &cluster.path(machine).join("gust"),
+        cluster.channel.parse().unwrap(),
+    );
+    fs::create_dir_all(&directory).unwrap();
+    for name in names {
+        fs::write(directory.join(name), format!("highest_serial = {serial}")).unwrap();
+    }
+    directory
+}
+
+#[test]
+fn an_offline_delegation_follows_a_far_floor_of_another_machine() {
+    let cluster = Cluster::start(3, 3);
+    let offline = "delegate --output key";
+    let fast_serial = run_key_command(&cluster, "first", offline) + 7_200_000;
+    write_serial_files(&cluster, "second", &["serial.toml"], fast_serial);
+    let revoke = format!("revoke {NETWORK}");
+    let floor = run_key_command(&cluster, "second", &revoke);
+    let online_serial = run_key_command(&cluster, "first", &format!("{offline} {NETWORK}"));
+    let offline_serial = run_key_command(&cluster, "first", offline);
+    assert!(fast_serial < floor && floor <= online_serial && online_serial < offline_serial);
+    // The refusal of an offline delegation advises deleting this file.
+    let directory = write_serial_files(&cluster, "first", &[], 0);
+    fs::remove_file(directory.join("serial.toml")).unwrap();
+    assert!(run_key_command(&cluster, "first", offline) >= floor);
+    assert!(run_key_command(&cluster, "third", &revoke) > offline_serial);
+}
+
+#[test]
+fn a_revocation_among_blocking_relays_does_not_claim_to_cover_the_head() {
+    let mut cluster = Cluster::start(5, 5);
+    let serial = run_key_command(&cluster, "fast", "delegate --output key") + 7_200_000;
+    let names = ["serial.toml", "confirmed-floor.toml"];
+    write_serial_files(&cluster, "fast", &names, serial);
+    let fast_serial = run_key_command(&cluster, "fast", "delegate --output key");
+    assert_success(run_command(
+        &cluster,
+        &format!("publish --session-key key {NETWORK} --synthetic --duration 1s"),
+    ));
+    let block = format!("block = [{:?}]", cluster.channel);
+    (0..3).for_each(|index| reload_config(&cluster, index, "block = []", &block));
+    (3..5).for_each(|index| cluster.kill_relay(index));
+    assert_failure(cluster.run(REVOKE), 1, "may have missed newer keys");
+    // Nobody serves a denied channel, so there is no head to check.
+    let deny = format!("network deny {} {AUTHORITY} {NETWORK}", cluster.channel);
+    assert_success(run_command(&cluster, &deny));
+    assert_success(cluster.run(REVOKE));
+    assert_success(run_command(&cluster, &format!("{deny} --undo")));
+    (3..5).for_each(|index| cluster.restart_relay(index));
+    (3..5).for_each(|index| cluster.wait_until_ready(index));
+    assert!(run_key_command(&cluster, "state", &format!("revoke {NETWORK}")) > fast_serial);
+}
+
+#[test]
+fn a_renewal_keeps_a_readmission_that_is_not_yet_submitted() {
+    let cluster = Cluster::start(3, 3);
+    let run = |line: String| assert_success(run_command(&cluster, &line));
+    let deny = format!("network deny {} {AUTHORITY}", cluster.channel);
+    run(format!("{deny} {NETWORK}"));
+    run(format!("{deny} --undo --output readmission.toml"));
+    let reissue = format!("network reissue {AUTHORITY} {NETWORK}");
+    run(format!("{reissue} --unlisted keep --output kept"));
+    assert_eq!(count_entries(&cluster, AUTHORITY)[2], 0);
+    run(format!("{reissue} --output renewed"));
+    run(format!("network submit kept/records.toml {NETWORK}"));
+    run(format!("network submit readmission.toml {NETWORK}"));
+
+    // A denial that follows the readmission is still missed in a backup.
+    let [ledger, backup] =
+        ["cluster-authority.ledger", "backup.ledger"].map(|name| cluster.path(name));
+    fs::copy(ledger, backup).unwrap();
+    run(format!("{deny} {NETWORK}"));
+    let line = format!("{reissue} --ledger backup.ledger --output restored");
+    assert_failure(run_command(&cluster, &line), 1, "the denial of");
 }

@@ -116,7 +116,7 @@ fn wait_until_healthy(cluster: &Cluster, index: usize) {
     });
 }
 
-fn reload_config(cluster: &Cluster, index: usize, old_text: &str, new_text: &str) {
+pub fn reload_config(cluster: &Cluster, index: usize, old_text: &str, new_text: &str) {
     let path = &cluster.relays[index].config;
     let text = fs::read_to_string(path).unwrap();
     assert!(text.contains(old_text));

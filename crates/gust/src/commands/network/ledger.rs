@@ -81,6 +81,8 @@ pub struct Ledger {
     certificate_serials: BTreeMap<RelayId, u64>,
     grant_times: BTreeMap<ChannelId, u64>,
     denial_times: BTreeMap<Subject, u64>,
+    /// The time of each key's latest lifted denial.
+    readmission_times: BTreeMap<PublicKey, u64>,
     /// By the Unix time in seconds at which each takes effect.
     tier_shapes: BTreeMap<u64, TierShape>,
     /// The highest time of each subject's certificates and denials, lifted ones included.
@@ -122,6 +124,10 @@ impl Ledger {
 
     pub fn denial_times(&self) -> &BTreeMap<Subject, u64> {
         &self.denial_times
+    }
+
+    pub fn readmission_times(&self) -> &BTreeMap<PublicKey, u64> {
+        &self.readmission_times
     }
 
     pub fn tier_shapes(&self) -> &BTreeMap<u64, TierShape> {
@@ -231,7 +237,13 @@ impl Ledger {
             }
             Action::Grant(channel) => drop(self.grant_times.insert(channel, time_ms)),
             Action::Deny(subject) => drop(self.denial_times.insert(subject, time_ms)),
-            Action::UndoDenial(subject) => drop(self.denial_times.remove(&subject)),
+            Action::UndoDenial(subject) => {
+                // A denial names only a key, so an imported one may be listed as the other kind of subject.
+                let key = subject.to_key();
+                self.denial_times.remove(&Subject::Relay(key.into()));
+                self.denial_times.remove(&Subject::Channel(key.into()));
+                self.readmission_times.insert(key, time_ms);
+            }
             Action::ScheduleTiers {
                 unix_seconds,
                 shape,
@@ -255,6 +267,17 @@ mod tests {
             std::fs::write(&path, [&bytes, tail].concat()).unwrap();
             assert_eq!(Ledger::open(&path).unwrap().denial_times.len(), 1);
         }
+    }
+
+    #[test]
+    fn readmission_of_a_relay_lifts_its_denial_that_was_imported_as_a_channel() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let key = gust_log::fixtures::derive_key("relay", 0).public_key();
+        Ledger::open(&path).unwrap().record_actions([
+            Action::Deny(Subject::Channel(key.into())),
+            Action::UndoDenial(Subject::Relay(key.into())),
+        ]);
+        assert!(Ledger::open(&path).unwrap().denial_times.is_empty());
     }
 
     #[test]

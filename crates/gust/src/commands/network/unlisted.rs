@@ -116,8 +116,11 @@ fn find_missing_action(
             ];
             let subject =
                 subjects[usize::from(records.contains_key(&key) || ledger.contains(subjects[1]))];
-            (subjects.iter())
-                .all(|subject| !ledger.denial_times().contains_key(subject))
+            // A later readmission in the ledger has yet to be submitted.
+            let is_lifted = ledger.readmission_times().get(&key.subject) > Some(&denial.serial);
+            let is_listed =
+                (subjects.iter()).any(|subject| ledger.denial_times().contains_key(subject));
+            (!is_lifted && !is_listed)
                 .then(|| (Action::Deny(subject), format!("the denial of {subject}")))
         }
         ControlRecord::Denial(denial) => [
