@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use gust_log::Position;
+use gust_log::{ChannelId, Position};
 use gust_viewer::{Gap, GapReason};
 
 use super::Variant;
@@ -15,21 +15,29 @@ pub(super) struct PlayerCursor(Arc<Mutex<CursorState>>);
 struct CursorState {
     /// The variant index and the number of the latest requested segment.
     requested: Option<(usize, u64)>,
+    /// Where that segment starts.
+    requested_start: Option<(ChannelId, Position)>,
     /// The start of the next segment, once that has left the playlist.
     unlisted_position: Option<Position>,
     gaps: Vec<Gap>,
 }
 
 impl PlayerCursor {
-    /// Records a request for segment `number` of the variant at `index`, which starts at `position`.
-    pub fn record_request(&self, index: usize, number: u64, position: Position) {
+    /// Records a request for segment `number` of the variant at `index`, which starts at `start`.
+    pub fn record_request(&self, index: usize, number: u64, start: (ChannelId, Position)) {
+        let (channel, position) = start;
         let mut state = self.lock_state();
         let previous = state.requested.filter(|requested| requested.0 == index);
-        if previous >= Some((index, number)) {
+        // Variants number their segments independently, and positions can go back at a raid.
+        let is_behind = match previous {
+            Some((_, previous)) => number <= previous,
+            None => (state.requested_start)
+                .is_some_and(|latest| latest.0 == channel && position <= latest.1),
+        };
+        if is_behind {
             return;
         }
-        state.requested = Some((index, number));
-        // Variants number their segments independently, and positions can go back at a raid.
+        (state.requested, state.requested_start) = (Some((index, number)), Some(start));
         if let Some(first) = state.unlisted_position.take()
             && previous.map_or(first < position, |(_, previous)| previous + 1 < number)
         {

@@ -393,9 +393,9 @@ async fn serve_file(
             (_, "m3u8") => build_response(PLAYLIST_TYPE, playlist.to_string()),
             (number, "m4s") => {
                 let number = number.parse().ok()?;
-                let (position, data) = playlist.get_segment(number)?;
-                if let Some(position) = position {
-                    cursor.record_request(index, number, position);
+                let (start, data) = playlist.get_segment(number)?;
+                if let Some(start) = start {
+                    cursor.record_request(index, number, start);
                 }
                 build_response("video/mp4", data)
             }

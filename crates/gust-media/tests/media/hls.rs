@@ -435,3 +435,27 @@ async fn a_live_playlist_reports_the_unlisted_segments_that_its_player_skips() {
         assert_eq!(ranges, expected);
     }
 }
+
+#[tokio::test]
+async fn a_player_behind_on_another_variant_causes_no_gap() {
+    let (mut gateway, address) = start_gateway().await;
+    let chunks = transmux_tags(crate::renditions::create_two_tracks("-t 18"));
+    let mut next_number = 0;
+    for (mut play, chunk) in sign_renditions(&chunks).into_iter().zip(&chunks) {
+        let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap().into();
+        play.rendition = Some(PlayedRendition { manifest, index: 0 });
+        gateway.push_play(&play).unwrap();
+        let is_served = async |index: usize, number: u64| {
+            let response = fetch_response(address, &format!("/{index}/{number}.m4s")).await;
+            response.starts_with("HTTP/1.0 200")
+        };
+        // The first player requests every segment at once, and the second at a tenth of that rate.
+        if is_served(0, next_number).await {
+            assert!(is_served(1, next_number / 10).await);
+            next_number += 1;
+        }
+    }
+    assert!(next_number > 15);
+    assert_eq!(gateway.take_gaps(), []);
+    assert_eq!(gateway.count_unrequested(), 0);
+}

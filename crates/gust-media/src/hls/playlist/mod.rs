@@ -127,15 +127,16 @@ impl Playlist {
         Some(info.links.first()?.position)
     }
 
-    /// Returns the position of the first part of segment `number`, and its bytes.
-    pub fn get_segment(&self, number: u64) -> Option<(Option<Position>, Bytes)> {
+    /// Returns the channel and position of the first part of segment `number`, and its bytes.
+    pub fn get_segment(&self, number: u64) -> Option<(Option<(ChannelId, Position)>, Bytes)> {
         let (info, data) = self
             .segments
             .iter()
             .find(|(info, _)| info.number == number)?;
         self.next_requested_number
             .fetch_max(number + 1, Ordering::Relaxed);
-        Some((info.links.first().map(|link| link.position), data.clone()))
+        let start = (info.key.zip(info.links.first())).map(|(key, link)| (key.0, link.position));
+        Some((start, data.clone()))
     }
 
     /// Returns whether more media could remove a segment that no player has reached from the playlist.
