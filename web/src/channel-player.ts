@@ -75,6 +75,7 @@ export class ChannelPlayer implements Player {
     if (hasEnded) playback.endStream();
     if (!session.isSeeking || hasEnded) playback.updatePosition();
     const [state, reason] = this.#deriveState(session);
+    if (state === "ended") this.#reportFinalGap();
     // The next broadcast starts live.
     if (state === "ended" && session.range?.hasEnded) this.#setIntent(undefined);
     return {
@@ -290,6 +291,13 @@ export class ChannelPlayer implements Player {
       this.#listener.handleNotice("This browser cannot decode the stream's sound");
       this.#session.updateViewer((viewer) => viewer.removeAudio());
     }
+  }
+
+  #reportFinalGap(): void {
+    this.#session.updateViewer((viewer) => {
+      const gap = viewer.takeFinalGap();
+      if (gap) this.#playback.reportFinalGap(gap);
+    });
   }
 
   #reportGap(seconds: number, reason: string): void {

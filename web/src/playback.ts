@@ -1,6 +1,6 @@
 import { LatencyController } from "./latency-controller";
 import { MediaBuffer, TIME_OFFSET_SECONDS } from "./media-buffer";
-import type { Fragment, Gap } from "./session";
+import type { FinalGap, Fragment, Gap } from "./session";
 import { SuspensionMonitor } from "./suspension-monitor";
 
 /** Excess buffer above which a seek is better than faster playback, in seconds. */
@@ -17,6 +17,8 @@ const START_LEAD_SECONDS = 0.15;
 const RANGE_END_MARGIN_SECONDS = 0.5;
 /** The frames before a splice may be presented up to this long after it, in seconds. */
 const REORDER_MARGIN_SECONDS = 0.05;
+/** Browsers round the presentation time of a frame by less than this, in seconds. */
+const ROUNDING_MARGIN_SECONDS = 0.0005;
 
 /** Bounds read-ahead while paused or rewound. At 50 Mbit/s it still fits a browser's quota. */
 const MAX_BUFFER_SECONDS = 12;
@@ -154,6 +156,7 @@ export class Playback {
     times.data = times.init = undefined;
     times.startSeconds += TIME_OFFSET_SECONDS;
     times.endSeconds += TIME_OFFSET_SECONDS;
+    times.displaySeconds += TIME_OFFSET_SECONDS - ROUNDING_MARGIN_SECONDS;
     this.#captureTimes.push(times);
     if (fragment.backlogMs <= BACKLOG_THRESHOLD_MS || !this.isFollowingEdge)
       this.#backlogDeadlineMs = undefined;
@@ -164,6 +167,18 @@ export class Playback {
   /** Reports that no fragment follows for now. Repeated calls have no effect. */
   endStream(): void {
     this.#buffer?.endStream();
+  }
+
+  /** Reports the video that is missing between the last fragment and the end of the show. */
+  reportFinalGap({ endCaptureTimeMs, reason }: FinalGap): void {
+    const last = this.#deferredFragments.at(-1) ?? this.#captureTimes.at(-1);
+    const start = last
+      ? { captureTimeMs: last.captureTimeMs + (last.endSeconds - last.startSeconds) * 1000, reason }
+      : this.#interruption;
+    if (!last) this.#interruption = undefined;
+    const seconds = (endCaptureTimeMs - (start?.captureTimeMs ?? Infinity)) / 1000;
+    if (start && seconds > MIN_GAP_SECONDS)
+      this.#listener.handleGap({ seconds, reason: start.reason });
   }
 
   /** Shows no further frame of anything pushed so far. */
@@ -390,7 +405,7 @@ export class Playback {
     while (times[0]) {
       if (times[0].gap) this.#listener.handleGap(times[0].gap);
       times[0].gap = undefined;
-      if (!times[1] || times[1].startSeconds > mediaSeconds) break;
+      if (!times[1] || times[1].displaySeconds > mediaSeconds) break;
       times.shift();
     }
     // Only the capture time of a fragment's oldest frame is signed, so the lag is an upper bound.

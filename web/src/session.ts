@@ -2,7 +2,7 @@ import initializeWasm, * as wasm from "../generated/gust_wasm";
 import { BrowserViewer, type Output, type SessionStatus } from "../generated/gust_wasm";
 import { PlayerError, type Reason } from "./status";
 
-export type { Fragment, Gap, SessionStatus, VerifiedFile } from "../generated/gust_wasm";
+export type { FinalGap, Fragment, Gap, SessionStatus, VerifiedFile } from "../generated/gust_wasm";
 export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" }>;
 
 interface Connection {

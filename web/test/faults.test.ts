@@ -106,6 +106,59 @@ describeSuite("faults", () => {
     },
   );
 
+  testPlayer("never labels the last frames of an absent encoder live", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    // B-frames at 5 frames a second are presented long after their decode time.
+    const options = "-an -vf select='not(mod(n,6))' -vsync vfr -bf 3 -g 10 -x264-params b-adapt=0";
+    const secondClip = await cluster.encodeClip({ clipId: 2, seconds: 40, options });
+    const { link, rtmpUrl, encoder } = await cluster.startBroadcast({ seconds: 40, options });
+    await openLink(link);
+    await player.waitForFrames();
+    await encoder.stop("SIGKILL");
+    const stopMs = Date.now();
+    await sleep(MAX_LIVE_LAG_MS + 1500);
+    cluster.startEncoder(secondClip, rtmpUrl);
+    await player.waitForFrames({ clipId: 2 });
+    const { frames, states } = await player.readRecording();
+    const lastOldFrame = frames.findLast(({ clipId }) => clipId === 1)!;
+    const resumption = states.find(
+      ({ state, unixMs }) => state === "live" && unixMs > stopMs + MAX_LIVE_LAG_MS,
+    )!;
+    assert.ok(resumption.unixMs >= lastOldFrame.unixMs, `frame ${lastOldFrame.index} was live`);
+  });
+
+  testPlayer("reports the end of a show that it missed while cut off", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
+    const seconds = 12;
+    await cluster.generateIdentity();
+    const clip = await cluster.encodeClip({ seconds });
+    const { link, publisher, rtmpUrl } = await cluster.startPublisher();
+    await openLink(link, `--only-relay ${await proxy.listen()}`);
+    await player.waitForReason("encoder_stopped", "No video");
+    const startMs = Date.now();
+    const encoder = cluster.startEncoder(clip, rtmpUrl);
+    await player.waitForFrames({ startMs: 0 });
+    proxy.setOffline(true);
+    await encoder.exited;
+    await publisher.stop("SIGINT");
+    const showSeconds = (Date.now() - startMs) / 1000;
+    // By then, no header is fresh enough for the viewer to skip to its keyframe.
+    await sleep(10_000);
+    const resumeMs = Date.now();
+    proxy.setOffline(false);
+    await player.waitForState("ended");
+    const { frames } = await player.readRecording();
+    const playedSeconds = frames.findLast(({ unixMs }) => unixMs < resumeMs)!.index / FRAME_RATE;
+    const reportedSeconds = await waitUntil("notices of the rest of the show", async () => {
+      const total = (await player.readRecording()).notices
+        .filter(({ unixMs }) => unixMs > resumeMs)
+        .reduce((sum, { text }) => sum + Number(/\d+/.exec(text)), 0);
+      return total > seconds - playedSeconds - 2 ? total : undefined;
+    });
+    assert.ok(reportedSeconds < showSeconds - playedSeconds + 3, `${reportedSeconds} s of gaps`);
+  });
+
   testPlayer(
     "grows its buffer until a jittery path causes no underruns",
     async ({ cluster, player, openLink }) => {

@@ -13,8 +13,8 @@ use std::collections::VecDeque;
 use gust_log::{ChannelId, ControlRecord, Rejection};
 use gust_media::{InitSegment, PlayedPart};
 use gust_viewer::{
-    Play, Playback, PlayedRendition, RenditionChoice, StallReason, StartAt, Viewer, ViewerConfig,
-    ViewerEvent, ViewerState,
+    GapReason, Play, Playback, PlayedRendition, RenditionChoice, StallReason, StartAt, Viewer,
+    ViewerConfig, ViewerEvent, ViewerState,
 };
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
@@ -57,6 +57,8 @@ pub struct BrowserViewer {
     show_search: Option<ShowSearch>,
     /// The viewer forgets the range for a round trip at each seek.
     range: Option<Range>,
+    /// The sequence of the last end marker up to which gaps have been reported.
+    reported_end_sequence: Option<u64>,
     rendition: Option<PlayedRendition>,
     /// The key that signed the last raid, whose offer outlasts a seek.
     raid_serial: Option<u64>,
@@ -110,6 +112,7 @@ impl BrowserViewer {
             seek: None,
             show_search: None,
             range: None,
+            reported_end_sequence: None,
             rendition: None,
             raid_serial: None,
             is_video: true,
@@ -237,6 +240,19 @@ impl BrowserViewer {
             .handle_displayed(read_clocks(), capture_time_ms as u64);
     }
 
+    /// Returns the video that is missing after the last fragment, once. Call it at the end of a show.
+    #[wasm_bindgen(js_name = takeFinalGap, unchecked_return_type = "FinalGap | undefined")]
+    pub fn take_final_gap(&mut self) -> Result<JsValue, serde_wasm_bindgen::Error> {
+        // A live viewer that learns of the end marker seconds late neither plays nor skips the rest.
+        if let Some(Range { last, .. }) = self.range.filter(|range| range.has_ended)
+            && self.reported_end_sequence.replace(last) != Some(last)
+            && self.viewer.state() != ViewerState::Ended
+        {
+            self.media.handle_gap_until(GapReason::Unavailable, last);
+        }
+        serde_wasm_bindgen::to_value(&self.media.take_final_gap())
+    }
+
     /// Stops or resumes the output of fragments. Revocations keep arriving.
     #[wasm_bindgen(js_name = setPaused)]
     pub fn set_paused(&mut self, is_paused: bool) {
@@ -357,7 +373,7 @@ impl BrowserViewer {
     fn convert_event(&mut self, event: ViewerEvent) -> Result<(), Rejection> {
         match event {
             ViewerEvent::Play(play) => self.handle_play(&play)?,
-            ViewerEvent::Gap(gap) => self.media.handle_gap(gap.reason.as_str()),
+            ViewerEvent::Gap(gap) => self.media.handle_gap_until(gap.reason, gap.last.sequence),
             ViewerEvent::Flush => {
                 self.media = MediaStream::new();
                 let reason = Some(match self.viewer.state() {

@@ -1,13 +1,15 @@
 //! Turns the parts that a session plays into fragments for Media Source Extensions.
 
 use gust_media::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
-
+use gust_viewer::GapReason;
 use wasm_bindgen::prelude::wasm_bindgen;
 
-use crate::output::{Fragment, Gap};
+use crate::output::{FinalGap, Fragment, Gap};
 
 /// Media that is further behind the headers has a delivery problem.
 const MAX_BACKLOG_MS: u64 = 3000;
+/// A longer step between the capture times of consecutive fragments is a stall of the encoder.
+const MAX_CAPTURE_STEP_MS: u64 = 1000;
 
 #[wasm_bindgen]
 extern "C" {
@@ -24,6 +26,8 @@ pub struct MediaStream {
     end_capture_time_ms: Option<u64>,
     /// Why parts are missing since that fragment.
     gap_reason: Option<&'static str>,
+    /// The capture time up to which parts were skipped or discarded since that fragment.
+    missing_until_ms: Option<u64>,
     /// The capture time of the newest media, if some was discarded since the last displayed frame.
     undisplayed_time_ms: Option<u64>,
 }
@@ -36,6 +40,7 @@ impl MediaStream {
             head_capture_time_ms: 0,
             end_capture_time_ms: None,
             gap_reason: None,
+            missing_until_ms: None,
             undisplayed_time_ms: None,
         }
     }
@@ -47,6 +52,24 @@ impl MediaStream {
     pub fn handle_gap(&mut self, reason: &'static str) {
         self.assembler.handle_gap();
         self.gap_reason.get_or_insert(reason);
+    }
+
+    /// Handles a gap that ends in `last_sequence`, and that may be followed by no part.
+    pub fn handle_gap_until(&mut self, reason: GapReason, last_sequence: u64) {
+        self.handle_gap(reason.as_str());
+        self.missing_until_ms = Some(last_sequence.saturating_add(1).saturating_mul(1000));
+    }
+
+    /// Returns what is missing after the last fragment, once. The next fragment's gap then excludes it.
+    pub fn take_final_gap(&mut self) -> Option<FinalGap> {
+        let end_capture_time_ms = self.missing_until_ms.take()?;
+        if let Some(end_ms) = &mut self.end_capture_time_ms {
+            *end_ms = end_capture_time_ms;
+        }
+        Some(FinalGap {
+            end_capture_time_ms,
+            reason: self.gap_reason.take().unwrap_or("encoder"),
+        })
     }
 
     pub fn handle_displayed(&mut self) {
@@ -71,8 +94,16 @@ impl MediaStream {
         if !part.payload.is_empty() && (is_discarded || self.undisplayed_time_ms.is_some()) {
             self.undisplayed_time_ms = Some(capture_time_ms);
         }
+        let has_media = !part.payload.is_empty();
+        let assembled = self.assembler.push_part(part)?;
+        if !self.assembler.needs_keyframe() {
+            self.missing_until_ms = None;
+        } else if has_media {
+            self.missing_until_ms = Some(capture_time_ms);
+        }
         let mut fragments = Vec::new();
-        for fragment in self.assembler.push_part(part)? {
+        for fragment in assembled {
+            let source_start = fragment.find_presentation_start();
             let Some(fragment) = self.adapter.adapt_fragment(fragment) else {
                 continue;
             };
@@ -85,6 +116,13 @@ impl MediaStream {
                     reason,
                     seconds: capture_time_ms.saturating_sub(end_ms) as f64 / 1000.0,
                 });
+            // The adapter moves the first picture after a splice. Otherwise it may prepend older pictures.
+            let is_after_stall = (self.end_capture_time_ms)
+                .is_some_and(|end_ms| capture_time_ms.saturating_sub(end_ms) > MAX_CAPTURE_STEP_MS);
+            let display_start = match fragment.is_discontinuity {
+                true => fragment.find_presentation_start(),
+                false => source_start.filter(|_| is_after_stall),
+            };
             let duration_ms = (fragment.time.end - fragment.time.start).as_millis() as u64;
             self.end_capture_time_ms = Some(capture_time_ms.saturating_add(duration_ms));
             fragments.push(Fragment {
@@ -96,6 +134,7 @@ impl MediaStream {
                 rendition: None,
                 start_seconds: fragment.time.start.as_secs_f64(),
                 end_seconds: fragment.time.end.as_secs_f64(),
+                display_seconds: display_start.unwrap_or(fragment.time.start).as_secs_f64(),
                 capture_time_ms: capture_time_ms as f64,
                 backlog_ms: self.head_capture_time_ms.saturating_sub(capture_time_ms),
                 is_preroll: false,

@@ -61,6 +61,8 @@ pub struct Fragment {
     pub rendition: Option<String>,
     pub start_seconds: f64,
     pub end_seconds: f64,
+    /// The time from which the display is no older than `capture_time_ms`.
+    pub display_seconds: f64,
     /// Unix time on the publisher's clock.
     pub capture_time_ms: f64,
     /// Capture time from this fragment to the newest media that a verified header announces.
@@ -76,6 +78,15 @@ pub struct Fragment {
 pub struct Gap {
     pub seconds: f64,
     /// As in event files, or `encoder` if the streamer's encoder reconnected.
+    pub reason: &'static str,
+}
+
+/// Missing video that no fragment follows.
+#[derive(Debug, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct FinalGap {
+    /// Unix time on the publisher's clock.
+    pub end_capture_time_ms: u64,
     pub reason: &'static str,
 }
 

@@ -125,6 +125,19 @@ impl Fragment {
                 .min(source.len()) as u64
     }
 
+    /// Returns the earliest presentation time of the fragment's pictures. With B-frames it is later than
+    /// the start of `time`, and the pictures of earlier fragments are presented until then.
+    pub fn find_presentation_start(&self) -> Option<Duration> {
+        let (run, track) = self.video.as_ref().zip(self.init.video.as_ref())?;
+        let mut decode_time = run.start;
+        let times = run.samples.iter().map(|sample| {
+            let time = decode_time.saturating_add_signed(sample.composition_offset.into());
+            decode_time = decode_time.saturating_add(sample.duration.into());
+            time
+        });
+        Some(Duration::from_secs(times.min()?) / track.timescale)
+    }
+
     /// Returns whether the fragment holds a picture.
     pub fn has_video(&self) -> bool {
         self.video.is_some()
