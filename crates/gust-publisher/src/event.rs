@@ -122,6 +122,10 @@ pub enum PublisherWarning {
     )]
     OtherEncoderUnobservable,
     #[error(
+        "another encoder with an unrevoked key is connected to this channel's relays; waiting up to 60 s for it to publish or disconnect"
+    )]
+    OtherEncoderConnected,
+    #[error(
         "another encoder (key serial {serial}) signed part {position} of this channel. If it is not yours, run `gust key revoke`"
     )]
     ForeignHeader { serial: u64, position: Position },

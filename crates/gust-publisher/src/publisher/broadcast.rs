@@ -69,9 +69,10 @@ impl Publisher {
         let (channel, outbox) = (self.control.channel(), &mut self.output.outbox);
         (startup.claims).send_claims(now.instant, channel, &self.homes, outbox);
         let starts_at = plan.clock.to_instant(plan.first_sequence);
+        let (floor, output) = (self.control.floor(), &mut self.output);
         if now.instant < starts_at {
             self.next_part_at = Some(starts_at);
-        } else if startup.allows_start(now.instant, plan.clock, &self.homes, &mut self.output) {
+        } else if startup.allows_start(now.instant, plan.clock, floor, &self.homes, output) {
             self.start_broadcast(plan);
         }
     }

@@ -196,14 +196,20 @@ impl Startup {
         })
     }
 
-    /// Returns whether the homes' answers to the claims allow a start that is otherwise due.
+    /// Returns whether the homes' answers to the claims allow a start that is otherwise due. `floor` is the
+    /// revocation floor.
     pub fn allows_start(
         &mut self,
         now: Instant,
         clock: BroadcastClock,
+        floor: u64,
         homes: &Homes,
         output: &mut Output,
     ) -> bool {
+        // Relays drop a revoked head, but an encoder with the identity key continues under a new key.
+        let last_seen_at = (self.head_times).map_or(self.started_at, |(_, instant)| instant);
+        let may_be_revoked =
+            self.head.is_none() && floor > 0 && now < last_seen_at + CONNECTED_ENCODER_TIMEOUT;
         let may_be_running = |head: &SignedHeader| {
             !head.flags.is_end
                 && now < clock.to_instant(head.position.sequence) + CONNECTED_ENCODER_TIMEOUT
@@ -211,9 +217,9 @@ impl Startup {
         let foreign_head = self.get_foreign_head().filter(|head| may_be_running(head));
         let serial = foreign_head.map(SignedHeader::serial);
         // An older claimant waits for the links of the head's encoder, even if that is this one.
-        let follows_standby =
-            self.head.as_ref().is_some_and(may_be_running) && self.claims.is_queued(now, homes);
-        let is_connected = match serial.is_some() || follows_standby {
+        let follows_standby = (may_be_revoked || self.head.as_ref().is_some_and(may_be_running))
+            && self.claims.is_queued(now, homes);
+        let is_connected = match serial.is_some() || may_be_revoked || follows_standby {
             true => self.claims.is_other_encoder_connected(now, homes),
             false => Some(false),
         };
@@ -222,6 +228,8 @@ impl Startup {
             self.claims.restart_turn(now);
             if let Some(serial) = serial {
                 self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
+            } else if may_be_revoked {
+                self.warn_once(PublisherWarning::OtherEncoderConnected, output);
             }
         }
         is_connected == Some(false) && self.claims.allows_start(now, homes, follows_standby)

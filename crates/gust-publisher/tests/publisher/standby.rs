@@ -7,7 +7,7 @@ use gust_publisher::*;
 use gust_wire::IngestMessage;
 
 use crate::encoder::{Encoder, PART_DURATION};
-use crate::network::{TestNetwork, get_channel, get_identity};
+use crate::network::{TestNetwork, create_revocation, get_channel, get_identity};
 use crate::relay::Behaviour;
 
 pub fn run_primary(standby: &mut Encoder, seconds: u64) {
@@ -337,4 +337,26 @@ fn a_resumed_primary_precedes_a_standby_that_withdraws_and_repeats_its_claim() {
         delays[0] + Duration::from_millis(1500) <= delays[1],
         "{delays:?}"
     );
+}
+
+#[test]
+fn a_standby_waits_for_a_connected_primary_whose_head_is_revoked() {
+    for (is_restarted, is_closed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut standby = Encoder::start();
+        set_primary_links(&mut standby, 5);
+        run_primary(&mut standby, 4);
+        standby.run_for(Duration::from_secs(3));
+        standby.network.flood_record(create_revocation(8));
+        if is_restarted {
+            standby.restart_publisher();
+        }
+        standby.run_for(Duration::from_secs(52));
+        assert_eq!(standby.parts.len(), 0, "is_restarted {is_restarted}");
+        assert!(standby.publisher.status().has_other_encoder);
+        let warnings = standby.list_warnings();
+        assert!(warnings.contains(&PublisherWarning::OtherEncoderConnected));
+        set_primary_links(&mut standby, 5 * usize::from(!is_closed));
+        standby.run_for(Duration::from_secs(if is_closed { 6 } else { 9 }));
+        assert_eq!(standby.publisher.status().phase, PublisherPhase::Live);
+    }
 }
