@@ -73,8 +73,43 @@ impl Publisher {
         if now.instant < starts_at {
             self.next_part_at = Some(starts_at);
         } else if startup.allows_start(now.instant, plan.clock, floor, &self.homes, output) {
-            self.start_broadcast(plan);
+            match self.keys.final_sequence().zip(self.head.as_ref()) {
+                Some((final_sequence, head)) if plan.first_sequence > final_sequence => {
+                    self.end_expired_broadcast(now.instant, head.link(), final_sequence, plan)
+                }
+                _ => self.start_broadcast(plan),
+            }
         }
+    }
+
+    /// Ends the stream after an interruption that outlasted the exported key. The end marker takes the sequence
+    /// after `head`, which the high-water mark has reserved, unless another encoder has taken over.
+    fn end_expired_broadcast(
+        &mut self,
+        now: Instant,
+        head: Link,
+        final_sequence: u64,
+        plan: StartPlan,
+    ) {
+        let first_sequence = head.position.sequence + 1;
+        if first_sequence <= final_sequence
+            && (plan.previous).is_none_or(|link| link.position <= head.position)
+        {
+            let mut draft = self.segmenter.create_empty_draft(now, plan.clock);
+            (draft.flags.is_last, draft.flags.is_end) = (true, true);
+            draft.flags.is_keyframe = false;
+            self.start_broadcast(StartPlan {
+                first_sequence,
+                ..plan
+            });
+            self.announce_backlog(now, true);
+            self.append_part(now, draft);
+        }
+        self.phase = Phase::Saving {
+            clock: None,
+            ended_at: now,
+            result: Err(PublishError::KeyExpired),
+        };
     }
 
     /// Continues under a new key if the current one is revoked. Relays drop the revoked parts, so
@@ -188,6 +223,8 @@ impl Publisher {
             Phase::Live(Broadcast { clock, writer }) if writer.next_position().part > 0 => {
                 let mut draft = self.segmenter.create_empty_draft(stopped_at, *clock);
                 draft.flags.is_last = true;
+                draft.flags.is_end =
+                    self.keys.final_sequence() == Some(writer.next_position().sequence);
                 self.append_part(now, draft);
             }
             _ => {}

@@ -10,6 +10,7 @@ use gust_wire::*;
 use crate::encoder::Encoder;
 use crate::network::{TestNetwork, create_revocation, get_channel, get_identity};
 use crate::relay::Behaviour;
+use crate::standby::run_primary;
 
 fn list_delegations(encoder: &Encoder) -> Vec<Signed<Delegation>> {
     let mut delegations: Vec<_> = encoder
@@ -158,6 +159,26 @@ fn an_expiring_session_key_warns_then_signs_the_end_marker() {
         encoder.publisher.status().saved_through,
         Some(last.position.sequence)
     );
+}
+
+#[test]
+fn a_session_key_that_expires_during_a_pause_ends_the_broadcast_unless_another_encoder_took_over() {
+    let cases = (4000..11_000).step_by(200).map(|ms| (ms, false));
+    for (stream_ms, has_standby) in cases.chain([(4000, true), (4600, true)]) {
+        let mut encoder = start_with_session_key(0, 10);
+        encoder.run_for(Duration::from_millis(stream_ms));
+        let resumed_at = encoder.network.now.instant + Duration::from_secs(15);
+        encoder.network.advance_to(resumed_at);
+        if has_standby {
+            run_primary(&mut encoder, 4);
+        }
+        encoder.stream_for(30);
+        assert_eq!(encoder.get_result(), Some(Err(PublishError::KeyExpired)));
+        let last = &encoder.parts.last().unwrap().header;
+        assert_eq!(last.flags.is_end, !has_standby, "stream_ms {stream_ms}");
+        let saved_through = encoder.publisher.status().saved_through;
+        assert_eq!(saved_through, Some(last.position.sequence));
+    }
 }
 
 #[test]
