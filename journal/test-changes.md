@@ -475,3 +475,8 @@ An independent model reviewed `e7a6d2e..c6cfe8f8`. It ran the last five rows on 
 | Rewind plays either branch | Set-up unreachable | **No**: it checks the output at the first gap, not at the exit. Passes now; on 0.5.0 the test fails before this case. The original, with 0.5.0 publishers, fails on 0.5.0 and passes now, though its **fetch still exits 3 after a vouch** |
 
 After the review, the README regained the dropped issues and gained the unlisted ones. The objections to tests remain.
+
+## A start after an end marker
+
+P2 in `gust-check` allows an unlinked broadcast start by another author directly after an end marker. That is **looser**, and
+matches the unchanged text of P2. [The reason](checker-start-after-end.md).

@@ -238,7 +238,8 @@ impl<'a> Replay<'a> {
             .last_played
             .filter(|last| last.part.header != sign.part.previous)
         {
-            let is_restart = sign.is_discontinuity && sign.author == last.author;
+            // After an end marker, no viewer can tell the streamer's next broadcast from a thief's.
+            let is_restart = sign.is_discontinuity && (sign.author == last.author || last.is_end);
             if !(self.gap_end.is_some() || is_restart) {
                 self.report(
                     Property::P2,

@@ -177,6 +177,27 @@ fn splice_of_two_forks_violates_p2() {
 }
 
 #[test]
+fn unlinked_start_by_another_author_violates_p2_unless_it_follows_an_end_marker() {
+    for (is_end, is_discontinuity) in [(true, true), (true, false), (false, true)] {
+        let mut run = Run::new();
+        for (_, record) in &mut run.records {
+            if let Record::Sign(sign) = record {
+                sign.is_end = is_end && sign.part.header == build_sign(PART_COUNT - 1).part.header;
+            }
+        }
+        let mut start = build_rival(PART_COUNT);
+        (start.part.previous, start.is_discontinuity) = (Digest::default(), is_discontinuity);
+        run.add_viewer_record(get_play_time(PART_COUNT), ViewerRecord::Play(start.part));
+        run.add_record(get_offer_time(PART_COUNT), Record::Sign(start));
+        if is_end && is_discontinuity {
+            run.assert_holds(P2);
+        } else {
+            run.assert_violates(P2, "played 60.0, which does not link");
+        }
+    }
+}
+
+#[test]
 fn gap_above_the_head_violates_p2() {
     let mut run = Run::new();
     run.remove_plays(100..110);
