@@ -66,6 +66,7 @@ fn an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation() {
     (0..12).for_each(|index| cluster.restart_relay(index));
     (0..12).for_each(|index| cluster.wait_until_ready(index));
 
+    let start_sequence = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let viewers = [("live", ""), ("rewind", "--from -10m")].map(|(name, options)| {
         let viewer = start_viewer(&cluster, name, options);
         viewer.wait_for_state("compromised", SPREAD_TIMEOUT);
@@ -80,13 +81,31 @@ fn an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation() {
     restored.check_saved(&cluster, &cluster.channel);
     for (name, mut viewer) in viewers {
         assert_eq!(viewer.wait_for_exit(), Some(0));
-        // The new key vouches for what the same encoder signed before, and only a rewind plays that.
-        let (record, broadcasts) = (ViewerRecord::read(&cluster, name), [&restored, &forked]);
-        record.check_safety(&broadcasts[..if name == "rewind" { 2 } else { 1 }]);
-        if name == "rewind" {
-            assert!(record.output.ends_with(&restored.input));
-        } else {
-            record.check_output(&restored.input);
+        // The new key vouches for what the same encoder signed before. A live file gets only the
+        // sequences since its own start.
+        let record = ViewerRecord::read(&cluster, name);
+        record.check_safety(&[&restored, &forked]);
+        assert!(record.output.ends_with(&restored.input));
+        let restored_sequences = restored.read_sequences("published");
+        let vouches = restored.process.read_events("vouch");
+        for event in record
+            .events
+            .iter()
+            .filter(|event| event["event"] == "play")
+        {
+            let sequence = get_number(event, "sequence");
+            let is_vouched = vouches.iter().any(|vouch| {
+                (get_number(vouch, "first_sequence")..=get_number(vouch, "last_sequence"))
+                    .contains(&sequence)
+            });
+            assert!(
+                is_vouched || restored_sequences.contains(&sequence),
+                "{name} played {event}"
+            );
+            assert!(
+                name == "rewind" || sequence >= start_sequence,
+                "{name} played {event}"
+            );
         }
     }
 }
