@@ -8,6 +8,5 @@
 - **Rejected:** handing the segments over. An operator who blocks a channel must be able to rely on not distributing it.
 - **Cost:** a blocking relay reveals hashes and vouches until they expire, and a client asks it once in vain for each segment that it picks it for.
   Relays of 0.5.0 still list nothing.
-- **Open:** a rewind from before such a show used to skip it at once, without a gap. It now stalls as `holders_unreachable` for 5 minutes, as
-  beside three silent domains, and then still reports no gap: `tests/known_issues/rewind-waits-for-blocked-show.py`. No fix was tried.
+- **Regression:** [a rewind from before such a show waited 5 minutes](bug-rewind-waits-for-blocked-show.md).
 - **Test:** `segments_whose_holders_block_the_channel_are_unreachable`.

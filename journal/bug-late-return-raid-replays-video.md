@@ -10,6 +10,6 @@
 - **Rejected:** starting at the following keyframe, which would lose frames. Also limiting a slow reader's raid: that
   overtakes the unread parts already, and two tests showed the viewer `stalled` for it.
 - **Cost:** after an outage with a raid, `--ignore-raids` is live up to 2 s later. A return within one keyframe
-  interval still repeats frames, as it does for a live viewer.
-- **Tests:** `late_raid_leaves_its_channel_where_a_live_viewer_did`, `late_return_raid_continues_from_the_last_played_keyframe`,
+  interval [still repeated frames](bug-return-raid-repeats-keyframe-interval.md).
+- **Tests:** `late_raid_leaves_its_channel_where_a_live_viewer_did`, `late_return_raid_continues_after_the_last_played_part`,
   `tests/regressions/late-return-raid-replays-video.py`.

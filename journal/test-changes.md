@@ -480,3 +480,11 @@ After the review, the README regained the dropped issues and gained the unlisted
 
 P2 in `gust-check` allows an unlinked broadcast start by another author directly after an end marker. That is **looser**, and
 matches the unchanged text of P2. [The reason](checker-start-after-end.md).
+
+## Return raids, and a file that starts before a revocation
+
+| Test | Change | Reason |
+|---|---|---|
+| `late_return_raid_continues_from_the_last_played_keyframe`, now `…_after_the_last_played_part` | The return starts one sequence later | It demanded the repeat that was the bug |
+| `audit::keys::an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation` | The live file may begin with the revoked key's parts, if they are vouched for and not from before its start. The rewind's must now be vouched for too | It failed since [such a file gets the vouched rest of a show](bug-waiting-file-misses-vouched-show.md), as docs/failover.md promises |
+| `rewind-waits-for-blocked-show.py` | Now a regression test, which also demands the gap | Fixed |

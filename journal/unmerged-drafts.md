@@ -15,9 +15,5 @@ later elsewhere (4 of 4 runs; it passes with 20 s between them). The likely caus
   skipped 7 saved parts without a gap, and another declared a `revoked` gap over saved parts.
 - A fetch says "never published" of signed, unsaved sequences after the publisher lost its state directory.
 - `gust status --only-relay` said `offline` for a live channel in a partition.
-- A raid notice up to 5 s old is not late, so a file misses 3 to 5 s of the target without a gap.
-- A `--lossless` pipe ended without its raid after two short outages around it.
-- `--from -3s` inside an ended show's last keyframe interval: a pipe exits 0 with no frames.
 - A fed standby publishes its whole queue as a new show after the primary's clean end.
-- A pipe that is cut off while the show ends and its key is revoked stays `revoked`. Viewers stay `stalled` if a raid's target ends during the switch.
 - `explore --all-properties`: seed 510090 has a save of 10.4 s, and seed 510582 a P2 report that may be the checker's error.

@@ -209,6 +209,15 @@ impl RangeFetcher {
         (self.search.answers()).is_conclusive(now, self.window.cursor())
     }
 
+    /// Returns the first sequence of the gap at the cursor that relays hold and do not serve because they block
+    /// the channel, and whether no other relay may hold any of the gap.
+    pub(crate) fn find_blocked_sequence(&self) -> Option<(u64, bool)> {
+        let answers = Some(self.search.answers()).filter(|answers| answers.count_blocking() > 0)?;
+        let sequences = self.window.cursor()..=self.window.find_gap_end(&self.search);
+        let sequence = answers.find_blocked_sequence(sequences.clone())?;
+        Some((sequence, answers.is_blocked_by_all_holders(sequences)))
+    }
+
     /// Returns the first header of the retrieved segment that follows the next sequence.
     pub(crate) fn find_successor(&self) -> Option<&gust_log::SignedHeader> {
         self.collect_evidence().next

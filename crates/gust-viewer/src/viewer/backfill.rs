@@ -81,6 +81,8 @@ struct Fetch {
     is_unconfirmed: bool,
     /// The search that found only the start of the last segment. It decides whether the rest is lost.
     fragment_search: Option<SearchState>,
+    /// Since when the next part has been an end marker that no link has announced.
+    end_held_since: Option<Instant>,
 }
 
 /// How far the search for one sequence has come.
@@ -272,6 +274,7 @@ impl Backfill {
                 is_in_backlog: false,
                 is_unconfirmed: false,
                 fragment_search: None,
+                end_held_since: None,
             }));
         }
         let (upload_deadline, give_up_at) = self.timer.get_deadlines(now, timeline);
@@ -374,7 +377,8 @@ impl Backfill {
         while fetch.parts.is_empty() && !fetch.needs_retry && !fetch.fetcher.is_finished() {
             let (_, give_up_at) = self.timer.get_deadlines(now, timeline);
             let is_overdue = give_up_at.is_some_and(|deadline| now.instant >= deadline);
-            let is_conclusive = fetch.fetcher.is_conclusive(now.instant);
+            let blocked = fetch.fetcher.find_blocked_sequence();
+            let is_conclusive = fetch.fetcher.is_conclusive(now.instant) && blocked.is_none();
             if is_overdue && is_conclusive && now.instant - fetch.started_at >= HOLE_TIMEOUT / 2 {
                 fetch.fetcher.set_upload_deadline(now.instant);
                 fetch.fetcher.settle_search();
@@ -425,7 +429,15 @@ impl Backfill {
             let missing_sequence = timeline.get_first_missing().map(|missing| missing.sequence);
             let has_successor = is_successor_start.is_some()
                 || matches!(&item, FetchItem::Segment(segment) if Some(segment.id.sequence) > missing_sequence);
-            if let Some(hole) = find_hole(&item, timeline) {
+            if let Some(mut hole) = find_hole(&item, timeline) {
+                let blocked_sequence = (blocked.map(|(sequence, _)| sequence))
+                    .filter(|&sequence| sequence <= hole.last_sequence);
+                if blocked_sequence.is_some() && hole.reason == MissingReason::NeverPublished {
+                    hole.reason = MissingReason::Unreachable;
+                }
+                let is_unobtainable =
+                    has_successor && blocked.is_some_and(|(_, is_final)| is_final);
+                let is_conclusive = is_conclusive || is_unobtainable;
                 let is_tail = !has_successor && timeline.find_awaited(now).is_none();
                 // A publisher's link or end marker says nothing of a broadcast that it did not see.
                 let may_hide_broadcast = !is_conclusive
@@ -465,6 +477,10 @@ impl Backfill {
                 // An announced hole gets here only when the wait for it has timed out.
                 if is_final || is_announced {
                     skip_hole(&hole, has_successor, timeline, events);
+                    if hole.reason == MissingReason::Unreachable {
+                        timeline
+                            .record_skipped_video(blocked_sequence.unwrap_or(hole.first_sequence));
+                    }
                 }
                 if is_tail {
                     timeline.declare_disputed_gap(events);
@@ -481,7 +497,8 @@ impl Backfill {
             }
         }
         // After an outage, a raid notice must have time to precede the end.
-        let may_end = now.instant >= self.vouch_deadline;
+        let may_end = fetch.poll_links_before_end(now.instant, timeline, pool)
+            && now.instant >= self.vouch_deadline;
         let saved = fetch.parts.pop_front_if(|saved| {
             timeline.is_due(now.instant, &saved.part.header)
                 && (may_end || !saved.part.header.flags.is_end)
@@ -504,6 +521,35 @@ impl Backfill {
 }
 
 impl Fetch {
+    /// Returns false while the next part is an end marker, and no link has shown that a raid notice before it
+    /// would have arrived. After an outage, new connections to the archive can overtake the links.
+    fn poll_links_before_end(
+        &mut self,
+        now: Instant,
+        timeline: &Timeline,
+        pool: &mut Pool,
+    ) -> bool {
+        let head_position = timeline.window.head().map(|head| head.position);
+        let is_unannounced_end = self.parts.front().is_some_and(|saved| {
+            saved.part.header.flags.is_end && head_position < Some(saved.part.header.position)
+        });
+        if !is_unannounced_end {
+            self.end_held_since = None;
+            return true;
+        }
+        let held_since = *self.end_held_since.get_or_insert(now);
+        let is_subscribed =
+            |link: &Link| link.subscription.has_answered() || link.subscription.refusal().is_some();
+        let has_replied =
+            pool.count_links(|link| is_subscribed(link) && link.active_at() >= held_since) > 0;
+        for index in 0..pool.links.len() {
+            if !has_replied && is_subscribed(&pool.links[index]) {
+                pool.ping_link(now, index);
+            }
+        }
+        has_replied
+    }
+
     /// Queues the parts of `segment`, or skips its sequence if no vouch decides the fork there.
     fn accept_segment(
         &mut self,

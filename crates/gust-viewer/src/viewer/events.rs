@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gust_log::{ControlRecord, Rejection, RelayId, VerifiedHeader};
+use gust_log::{BroadcastId, ControlRecord, Position, Rejection, RelayId, VerifiedHeader};
 use gust_wire::Instant;
 
 use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState, ViewerWarning};
@@ -20,8 +20,8 @@ pub(super) struct EventQueue {
     pub is_paused: bool,
     /// Capture time of the last media that the application read in this session.
     read_capture_ms: Option<u64>,
-    /// The sequence of that media.
-    read_sequence: Option<u64>,
+    /// The broadcast and position of the last part that it read.
+    read_part: Option<(BroadcastId, Position)>,
 }
 
 impl EventQueue {
@@ -57,8 +57,8 @@ impl EventQueue {
             play.lag_ms += (self.now - queued_at).as_millis() as u64;
             if play.has_media() {
                 self.read_capture_ms = Some(play.part.header.capture_time_ms);
-                self.read_sequence = Some(play.part.header.position.sequence);
             }
+            self.read_part = Some((play.part.header.broadcast, play.part.header.position));
         }
         Some(event)
     }
@@ -84,8 +84,8 @@ impl EventQueue {
         self.read_capture_ms
     }
 
-    pub fn get_read_sequence(&self) -> Option<u64> {
-        self.read_sequence
+    pub fn get_read_part(&self) -> Option<(BroadcastId, Position)> {
+        self.read_part
     }
 
     /// Replaces by a gap each unread part whose [`Play::get_trusted_serial`] is below `floor`.
@@ -120,7 +120,7 @@ impl EventQueue {
     /// Drops the unread media of a session that has ended.
     pub fn remove_media(&mut self) {
         self.events.retain(|(_, event)| !is_media_event(event));
-        (self.read_capture_ms, self.read_sequence) = (None, None);
+        (self.read_capture_ms, self.read_part) = (None, None);
     }
 }
 

@@ -46,8 +46,8 @@ mod witness;
 use std::collections::BTreeMap;
 
 use gust_log::{
-    Advertisement, ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash, Manifest,
-    Rejection,
+    Advertisement, BroadcastId, ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash,
+    Manifest, Position, Rejection,
 };
 use gust_wire::{
     CloseReason, Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
@@ -74,8 +74,8 @@ pub struct Viewer {
     session: Option<Session>,
     /// The records of channels watched earlier, if they have any.
     controls: BTreeMap<ChannelId, Box<ChannelControl>>,
-    /// The last sequence that was read of each channel which a chain of late raids has left.
-    left_sequences: BTreeMap<ChannelId, u64>,
+    /// The last part that a file or pipe read of each channel which a chain of raids has left.
+    left_parts: BTreeMap<ChannelId, (BroadcastId, Position)>,
     /// Hashed for each session, so that no nonce is valid in two.
     secret: Hash,
 }
@@ -91,7 +91,7 @@ impl Viewer {
             events: EventQueue::default(),
             session: None,
             controls: BTreeMap::new(),
-            left_sequences: BTreeMap::new(),
+            left_parts: BTreeMap::new(),
             secret: Hash(seed),
         }
     }
@@ -108,20 +108,24 @@ impl Viewer {
             StartAt::Sequence(_) => raids.find_reported_sequence(channel),
             _ => None,
         });
-        let late_sequence = raid_sequence.filter(|_| start == StartAt::Live);
-        let start = if let Some(sequence) = late_sequence {
-            let read = self.channel().zip(self.events.get_read_sequence());
-            self.left_sequences.extend(read);
-            // The notice may have arrived after later video, which a return raid must not repeat.
-            let left_sequence = self.left_sequences.remove(&channel);
-            StartAt::Sequence(sequence.max(left_sequence.unwrap_or(0)))
+        let reported_sequence = raids.and_then(|raids| raids.find_reported_sequence(channel));
+        if reported_sequence.is_some() && !self.pool.config.playback.is_player() {
+            let read_part = self.channel().zip(self.events.get_read_part());
+            self.left_parts.extend(read_part);
         } else {
-            self.left_sequences.clear();
-            start
+            self.left_parts.clear();
+        }
+        let left_part = self.left_parts.get(&channel).copied();
+        let start = match raid_sequence.filter(|_| start == StartAt::Live) {
+            // The notice may have arrived after later video.
+            Some(sequence) => StartAt::Sequence(
+                sequence.max(left_part.map_or(0, |(_, position)| position.sequence)),
+            ),
+            None => start,
         };
         self.start_session(now, channel, start, false);
-        if let Some((session, sequence)) = self.session.as_mut().zip(raid_sequence) {
-            session.record_late_raid(sequence);
+        if let Some((session, sequence)) = self.session.as_mut().zip(reported_sequence) {
+            session.record_raid(sequence, raid_sequence.is_some(), left_part);
         }
     }
 

@@ -48,6 +48,8 @@ struct Raid {
     received_at: Instant,
     /// The notice waited out a pause or an outage of the viewer.
     is_delayed: bool,
+    /// At its report, the live edge was seconds beyond both the notice and the last released part.
+    is_behind_edge: bool,
     /// The notice may have been signed before the session started.
     precedes_session: bool,
     /// When the application is told, until it has been.
@@ -88,6 +90,7 @@ impl Raid {
             notice,
             received_at: now,
             is_delayed,
+            is_behind_edge: false,
             precedes_session,
             report_at: Some(now + Duration::from_millis(pool.rng.u64(PREPARATION_MS))),
             reported_at: None,
@@ -189,7 +192,9 @@ impl Raids {
     pub fn find_late_sequence(&self, now: Instant, target: ChannelId) -> Option<u64> {
         let raid = self.current.as_ref()?;
         let reported_at = raid.reported_at.filter(|_| raid.target() == target)?;
-        let is_late = raid.is_delayed || reported_at - raid.received_at >= MAX_RAID_DELAY;
+        let is_late = raid.is_delayed
+            || raid.is_behind_edge
+            || reported_at - raid.received_at >= MAX_RAID_DELAY;
         (is_late && now - reported_at < MAX_RAID_DELAY).then_some(raid.notice.sequence)
     }
 
@@ -322,9 +327,15 @@ impl Raids {
                     true => GapReason::Unavailable,
                     false => GapReason::Late,
                 };
-                timeline.skip_to(Position::new(raid.notice.sequence, 0), reason);
-                timeline.declare_gap(events);
+                let position = Position::new(raid.notice.sequence, 0);
+                timeline.skip_to(position, reason);
+                timeline.declare_gap_before(position, events);
             }
+            let released_ms = timeline
+                .last_header()
+                .map_or(0, |last| last.capture_time_ms);
+            raid.is_behind_edge = timeline.estimate_head_time_ms(now)
+                >= released_ms.max(raid.notice.sequence * 1000) + MAX_RAID_DELAY.as_millis() as u64;
             raid.reported_at = Some(now.instant);
             events.push(ViewerEvent::Raid {
                 target: raid.target(),

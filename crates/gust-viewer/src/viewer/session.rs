@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, BacklogNotice, CLOCK_TOLERANCE_SECONDS, ChannelControl, ChannelId, Delegated,
-    FreshnessStatement, Hash, Part, PathStep, Rejection, SignedHeader, VerifiedHeader,
+    Advertisement, BacklogNotice, BroadcastId, CLOCK_TOLERANCE_SECONDS, ChannelControl, ChannelId,
+    Delegated, FreshnessStatement, Hash, Part, PathStep, Position, Rejection, SignedHeader,
+    VerifiedHeader,
 };
 use gust_wire::{
     ControlMessage, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
@@ -22,7 +23,7 @@ use super::liveness::Liveness;
 use super::pool::Pool;
 use super::raid::Raids;
 use super::supply::Supply;
-use super::timeline::{MAX_UNREAD_BYTES, Timeline};
+use super::timeline::{MAX_UNREAD_BYTES, RaidEntry, Timeline};
 use super::witness::{Relevance, show_broken_link};
 use crate::{GapReason, RenditionChoice, StallReason, StartAt, ViewerEvent, ViewerState};
 
@@ -118,10 +119,20 @@ impl Session {
         &self.raids
     }
 
-    /// Makes the session stand for one that joined live at `sequence`, the time of a raid.
-    pub fn record_late_raid(&mut self, sequence: u64) {
-        self.raids.followed_sequence = Some(sequence);
-        self.timeline.starts_at_keyframe = true;
+    /// Records that the session follows a raid at `sequence`. If it `is_late`, it stands for one that joined
+    /// live then. `left_part` is the last part of this channel that an earlier session played.
+    pub fn record_raid(
+        &mut self,
+        sequence: u64,
+        is_late: bool,
+        left_part: Option<(BroadcastId, Position)>,
+    ) {
+        self.raids.followed_sequence = is_late.then_some(sequence);
+        self.timeline.starts_at_keyframe |= is_late;
+        self.timeline.raid_entry = Some(Box::new(RaidEntry {
+            sequence,
+            left_part,
+        }));
     }
 
     pub fn liveness(&self) -> &Liveness {
@@ -235,6 +246,12 @@ impl Session {
             self.timeline.enter_missed_broadcast(now, newest);
             if self.diagnosis.reason() == Some(StallReason::Revoked) {
                 self.timeline.enter_unannounced_broadcast(now);
+                self.timeline.enter_revoked_backlog();
+            }
+            if self.diagnosis.reason() == Some(StallReason::Ended)
+                && let Some(end) = (self.diagnosis.newest_header()).filter(|end| end.flags.is_end)
+            {
+                self.timeline.enter_ended_broadcast(end, context.events);
             }
             if matches!(
                 self.diagnosis.reason(),

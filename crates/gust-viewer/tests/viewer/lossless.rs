@@ -61,7 +61,7 @@ fn append_broadcast(
     }
 }
 
-fn create_broadcast(key: &SessionKey, seconds: RangeInclusive<u64>) -> Vec<Part> {
+pub fn create_broadcast(key: &SessionKey, seconds: RangeInclusive<u64>) -> Vec<Part> {
     let mut parts = Vec::new();
     append_broadcast(&mut parts, key, seconds, true);
     parts
@@ -532,10 +532,11 @@ fn output_equals_the_archive_after_a_start_in_an_outage_slow_uploads_and_late_vo
     check_seeds(|seed| run_random_faults(seed, true));
 }
 
-/// Set `GUST_SEED_COUNT` for a longer search.
+/// Set `GUST_SEED_COUNT` for a longer search, and `GUST_FIRST_SEED` for other seeds.
 fn check_seeds(run_seed: fn(u64)) {
     let seed_count = std::env::var("GUST_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
-    let failed_seeds: Vec<_> = (0..seed_count)
+    let first_seed = std::env::var("GUST_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let failed_seeds: Vec<_> = (first_seed..first_seed + seed_count)
         .filter(|&seed| std::panic::catch_unwind(|| run_seed(seed)).is_err())
         .collect();
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
@@ -1357,4 +1358,175 @@ fn known_issue_last_notice_of_an_ended_show_delays_the_gap_of_a_lost_segment() {
     show.harness.run_for(40_000);
     assert!(!show.harness.list_plays().is_empty());
     assert!(show.harness.has_state(ViewerState::Ended), "known issue");
+}
+
+/// Makes every relay list the segments of `seconds` and refuse them, as one that blocks the channel does.
+fn block_segments(show: &mut Show, seconds: RangeInclusive<u64>) {
+    let authority = gust_log::fixtures::derive_key("authority", 0);
+    let create_advertisement = |index| {
+        gust_log::fixtures::create_relay(&authority, index, &format!("domain-{index}"), 100).1
+    };
+    let roster = Vec::from_iter((0..5).map(create_advertisement));
+    for (relay, advertisement) in show.harness.relays.iter_mut().zip(&roster) {
+        (relay.advertisement, relay.sample) = (advertisement.clone(), roster.clone());
+        let seconds = seconds.clone();
+        relay.filter = Some(Box::new(move |mut message| {
+            match &mut message {
+                Message::Archive(ArchiveMessage::Listing(listing)) => {
+                    listing.is_blocked = Some(true)
+                }
+                Message::Archive(ArchiveMessage::Data { request, part })
+                    if seconds.contains(&(part.header.position.sequence - BASE)) =>
+                {
+                    message = ArchiveMessage::NotHeld { request: *request }.into()
+                }
+                _ => {}
+            }
+            vec![(0, message)]
+        }));
+    }
+}
+
+#[test]
+fn show_whose_holders_block_the_channel_is_a_gap_before_the_next_one() {
+    for (has_earlier_show, is_vouched) in [(false, true), (false, false), (true, true)] {
+        let shows =
+            [0..=2, 5..=8, 12..=15].map(|seconds| create_broadcast(&create_key(1), seconds));
+        let parts = shows[usize::from(!has_earlier_show)..].concat();
+        let start = StartAt::Behind(std::time::Duration::from_secs(600));
+        let mut show = Show::start(parts, Playback::Lossless, start);
+        block_segments(&mut show, 5..=8);
+        if !is_vouched {
+            show.delay_vouches(0);
+        }
+        show.run_until(35_000);
+        let (harness, gaps) = (&show.harness, show.harness.list_gaps());
+        assert_eq!(
+            Vec::from_iter(gaps.iter().map(|gap| (gap.first.sequence, gap.reason))),
+            [(
+                BASE + if has_earlier_show { 3 } else { 5 },
+                GapReason::Unavailable
+            )],
+            "{}",
+            harness.describe_events()
+        );
+        assert_eq!(harness.list_plays().len(), show.parts.len() - 20);
+        assert_eq!(harness.viewer.state(), ViewerState::Ended);
+    }
+}
+
+#[test]
+fn blocked_show_is_awaited_while_a_silent_relay_may_hold_it_and_is_then_a_gap() {
+    let shows = [5..=8, 12..=15].map(|seconds| create_broadcast(&create_key(1), seconds));
+    let start = StartAt::Behind(std::time::Duration::from_secs(600));
+    let mut show = Show::start(shows.concat(), Playback::Lossless, start);
+    block_segments(&mut show, 5..=8);
+    show.pause_relays(3..5, 300_000);
+    assert_eq!(show.harness.list_plays().len(), 0);
+    show.pause_relays(3..5, 360_000);
+    assert_eq!(show.harness.list_plays().len(), 20);
+    assert_eq!(show.harness.list_gaps()[0].first.sequence, BASE + 5);
+}
+
+#[test]
+fn rewind_does_not_end_before_a_blocked_last_show() {
+    let shows = [0..=2, 5..=8].map(|seconds| create_broadcast(&create_key(1), seconds));
+    let mut show = Show::start(shows.concat(), Playback::Lossless, StartAt::Sequence(BASE));
+    block_segments(&mut show, 5..=8);
+    for relay in &mut show.harness.relays {
+        (relay.parts, relay.archive) = (shows[0].clone(), Some(shows.concat()));
+    }
+    show.harness.run_for(50_000);
+    let warning = ViewerEvent::Warning(gust_viewer::ViewerWarning::UnconfirmedEnd);
+    assert!(show.harness.find_event(&warning).is_some());
+    assert!(!show.harness.has_state(ViewerState::Ended));
+}
+
+#[test]
+fn rewind_by_a_duration_begins_at_the_preceding_keyframe() {
+    let parts = sign_sparse_keyframes(&create_key(1), &create_broadcast(&create_key(1), 0..=14));
+    for playback in [Playback::Lossless, Playback::Streamed] {
+        let start = StartAt::Behind(std::time::Duration::from_secs(3));
+        let mut show = Show::start(parts.clone(), playback, start);
+        show.assert_complete_from(BASE + 8, 30_000);
+        assert_eq!(show.harness.list_plays().len(), 7 * 5);
+        assert_eq!(show.harness.list_gaps(), []);
+    }
+}
+
+#[test]
+fn pipe_that_was_cut_off_ends_at_the_vouched_end_of_a_revoked_key() {
+    for is_suspended in [false, true] {
+        let parts = create_broadcast(&create_key(1), 22..=35);
+        let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
+        show.run_until(28_000);
+        match is_suspended {
+            true => show.suspend_until(45_000),
+            false => show.restart_relays(0..5, 45_000),
+        }
+        show.revoke_keys(2);
+        show.assert_complete(65_000);
+    }
+}
+
+#[test]
+fn end_from_the_archive_waits_for_the_links_that_bring_a_raid() {
+    use gust_wire::{RelayQuery, SessionMessage};
+    let target = gust_log::fixtures::derive_key("identity", 1)
+        .public_key()
+        .into();
+    for outage_ms in (1000..14_000).step_by(1000) {
+        let mut show = start_recording(22..=30);
+        show.run_until(29_000);
+        // The links recover later than the connections of a new fetch, as after TCP's backoff.
+        let delay_ms = std::rc::Rc::new(std::cell::Cell::new(0));
+        for relay in &mut show.harness.relays {
+            let delay_ms = delay_ms.clone();
+            relay.filter = Some(Box::new(move |message| match message {
+                Message::Archive(_)
+                | Message::Control(_)
+                | Message::Session(SessionMessage::Relays {
+                    query: RelayQuery::StorageOrder { .. },
+                    ..
+                }) => vec![(0, message)],
+                _ => vec![
+                    (delay_ms.get(), create_notice(BASE + 30, target).into()),
+                    (delay_ms.get(), message),
+                ],
+            }));
+        }
+        for elapsed_ms in (100..=outage_ms).step_by(100) {
+            delay_ms.set(outage_ms - elapsed_ms);
+            show.run_until(29_000 + elapsed_ms);
+        }
+        show.assert_complete(60_000);
+        let events = show.harness.events.iter().map(|(_, event)| event);
+        let mut events =
+            events.take_while(|&event| *event != ViewerEvent::State(ViewerState::Ended));
+        assert!(
+            events.any(|event| *event == ViewerEvent::Raid { target }),
+            "{outage_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn outage_over_a_revocation_and_the_end_of_the_next_key_ends_a_pipe_or_player() {
+    for playback in [Playback::Streamed, Playback::Paced, Playback::Reported] {
+        for return_ms in [46_000, 60_000, 700_000] {
+            let mut parts = Vec::new();
+            append_broadcast(&mut parts, &create_key(1), 22..=33, false);
+            append_broadcast(&mut parts, &create_key(2), 35..=40, true);
+            let mut show = Show::start(parts, playback, StartAt::Live);
+            show.run_until(28_000);
+            show.suspend_until(return_ms);
+            show.revoke_keys(2);
+            show.run_until(return_ms + 15_000);
+            assert_eq!(show.harness.viewer.state(), ViewerState::Ended);
+            match playback {
+                Playback::Streamed => show.assert_complete(0),
+                _ => assert_eq!(show.harness.list_gaps()[0].last.sequence, BASE + 40),
+            }
+        }
+    }
 }

@@ -1,13 +1,13 @@
 //! Following a raid notice.
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
-use gust_log::{ChannelId, ControlRecord, Part, RaidNotice, Revocation, Signed};
-use gust_viewer::{Play, Playback, StartAt, ViewerEvent, ViewerState};
+use gust_log::{ChannelId, ControlRecord, Part, Position, RaidNotice, Revocation, Signed};
+use gust_viewer::{GapReason, Play, Playback, StartAt, ViewerEvent, ViewerState};
 use gust_wire::{ControlMessage, LiveMessage};
 
 use crate::delivery::append_end;
 use crate::harness::{BASE, Harness, create_key, create_parts, create_revocation, get_channel};
-use crate::lossless::sign_sparse_keyframes;
+use crate::lossless::{create_broadcast, sign_sparse_keyframes};
 
 /// Starts a live viewer whose relays also carry the returned channel.
 fn start_with_target() -> (Harness, ChannelId) {
@@ -411,10 +411,10 @@ fn late_raid_leaves_its_channel_where_a_live_viewer_did() {
 }
 
 #[test]
-fn late_return_raid_continues_from_the_last_played_keyframe() {
+fn late_return_raid_continues_after_the_last_played_part() {
     let seconds = follow_return_raid(Playback::Lossless, 48_000);
     assert!(seconds[0].1 >= 47, "{seconds:?}");
-    assert_eq!(seconds[2], (seconds[0].1, 59));
+    assert_eq!(seconds[2], (seconds[0].1 + 1, 59));
 }
 
 #[test]
@@ -426,4 +426,137 @@ fn player_is_told_of_a_raid_in_a_suspend_that_its_monotonic_clock_missed() {
     harness.send_from(0, create_notice(BASE + 43, target));
     harness.run_for(2500);
     assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+}
+
+/// Follows a raid at 25.5 s and its return 3 s later, within one keyframe interval of the first channel.
+/// Returns the last position that played before, and leaves the events since the return.
+fn return_within_keyframe_interval(playback: Playback, is_late: bool) -> (Harness, Position) {
+    let mut harness = Harness::new(5, |config| config.playback = playback);
+    let parts = sign_sparse_keyframes(&create_key(1), &create_parts(1, 0..=89, 0));
+    let key = create_session_key(&derive_key("identity", 1), 1, BASE..=BASE + 600);
+    let target = key.delegation.channel;
+    let target_parts = create_stream(&key, BASE..=BASE + 89, 0);
+    let return_notice = LiveMessage::Raid(key.sign_record(RaidNotice {
+        channel: target,
+        delegation_hash: key.delegation.hash(),
+        sequence: BASE + 28,
+        target: get_channel(),
+    }));
+    harness.set_parts(&parts);
+    harness.watch_for(5000);
+    harness.elapsed_ms += 15_000 * u64::from(is_late);
+    let mut left_position = None;
+    for (notice, parts, next_parts) in [
+        (create_notice(BASE + 25, target), &parts, &target_parts),
+        (return_notice, &target_parts, &parts),
+    ] {
+        let target = next_parts[0].header.channel;
+        for relay in &mut harness.relays {
+            (relay.archive, relay.parts) = (Some(parts.clone()), parts.clone());
+            relay.keys.push(key.clone());
+        }
+        harness.run_for(if left_position.is_some() { 1000 } else { 0 });
+        harness.send_from(0, notice);
+        while harness.find_event(&ViewerEvent::Raid { target }).is_none() {
+            assert!(harness.elapsed_ms < 60_000);
+            harness.run_for(10);
+        }
+        left_position.get_or_insert(harness.get_next_position());
+        harness.events.clear();
+        harness.viewer.watch(harness.now(), target, StartAt::Live);
+    }
+    for relay in &mut harness.relays {
+        (relay.archive, relay.parts) = (Some(parts.clone()), parts.clone());
+    }
+    harness.run_for(12_000);
+    (harness, left_position.unwrap())
+}
+
+#[test]
+fn return_within_a_keyframe_interval_is_a_gap_up_to_the_next_keyframe() {
+    for playback in [Playback::Lossless, Playback::Streamed] {
+        let (harness, left_position) = return_within_keyframe_interval(playback, false);
+        let first = harness.list_plays()[0].1.part.header.position;
+        assert_eq!(first, Position::new(BASE + 32, 0));
+        let gaps = harness.list_gaps();
+        assert_eq!(
+            (gaps.len(), gaps[0].first, gaps[0].last.sequence),
+            (1, left_position, BASE + 31)
+        );
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+    }
+}
+
+#[test]
+fn late_return_within_a_keyframe_interval_repeats_nothing() {
+    for playback in [Playback::Lossless, Playback::Streamed] {
+        let (harness, left_position) = return_within_keyframe_interval(playback, true);
+        let first = &harness.list_plays()[0].1.part.header;
+        assert!(first.position >= left_position && first.flags.is_keyframe);
+        let gap_start = harness.list_gaps().first().map(|gap| gap.first);
+        assert_eq!(gap_start.unwrap_or(first.position), left_position);
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+    }
+}
+
+#[test]
+fn raid_that_is_read_seconds_after_the_last_part_starts_the_target_at_the_notice() {
+    for pause_ms in [3000, 4000, 5000] {
+        let (mut harness, target) = start_with_target();
+        let parts = append_end(create_parts(1, 0..=23, 0));
+        for relay in &mut harness.relays {
+            relay.parts.retain(|part| part.header.channel == target);
+            relay.archive = Some(relay.parts.clone());
+            relay.parts.extend(parts.clone());
+        }
+        harness.send_from(0, create_notice(BASE + 23, target));
+        harness.elapsed_ms += pause_ms;
+        while harness.find_event(&ViewerEvent::Raid { target }).is_none() {
+            assert!(harness.elapsed_ms < 40_000);
+            harness.run_for(10);
+        }
+        harness.events.clear();
+        harness.viewer.watch(harness.now(), target, StartAt::Live);
+        harness.run_for(3000);
+        let first = harness.list_plays()[0].1.part.header.position;
+        assert_eq!(first, Position::new(BASE + 23, 0));
+    }
+}
+
+#[test]
+fn target_that_ends_during_the_switch_ends_the_session() {
+    for playback in [Playback::Lossless, Playback::Streamed, Playback::Paced] {
+        let mut harness = Harness::start_live(|config| config.playback = playback);
+        let key = create_session_key(&derive_key("identity", 1), 1, BASE..=BASE + 600);
+        let target = key.delegation.channel;
+        let parts = create_broadcast(&key, 0..=23);
+        for relay in &mut harness.relays {
+            relay.parts.extend(parts.clone());
+            relay.archive = Some(parts.clone());
+            relay.keys.push(key.clone());
+        }
+        harness.send_from(0, create_notice(BASE + 23, target));
+        follow_raid(&mut harness, target);
+        harness.run_for(5000);
+        assert_eq!(harness.viewer.state(), ViewerState::Ended);
+        assert_eq!(harness.get_next_position(), Position::new(BASE + 24, 0));
+    }
+}
+
+#[test]
+fn gap_of_a_pipe_ends_at_a_late_raid_and_continues_if_that_is_ignored() {
+    let (_, target) = start_with_target();
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Streamed);
+    harness.send_from(0, create_notice(BASE + 27, target));
+    harness.elapsed_ms = 44_000;
+    harness.run_for(5000);
+    let raid_ms = harness.find_event(&ViewerEvent::Raid { target }).unwrap();
+    let gaps = harness.list_gaps();
+    assert_eq!(gaps[0].last.sequence, BASE + 26);
+    assert_eq!(
+        harness.find_event(&ViewerEvent::Gap(gaps[0])),
+        Some(raid_ms)
+    );
+    assert_eq!((gaps.len(), gaps[1].reason), (2, GapReason::Late));
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
 }

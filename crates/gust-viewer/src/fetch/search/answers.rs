@@ -268,6 +268,30 @@ impl<'a> Answers<'a> {
             .count()
     }
 
+    /// Returns the lowest of `sequences` that relays which block the channel list, if they span enough domains
+    /// to have saved a segment.
+    pub fn find_blocked_sequence(self, sequences: RangeInclusive<u64>) -> Option<u64> {
+        let firsts = Vec::from_iter(self.holders.iter().filter_map(|holder| {
+            let id = holder.iter_blocked(sequences.clone()).next()?;
+            Some((id.sequence, holder.relay()?.domain()))
+        }));
+        let mut sequences = Vec::from_iter(firsts.iter().map(|&(sequence, _)| sequence));
+        sequences.sort_unstable();
+        sequences.into_iter().find(|&sequence| {
+            let listing = firsts.iter().filter(|&&(first, _)| first <= sequence);
+            count_domains(listing.map(|&(_, domain)| domain)) >= SAVED_DOMAIN_COUNT
+        })
+    }
+
+    /// Returns whether each relay that may hold a segment of `sequences` blocks the channel.
+    pub fn is_blocked_by_all_holders(self, sequences: RangeInclusive<u64>) -> bool {
+        self.is_order_confirmed()
+            && (self.list_possible_holders(&sequences, |_| true).iter()).all(|(relay, _)| {
+                self.find_holder(relay)
+                    .is_some_and(|holder| holder.is_blocking)
+            })
+    }
+
     /// Returns whether the relay of a pinned fetch does not carry the channel, and so forwards nothing.
     pub fn is_proxy_blocking(self) -> bool {
         let mut direct = self.holders.iter().filter(|holder| holder.proxy.is_none());

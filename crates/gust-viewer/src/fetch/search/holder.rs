@@ -398,6 +398,17 @@ impl Holder {
         }
     }
 
+    /// Returns the segments of `sequences` that the relay has listed and refused while it blocks the channel.
+    pub(super) fn iter_blocked(
+        &self,
+        sequences: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = SegmentId> {
+        let refused = self.refused.iter().take_while(|_| self.is_blocking);
+        refused
+            .filter(move |id| sequences.contains(&id.sequence))
+            .copied()
+    }
+
     pub(super) fn remove_claim(&mut self, id: SegmentId) {
         self.claims.retain(|&claim| claim != id);
         self.refused.insert(id);

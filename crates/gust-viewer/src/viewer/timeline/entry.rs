@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use gust_log::{PartHeader, Position, SignedHeader};
+use gust_log::{BroadcastId, PartHeader, Position, SignedHeader, VerifiedHeader};
 use gust_wire::Now;
 
-use super::{FRESH_AGE_MS, MIN_CLOCK_OFFSET_MS, Slot, Timeline, get_broadcast_start, get_keyframe};
-use crate::Playback;
+use super::{
+    EventQueue, FRESH_AGE_MS, MIN_CLOCK_OFFSET_MS, Slot, Timeline, get_broadcast_start,
+    get_keyframe,
+};
+use crate::{GapReason, Playback};
 
 /// An entry point counts only if a header this close to the newest one names it, so that a replay
 /// cannot start the session seconds behind.
@@ -22,7 +25,31 @@ const MAX_KEYFRAME_SEQUENCES: u64 = 30;
 /// A recording whose join takes longer begins at the time of its start, instead of at the live edge.
 const MAX_JOIN_DURATION: Duration = Duration::from_secs(1);
 
+/// What a session takes over from the one whose raid it follows.
+#[derive(Debug)]
+pub struct RaidEntry {
+    /// The sequence of the notice.
+    pub sequence: u64,
+    /// The last part of this channel that played before an earlier raid left it.
+    pub left_part: Option<(BroadcastId, Position)>,
+}
+
 impl Timeline {
+    /// Returns whether the part of `header` is not after the last that played before a raid left the channel.
+    pub(super) fn is_played_before_raid(&self, header: &PartHeader) -> bool {
+        let left_part = self.raid_entry.as_ref().and_then(|entry| entry.left_part);
+        left_part.is_some_and(|(broadcast, position)| {
+            header.broadcast == broadcast && header.position <= position
+        })
+    }
+
+    /// Returns whether `header` would be the first part since the return, and needs a keyframe from before it.
+    pub(super) fn is_undecodable_after_raid(&self, header: &SignedHeader) -> bool {
+        (self.last.as_ref()).is_some_and(|last| self.is_played_before_raid(last))
+            && header.keyframe.is_some()
+            && self.get_playable_keyframe(header) < header.position
+    }
+
     /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
     pub(super) fn choose_entry(&mut self, now: Now) -> Option<Position> {
         let (entry, slot) = self.iter_entries(now).next()?;
@@ -91,7 +118,30 @@ impl Timeline {
         }
     }
 
-    /// The same once the channel has seemed offline for longer than the clock can be wrong, since no relay
+    /// Makes a pipe that was behind at a revocation search the archive, where a vouched end may follow.
+    pub fn enter_revoked_backlog(&mut self) {
+        if self.playback == Playback::Streamed && self.may_be_behind && self.next.is_none() {
+            (self.next, self.is_reader_behind) = (self.uncovered, self.uncovered.is_some());
+        }
+    }
+
+    /// Continues a session that a revocation has left without a position, after a later key has signed `end`.
+    /// No entry point can follow, so a pipe fetches the rest, and a player skips it.
+    pub fn enter_ended_broadcast(&mut self, end: &VerifiedHeader, events: &mut EventQueue) {
+        let is_behind = self.uncovered.is_some_and(|first| first <= end.position);
+        if !is_behind || self.next.is_some() {
+            return;
+        }
+        if self.playback.is_player() {
+            self.skip_to(end.next_position(), GapReason::Revoked);
+            self.skip_end(end.clone(), events);
+        } else {
+            self.record_backlog();
+            self.enter_revoked_backlog();
+        }
+    }
+
+    /// The same as [`Self::enter_unannounced_broadcast`] once the channel has seemed offline for longer than the clock can be wrong, since no relay
     /// announces a broadcast that reached only the archive. Nothing up to `newest` was missed.
     pub fn enter_offline_channel(&mut self, now: Now, newest: Option<&SignedHeader>) {
         if self.is_waiting_recording()
@@ -277,7 +327,7 @@ impl Timeline {
         }
     }
 
-    /// Returns the position after the newest broadcast that had ended before the session began.
+    /// Returns the position after the newest broadcast that had ended before the session or its raid began.
     fn get_first_eligible(&self, now: Now) -> Position {
         let mut headers = self
             .window
@@ -285,6 +335,8 @@ impl Timeline {
             .map(|slot| &slot.header);
         let end = headers.rfind(|header| {
             header.flags.is_end
+                && (self.raid_entry.as_ref())
+                    .is_none_or(|entry| header.position.sequence < entry.sequence)
                 && header.capture_time_ms
                     < self.get_start_ms(now, self.estimate_time_ms(now, header))
         });

@@ -11,6 +11,7 @@ use gust_log::{
 };
 use gust_wire::{Instant, Now};
 
+pub(super) use self::entry::RaidEntry;
 use super::backlog::PublisherBacklog;
 use super::clock::PublisherClock;
 use super::display::Display;
@@ -63,6 +64,8 @@ pub(super) struct Timeline {
     pub renditions: Box<Renditions>,
     /// The session goes back to the keyframe before its first position.
     pub starts_at_keyframe: bool,
+    /// The raid that started the session.
+    pub raid_entry: Option<Box<RaidEntry>>,
     /// No later sequence is due.
     pub release_limit: Option<u64>,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
@@ -91,6 +94,8 @@ pub(super) struct Timeline {
     uncovered: Option<Position>,
     /// Why positions between `uncovered` and the next released part are skipped.
     gap_reason: GapReason,
+    /// They include video, although that part may start a broadcast with no link to it.
+    has_skipped_video: bool,
     /// The newest released header, unless it has been revoked or retracted.
     last: Option<VerifiedHeader>,
     /// The same regardless of revocations.
@@ -131,6 +136,7 @@ impl Timeline {
             next: first,
             uncovered: first,
             gap_reason: GapReason::Unavailable,
+            has_skipped_video: false,
             last: None,
             last_link: None,
             last_serial: None,
@@ -143,7 +149,12 @@ impl Timeline {
                 config.resolve_rendition(),
                 start != StartAt::Live,
             )),
-            starts_at_keyframe: playback == Playback::Lossless && start == StartAt::Live,
+            starts_at_keyframe: match start {
+                StartAt::Live => playback == Playback::Lossless,
+                StartAt::Behind(_) => !playback.is_player(),
+                StartAt::Sequence(_) => false,
+            },
+            raid_entry: None,
             release_limit: None,
             margin_ms: 0,
             is_live: false,
@@ -283,14 +294,20 @@ impl Timeline {
         if !self.renditions.prepare_release(now.instant, &part) {
             return self.skip_to(header.next_position(), GapReason::Late);
         }
-        if self.renditions.check_omission(&part) {
+        if self.is_played_before_raid(&header) {
+            (self.advanced_at, self.released_at) = (now.instant, now.instant);
+            self.starts_at_keyframe = false;
+            return self.advance_past(header);
+        }
+        if self.renditions.check_omission(&part) || self.is_undecodable_after_raid(&header) {
             (self.advanced_at, self.released_at) = (now.instant, now.instant);
             return self.skip_omitted(header, events);
         }
         if !self.renditions.is_playable(&part) {
             return self.record_reader_backlog();
         }
-        let is_first_since = |first| starts_without_link(&header, first);
+        let has_skipped_video = self.has_skipped_video;
+        let is_first_since = |first| !has_skipped_video && starts_without_link(&header, first);
         let was_waiting = !self.has_explicit_start && !self.has_released();
         let skipped_from = (self.uncovered)
             .filter(|&first| first < header.position && !(was_waiting && is_first_since(first)));
@@ -342,7 +359,7 @@ impl Timeline {
         events.push(ViewerEvent::Play(play));
     }
 
-    /// Skips the part of `header`, which the publisher signed without the playing rendition.
+    /// Skips the part of `header`, which lacks the playing rendition or cannot be decoded.
     fn skip_omitted(&mut self, header: VerifiedHeader, events: &mut EventQueue) {
         self.skip_to(header.next_position(), GapReason::Unavailable);
         if header.flags.is_end {
@@ -367,15 +384,33 @@ impl Timeline {
 
     /// Declares the skips so far, without waiting for the next released part.
     pub fn declare_gap(&mut self, events: &mut EventQueue) {
-        if let Some((first, next)) = self.uncovered.zip(self.next)
-            && first < next
+        if let Some(next) = self.next {
+            self.declare_gap_before(next, events);
+        }
+    }
+
+    /// Declares the skips before `end`, which must not be after the next position.
+    pub fn declare_gap_before(&mut self, end: Position, events: &mut EventQueue) {
+        if let Some(first) = self.uncovered.filter(|&first| first < end) {
+            let gap = Gap::from_range(first..end, self.gap_reason);
+            events.push(ViewerEvent::Gap(gap));
+            (self.uncovered, self.last_link) = (Some(end), None);
+            if self.next == Some(end) {
+                (self.gap_reason, self.has_skipped_video) = (GapReason::Unavailable, false);
+            }
+        }
+    }
+
+    /// Records that the skips so far include video from `sequence` on. The wait for it is no gap.
+    pub fn record_skipped_video(&mut self, sequence: u64) {
+        let first = Some(Position::new(sequence, 0));
+        if first < self.next
+            && !std::mem::replace(&mut self.has_skipped_video, true)
+            && !self.has_explicit_start
+            && self.last_link.is_none()
+            && !self.has_released()
         {
-            events.push(ViewerEvent::Gap(Gap::from_range(
-                first..next,
-                self.gap_reason,
-            )));
-            (self.uncovered, self.last_link) = (self.next, None);
-            self.gap_reason = GapReason::Unavailable;
+            self.uncovered = self.uncovered.max(first);
         }
     }
 
@@ -407,7 +442,7 @@ impl Timeline {
         }
         self.next = Some(header.next_position());
         self.uncovered = self.next;
-        self.gap_reason = GapReason::Unavailable;
+        (self.gap_reason, self.has_skipped_video) = (GapReason::Unavailable, false);
         self.window.discard_before(header.next_position());
         self.last_link = Some(header.link());
         self.last = Some(header);

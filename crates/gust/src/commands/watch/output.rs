@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use gust_media::{OutputWriter, PlayedPart};
+use gust_media::{OutputError, OutputWriter, PlayedPart};
 use gust_viewer::Play;
 use tokio::task::JoinHandle;
 
@@ -96,11 +96,13 @@ impl Output {
         }
     }
 
-    /// Fails if a regular file lacks some of the media that it was given. No write may be in flight.
+    /// Fails if a regular file lacks some of the media that it was given, or a pipe all. No write may be in flight.
     pub fn check_file(self) -> anyhow::Result<()> {
-        (self.writer.filter(|_| self.is_regular_file))
-            .map_or(Ok(()), OutputWriter::finish_output)
-            .context("the output file is incomplete")
+        match self.writer.map_or(Ok(()), OutputWriter::finish_output) {
+            result if self.is_regular_file => result.context("the output file is incomplete"),
+            result @ Err(OutputError::NoKeyframe) => result.context("the output is empty"),
+            _ => Ok(()),
+        }
     }
 
     pub async fn close(mut self) -> anyhow::Result<()> {
@@ -110,5 +112,22 @@ impl Output {
             result?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pipe_that_gets_video_without_a_keyframe_is_an_error() {
+        let mut output = Output::open(Some(Path::new("/dev/null"))).unwrap();
+        let part = PlayedPart {
+            needs_init: true,
+            ..PlayedPart::default()
+        };
+        output.writer.as_mut().unwrap().write_part(part).unwrap();
+        let error = output.check_file().unwrap_err();
+        assert!(format!("{error:#}").contains("no keyframe"));
     }
 }

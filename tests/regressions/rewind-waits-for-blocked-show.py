@@ -1,16 +1,13 @@
 #!/usr/bin/env python3
-"""A rewind waits 5 minutes for a show whose holders all block the channel, before it plays the next one.
+"""A rewind must declare a gap for a show whose holders all block the channel, and then play the next one.
 
 With --control one holder does not block it. Takes about 35 s.
 """
 import contextlib
 import signal
 import subprocess
-import sys
 import time
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "regressions"))
 from network_harness import IS_CONTROL, create_network, list_domains, run_scenario
 
 
@@ -28,7 +25,10 @@ def run_rewind() -> tuple[bool, str]:
         with contextlib.suppress(subprocess.TimeoutExpired):
             viewer.process.wait(20)
         output = output_path.read_bytes()
-        return not output.endswith(publisher.payload), f"the rewind wrote {len(output)} bytes within 20 s"
+        gaps = viewer.read_events("gap")
+        has_gap = any(gap["reason"] == "unavailable" for gap in gaps)
+        is_correct = output.endswith(publisher.payload) and has_gap != IS_CONTROL
+        return not is_correct, f"the rewind wrote {len(output)} bytes within 20 s, with the gaps {gaps}"
 
 
 run_scenario(run_rewind)

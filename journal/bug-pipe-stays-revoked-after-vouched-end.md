@@ -1,0 +1,10 @@
+# A pipe stayed `revoked` although its show had a vouched end
+
+- **Found by:** a model tester (clients), as a lead, and by another on real processes, with an end that the next key signed.
+- **Symptom:** the pipe was cut off while the show ended and its key was revoked. It never exited, and a file did.
+- **Cause:** at a revocation a pipe gives up its position and waits for a live keyframe, so it never asked the archive.
+- **Fix:** if it may be behind and no new key is live, it takes the position back and continues as a file does. So it does once
+  a later key is known to have ended the show. A player then skips to that end, with a gap.
+- **Cost:** such a pipe plays the vouched backlog of a show without an end too.
+- **Tests:** `pipe_that_was_cut_off_ends_at_the_vouched_end_of_a_revoked_key`,
+  `outage_over_a_revocation_and_the_end_of_the_next_key_ends_a_pipe_or_player`.
