@@ -6,6 +6,7 @@ Those in known_issues/ must exit 1, and the others 0. Each runs in its own names
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -56,6 +57,8 @@ def main() -> int:
     # The modules that the scripts import have no hyphen in their names.
     candidates = sorted(SCRIPT_DIRECTORY.rglob("*-*.py"))
     scripts = [script for script in candidates if arguments.pattern in script.stem]
+    # The longest scripts start first, since they bound the total time.
+    scripts.sort(key=lambda script: not re.search(r"Takes about \d+ minutes", script.read_text()))
     job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)
     with ThreadPoolExecutor(job_count) as executor:
         check = partial(check_script, arguments.binary_directory.resolve())

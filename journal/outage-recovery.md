@@ -133,3 +133,5 @@ builds alternated, six runs each. The second three also recorded messages, to lo
 In the failed run all viewers were live after 4 s, and 5% stalled again after 38 s. Its virtual CPUs waited 37 s for the host, against 2 to
 23 s in the others. The first guess was a burst of supplementary copies, and the three recorded runs showed none at that time. In both
 builds, backlogs, repair and spreading together can saturate the relays again after the recovery. That may be the cause; it is not shown.
+
+The same comparison against f58ca2e, three runs each: 0.5.0 recovered after 3, 4 and 4 s, and f58ca2e after 4, 4 and 4 s. None stalled again.
