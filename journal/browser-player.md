@@ -62,7 +62,7 @@ controller's tolerance allows both; why some settle at the upper end was not dia
 
 Comparing a rebuild would need one exact wasm toolchain in CI. `scripts/build-web --check` instead
 compares hashes of the sources and outputs, and the dependency versions, with a manifest. It works in
-any clone, but does not prove that the outputs came from those sources.
+any clone, but does not prove that the outputs came from those sources. [A rebuild does](bug-player-build-not-pinned.md).
 
 ## State model
 
