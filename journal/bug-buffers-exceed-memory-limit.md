@@ -1,10 +1,23 @@
-# A relay's buffers together exceed a small memory limit: open
+# A relay's buffers together exceeded a small memory limit
 
 - **Found by:** a model, by reading. Another showed it on real processes.
 - **Symptom:** four channels of 20 Mbit/s, and 96 viewers and fetches pinned to one relay and then suspended, took it to 170 MB with
-  `limits.memory_mb = 128`. With each fsync delayed by 15 s too, it reached 188 MB, and 255 MB with a limit of 256. The slow disk alone gave 114 MB.
-  One run each.
-- **Cause:** every buffer has its own limit. Those of the archive add up to the whole limit, beside the shares of the cache and the connections.
-- **Failed attempt:** 8 MB instead of 32 MiB for pending reads and for writes gave 177 MB, and one allocator arena as well gave 148 MB. It was
-  not kept, since it would refuse saves sooner and still miss the limit. A fix needs one budget that the cache, the connections and the archive share.
-- **Test:** `known_issue_buffers_and_the_live_cache_can_exceed_the_memory_limit` only adds up the limits, since the peak depends on the machine's speed.
+  `limits.memory_mb = 128`. With each fsync delayed by 15 s too, it reached 162 to 188 MB, and 255 MB with a limit of 256.
+- **Cause:** a heap profile at the peak showed three things. The limits of the buffers added up to more than the whole, and left nothing for the
+  program's 28 MB. Encoded broadcasts were charged to nobody, so stopped viewers held 3 s of every channel (30 MB). And about 25 MB was
+  outside the heap's live blocks.
+- **Fix:** 32 MB is set aside, and the rest is divided into eighths that add up. Broadcasts are counted once for as long as any queue holds them. Beyond their
+  share, a viewer whose socket is full loses its queued media after 1 s instead of 3, and stays connected. Under 512 MB, glibc gets one arena.
+  The default limit is doubled, so that every share is as before.
+- **Result, real processes, test profile:** at 128 the same load with the slow disk peaked at 109 MB twice with four cores, and at 114 MB with
+  one core under the profiler. Viewers alone gave 73 MB, and fetches alone 87. At 256 it peaked at 153 MB.
+- **Cost:** an explicit limit, or a machine with under 2.2 GB, gets half the cache, buffers and connections. With four relays at 128, two of them paused
+  for 8 s, and 12 viewers and 8 fetches of four streams of 20 Mbit/s or one of 50, no viewer had a gap and every fetch was exact. The four
+  publishers ended 4 s later than before. One run each.
+- **Failed attempts:** 8 MB for pending reads and for writes gave 177 MB, and one arena as well gave 148. A share of 12 MB for assembly too cut the
+  receipts from 65 to 10 in 18 s, because incomplete segments kept it full, so assembly keeps 32 MiB. The shares without the count of broadcasts
+  gave 141 to 150 MB under the profiler.
+- **Not in the sum:** the 16 MiB each of the input queue and of deferred messages, the part of assembly's minimum above its share, and the last
+  segment that a buffer admits. The sum assumes that every other limit is reached at once, which no load has done.
+- **Tests:** `buffers_and_the_live_cache_add_up_to_less_than_the_memory_limit`, which replaces an expected failure, and
+  `unread_broadcasts_are_dropped_sooner_only_beyond_their_limit`. The peak itself depends on the machine's speed, and has no test.

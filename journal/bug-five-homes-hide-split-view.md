@@ -15,4 +15,5 @@
   rose from 1.04 to 1.12 times its bound on average.
 - **Remains:** The sixth witness holds only checkpoints, and only in memory, so a fork that spans no current one still needs an
   honest home. A viewer with only malicious relays (0.03%) reaches no honest node.
-- **Tests:** `homes_that_drop_every_offer_do_not_hide_a_fork` and `known_issue_homes_that_drop_every_offer_hide_a_brief_fork`.
+- **Tests:** `homes_that_drop_every_offer_do_not_hide_a_fork`, `known_issue_homes_that_drop_every_offer_hide_a_brief_fork` and
+  `known_issue_homes_that_drop_every_offer_hide_an_old_fork`, whose checkpoints are found at an age of 20 s and missed at 40 s.

@@ -28,7 +28,7 @@ pub struct RelaySettings {
     pub bandwidth_mbit: u32,
     /// Limit on the payload bytes that live delivery holds in memory.
     pub cache_bytes: u64,
-    /// The memory that the relay may use, from which the limits of its tables follow.
+    /// The memory for the archive's buffers and the channel table, from which their limits follow.
     pub memory_bytes: u64,
     /// How long a stored segment stays fetchable.
     pub retention: Duration,

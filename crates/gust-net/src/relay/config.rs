@@ -126,11 +126,12 @@ impl Default for LimitsConfig {
     }
 }
 
+/// Below this, a share of the memory no longer holds a few segments of 20 Mbit/s.
+pub(super) const MIN_MEMORY_MB: u32 = 128;
+
 fn deserialize_memory_mb<'de, D: serde::Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<NonZeroU32>, D::Error> {
-    /// Below this, a quarter of the memory no longer holds the largest segment.
-    const MIN_MEMORY_MB: u32 = 128;
     match u32::deserialize(deserializer)? {
         memory_mb @ ..MIN_MEMORY_MB => Err(serde::de::Error::custom(format!(
             "limits.memory_mb is {memory_mb}, but a relay needs at least {MIN_MEMORY_MB}"

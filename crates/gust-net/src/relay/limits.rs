@@ -7,17 +7,24 @@ use std::time::Duration;
 use gust_swarm::RelaySettings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use super::config::{BYTES_PER_MB, LimitsConfig};
+use super::config::{BYTES_PER_MB, LimitsConfig, MIN_MEMORY_MB};
 use crate::server::{ServerLimits, UNCHARGED_BYTES_PER_CONNECTION};
 
 const BYTES_PER_MBIT: u64 = 125_000;
 /// File descriptors that incoming connections leave for stores, dialling and the admin server.
 const RESERVED_FILE_COUNT: usize = 512;
-/// The live cache, the connections' buffers and their fixed state each get one share of the memory.
-/// The last is for the code, the records, the stores' queues and the allocator's slack.
-const SHARE_COUNT: u64 = 4;
-/// Its share holds five connections for each viewer of a 10 Gbit/s relay.
-const MIN_DEFAULT_BYTES: u64 = 1 << 30;
+/// The code, the stacks and the state of an idle relay.
+const FIXED_BYTES: u64 = 32_000_000;
+/// The live cache, the queued broadcasts, the connections' buffers and their fixed state each get one share of
+/// the remaining memory, and the state machine gets [`STATE_SHARE_COUNT`].
+const SHARE_COUNT: u64 = 8;
+const STATE_SHARE_COUNT: u64 = 4;
+/// Holds five connections for each viewer of a 10 Gbit/s relay.
+const MIN_DEFAULT_SHARE_BYTES: u64 = 256 << 20;
+/// The connections' buffers must hold the segments that are being served or forwarded by the proxy.
+const MIN_BUFFERED_BYTES: u64 = 16 << 20;
+/// Below this limit, the free memory that each thread's arena keeps would be too large a part of it.
+const MIN_MULTI_ARENA_BYTES: u64 = 512_000_000;
 /// An idle connection takes a little less than it may hold uncharged.
 const BYTES_PER_CONNECTION: u64 = 2 * UNCHARGED_BYTES_PER_CONNECTION as u64;
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
@@ -28,9 +35,11 @@ pub(super) struct Limits {
     pub bandwidth_mbit: u32,
     is_bandwidth_capped: bool,
     pub disk_bytes: u64,
+    /// The value of [`RelaySettings::memory_bytes`].
     pub memory_bytes: u64,
     pub cache_bytes: u64,
     buffered_bytes: usize,
+    broadcast_bytes: usize,
     pub connection_count: usize,
     connections_per_address: usize,
 }
@@ -40,18 +49,21 @@ impl Limits {
     pub fn compute(config: &LimitsConfig, weight_mbit: u32) -> Self {
         let bandwidth_mbit = config.bandwidth_mbit.map_or(weight_mbit, u32::from);
         let default_cache_bytes = RelaySettings::compute_default_cache_bytes(bandwidth_mbit);
-        let memory_bytes = config.memory_mb.map(convert_mb).unwrap_or_else(|| {
-            let needed_bytes = MIN_DEFAULT_BYTES.max(SHARE_COUNT * default_cache_bytes);
-            list_system_limits().fold(needed_bytes, u64::min)
-        });
-        let share = memory_bytes / SHARE_COUNT;
+        let share = (find_memory_cap(config).max(u64::from(MIN_MEMORY_MB) * BYTES_PER_MB)
+            - FIXED_BYTES)
+            / SHARE_COUNT;
+        let share = match config.memory_mb {
+            Some(_) => share,
+            None => share.min(MIN_DEFAULT_SHARE_BYTES.max(default_cache_bytes)),
+        };
         Self {
             bandwidth_mbit,
             is_bandwidth_capped: config.bandwidth_mbit.is_some(),
             disk_bytes: convert_mb(config.disk_mb),
-            memory_bytes,
+            memory_bytes: STATE_SHARE_COUNT * share,
             cache_bytes: (config.cache_mb).map_or(default_cache_bytes.min(share), convert_mb),
-            buffered_bytes: share as usize,
+            buffered_bytes: share.max(MIN_BUFFERED_BYTES) as usize,
+            broadcast_bytes: share as usize,
             connection_count: (config.connections.get())
                 .min((share / BYTES_PER_CONNECTION) as usize)
                 .min(raise_connection_limit()),
@@ -68,6 +80,7 @@ impl Limits {
             max_connections: self.connection_count,
             max_connections_per_address: self.connections_per_address,
             max_buffered_bytes: self.buffered_bytes,
+            max_broadcast_bytes: self.broadcast_bytes,
             egress_bytes_per_second: (self.is_bandwidth_capped)
                 .then(|| self.get_bytes_per_second()),
         }
@@ -96,6 +109,11 @@ pub fn raise_connection_limit() -> usize {
     file_limit - RESERVED_FILE_COUNT.min(file_limit / 2)
 }
 
+/// Returns the configured cap on memory, or else the lowest one of the system, in bytes.
+fn find_memory_cap(config: &LimitsConfig) -> u64 {
+    (config.memory_mb).map_or_else(|| list_system_limits().fold(u64::MAX, u64::min), convert_mb)
+}
+
 /// Lists the machine's memory, and the caps of this process and of its control groups, in bytes.
 fn list_system_limits() -> impl Iterator<Item = u64> {
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
@@ -121,12 +139,15 @@ fn read_machine_bytes() -> Option<u64> {
 }
 
 /// glibc reserves 64 MiB of address space for each thread's arena, which would use up a cap on it.
-pub(super) fn limit_arena_count() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[allow(unsafe_code, reason = "mallopt has no safe wrapper")]
-    if getrlimit(Resource::As).current.is_some() {
+pub(super) fn limit_arena_count(config: &LimitsConfig) {
+    if getrlimit(Resource::As).current.is_some() || find_memory_cap(config) < MIN_MULTI_ARENA_BYTES
+    {
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        #[allow(unsafe_code, reason = "mallopt has no safe wrapper")]
         // SAFETY: it takes no pointer, and affects only arenas that do not exist yet.
-        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+        unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, 1);
+        }
     }
 }
 
@@ -149,6 +170,43 @@ pub(super) async fn release_freed_memory() {
         // SAFETY: it takes no pointer and may be called at any time from any thread.
         unsafe {
             libc::malloc_trim(0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_swarm::archive::ArchiveSettings;
+
+    use super::*;
+
+    fn compute_limits(memory_mb: u32) -> Limits {
+        let config = LimitsConfig {
+            memory_mb: NonZeroU32::new(memory_mb),
+            ..LimitsConfig::default()
+        };
+        Limits::compute(&config, 100_000)
+    }
+
+    #[test]
+    fn buffers_and_the_live_cache_add_up_to_less_than_the_memory_limit() {
+        for memory_mb in [MIN_MEMORY_MB, 200, 256, 512, 1000, 4000] {
+            let limits = compute_limits(memory_mb);
+            let settings = ArchiveSettings {
+                memory_bytes: limits.memory_bytes,
+                ..ArchiveSettings::new(gust_log::fixtures::derive_key("relay", 0), 0)
+            };
+            // Assembly, writes and reads have one limit each, and uploads half of one. What the proxy
+            // forwards is in the connections' buffers. The minimum of assembly is mostly in the live cache.
+            let total_bytes = FIXED_BYTES
+                + settings.max_buffered_bytes() * 7 / 2
+                + limits.cache_bytes
+                + (limits.buffered_bytes + limits.broadcast_bytes) as u64
+                + limits.connection_count as u64 * BYTES_PER_CONNECTION;
+            assert!(
+                total_bytes < u64::from(memory_mb) * BYTES_PER_MB,
+                "{total_bytes} bytes with memory_mb = {memory_mb}"
+            );
         }
     }
 }

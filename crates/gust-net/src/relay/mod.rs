@@ -114,7 +114,7 @@ pub struct RelayEnvironment {
 impl RelayEnvironment {
     /// Opens the stores in the data directory of `config`.
     pub fn open(config: &RelayConfig) -> Result<Self, RelayError> {
-        limits::limit_arena_count();
+        limits::limit_arena_count(&config.limits);
         limits::limit_retained_memory();
         let directory = &config.data_directory;
         OsFileSystem

@@ -517,7 +517,8 @@ impl<N: ServedNode> MainLoop<N> {
                 } => {
                     self.metrics.sent_messages.add(&message, connections.len());
                     let bytes = (self.options.broadcast_encoder)(&message);
-                    let frame = OutgoingFrame::from_encoding(&message, bytes);
+                    let total_bytes = self.pool.local.clone_broadcast_total();
+                    let frame = OutgoingFrame::from_encoding(&message, bytes, Some(total_bytes));
                     let find_worker = |&id| Some((id, self.routes.get(&id)?.worker));
                     self.pool.dispatch_broadcast(
                         connections.iter().filter_map(find_worker),

@@ -1,4 +1,5 @@
 //! One limit on the bytes that all connections hold: partial frames, and output that is not shared.
+//! Broadcasts have a limit of their own, since no single connection holds them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -40,6 +41,8 @@ pub(super) struct MemoryBudget {
 struct SharedBudget {
     limit: AtomicUsize,
     total_bytes: AtomicUsize,
+    broadcast_limit: AtomicUsize,
+    broadcast_bytes: Arc<AtomicUsize>,
 }
 
 impl MemoryBudget {
@@ -51,8 +54,17 @@ impl MemoryBudget {
         }
     }
 
-    pub fn set_limit(&self, limit: usize) {
+    pub fn set_limit(&self, limit: usize, broadcast_limit: usize) {
         self.shared.limit.store(limit, Relaxed);
+        self.shared.broadcast_limit.store(broadcast_limit, Relaxed);
+    }
+
+    pub fn clone_broadcast_total(&self) -> Arc<AtomicUsize> {
+        Arc::clone(&self.shared.broadcast_bytes)
+    }
+
+    pub fn has_excess_broadcasts(&self) -> bool {
+        self.shared.broadcast_bytes.load(Relaxed) > self.shared.broadcast_limit.load(Relaxed)
     }
 
     /// Records that the connection of `charge` now holds `held_bytes`.

@@ -103,6 +103,9 @@ pub struct ServerLimits {
     /// Cap on partial frames and unshared output, over all connections. Past it, those that have
     /// held the most for longest are closed.
     pub max_buffered_bytes: usize,
+    /// Threshold on the queued broadcasts, each counted once. Past it, viewers that fall behind lose
+    /// their queued media sooner.
+    pub max_broadcast_bytes: usize,
     /// Cap on the bytes sent per second, served in priority order.
     pub egress_bytes_per_second: Option<u64>,
 }
@@ -128,6 +131,7 @@ impl Default for ServerLimits {
             max_connections: DEFAULT_MAX_CONNECTIONS,
             max_connections_per_address: DEFAULT_MAX_PER_ADDRESS,
             max_buffered_bytes: 256 << 20,
+            max_broadcast_bytes: 256 << 20,
             egress_bytes_per_second: None,
         }
     }

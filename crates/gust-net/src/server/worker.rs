@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Shutdown};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use gust_log::RelayId;
@@ -139,7 +140,13 @@ impl Worker {
     /// Sets the limits of this worker and its siblings.
     pub fn set_limits(&self, limits: ServerLimits) {
         self.egress.set_rate(limits.egress_bytes_per_second);
-        self.memory.set_limit(limits.max_buffered_bytes);
+        self.memory
+            .set_limit(limits.max_buffered_bytes, limits.max_broadcast_bytes);
+    }
+
+    /// Returns the counter of the bytes in the queued broadcasts of all workers.
+    pub fn clone_broadcast_total(&self) -> Arc<AtomicUsize> {
+        self.memory.clone_broadcast_total()
     }
 
     pub fn registry(&self) -> &Registry {
@@ -447,7 +454,11 @@ impl Worker {
         priority: Priority,
     ) -> Result<(), TransportError> {
         let entry = &mut self.entries[slot];
-        if entry.connection.push_frame(frame, priority)? == PushOutcome::Overflowed {
+        if entry.connection.push_frame(frame, priority)? == PushOutcome::Overflowed
+            || !entry.is_writable
+                && self.memory.has_excess_broadcasts()
+                && entry.connection.drop_delayed_viewer_media()
+        {
             self.events.push((entry.id, WorkerEvent::Overflowed));
         }
         Ok(())

@@ -173,6 +173,11 @@ impl Connection {
         self.queue.drop_stale_media(read_monotonic_clock())
     }
 
+    /// Like [`Self::drop_stale_media`], with the shorter delay of a server that is short of memory.
+    pub fn drop_delayed_viewer_media(&mut self) -> bool {
+        self.queue.drop_delayed_viewer_media(read_monotonic_clock())
+    }
+
     /// Returns the buffered bytes that closing this connection would free.
     pub fn count_exclusive_bytes(&self) -> usize {
         let websocket = self.websocket.as_deref();

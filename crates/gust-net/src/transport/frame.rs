@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use gust_wire::{
     FRAME_PREFIX_LENGTH, LiveMessage, Message, PartRange, decode_frame, encode_frame,
@@ -26,16 +27,38 @@ pub(crate) enum OutgoingFrame {
 pub(crate) struct EncodedFrame {
     bytes: Vec<u8>,
     part: Option<PartRange>,
+    /// Includes `bytes` until the last recipient has sent or dropped the frame.
+    total_bytes: Option<Arc<AtomicUsize>>,
+}
+
+impl Drop for EncodedFrame {
+    fn drop(&mut self) {
+        if let Some(total_bytes) = &self.total_bytes {
+            total_bytes.fetch_sub(self.bytes.len(), Relaxed);
+        }
+    }
 }
 
 impl OutgoingFrame {
     pub fn encode(message: &Message) -> Self {
-        Self::from_encoding(message, encode_frame(message))
+        Self::from_encoding(message, encode_frame(message), None)
     }
 
-    pub fn from_encoding(message: &Message, bytes: Vec<u8>) -> Self {
+    /// The frame's length counts towards `total_bytes` for as long as it exists.
+    pub fn from_encoding(
+        message: &Message,
+        bytes: Vec<u8>,
+        total_bytes: Option<Arc<AtomicUsize>>,
+    ) -> Self {
+        if let Some(total_bytes) = &total_bytes {
+            total_bytes.fetch_add(bytes.len(), Relaxed);
+        }
         let part = PartRange::from_message(message);
-        Self::Encoded(Arc::new(EncodedFrame { bytes, part }))
+        Self::Encoded(Arc::new(EncodedFrame {
+            bytes,
+            part,
+            total_bytes,
+        }))
     }
 
     pub fn defer(message: Message) -> Self {

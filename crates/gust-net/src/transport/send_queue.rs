@@ -20,6 +20,8 @@ const MIB: usize = 1 << 20;
 const FRAME_OVERHEAD: usize = 256;
 /// Frame slots that an empty queue keeps allocated.
 const IDLE_CAPACITY: usize = 4;
+/// A viewer's delay limit while the server is short of memory.
+const SHORT_DELAY_LIMIT: Duration = Duration::from_secs(1);
 
 fn get_byte_limit(priority: Priority) -> usize {
     match priority {
@@ -130,6 +132,16 @@ impl<F> SendQueue<F> {
             }
         }
         has_dropped
+    }
+
+    /// Drops the viewer queue if it is stale by [`SHORT_DELAY_LIMIT`], and returns whether it was.
+    pub(super) fn drop_delayed_viewer_media(&mut self, now: Instant) -> bool {
+        let queue = &mut self.queues[Priority::Viewer as usize];
+        let is_stale = queue.is_stale(now, SHORT_DELAY_LIMIT);
+        if is_stale {
+            *queue = FrameQueue::new();
+        }
+        is_stale
     }
 
     /// Removes the oldest frame of the highest priority, unless that is below `lowest_priority`.

@@ -68,6 +68,46 @@ async fn unread_shared_parts_are_dropped_without_further_traffic() {
 }
 
 #[tokio::test]
+async fn unread_broadcasts_are_dropped_sooner_only_beyond_their_limit() {
+    for (max_broadcast_bytes, is_dropped) in [(2 << 20, true), (30 << 20, false)] {
+        let server = start_server(ServerLimits {
+            max_broadcast_bytes,
+            ..ServerLimits::default()
+        });
+        let _browser = connect_browser(&server, "192.0.2.1");
+        server.wait_until(|probe| !probe.inputs.is_empty()).await;
+        let broadcast_parts = |count| {
+            server.update(move |probe| {
+                for _ in 0..count {
+                    let connections = vec![probe.inputs[0].connection()];
+                    probe.outbox.broadcast(
+                        connections.into(),
+                        create_media_message(65_536),
+                        Priority::Viewer,
+                    );
+                }
+            })
+        };
+        let started_at = std::time::Instant::now();
+        broadcast_parts(400).await;
+        // Without a shortage, the parts are dropped after 3 s.
+        let (mut input, mut part_count) = (None, 0);
+        while input.is_none() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            broadcast_parts(1).await;
+            part_count += 1;
+            input = server.update(|probe| probe.inputs.get(1).cloned()).await;
+        }
+        assert!(matches!(input, Some(Input::Overflowed { .. })), "{input:?}");
+        // A slow machine lowers the count and raises the time.
+        match is_dropped {
+            true => assert!(part_count < 13, "{part_count} parts"),
+            false => assert!(started_at.elapsed() >= Duration::from_secs(3)),
+        }
+    }
+}
+
+#[tokio::test]
 async fn address_with_the_most_connections_gives_way_at_the_limit() {
     let server = start_server(ServerLimits {
         max_connections: 41,

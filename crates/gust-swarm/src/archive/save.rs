@@ -18,6 +18,9 @@ use crate::WorkClass;
 
 /// Beyond the budget, all backlogs together get one operation in this time: two typical segments a second.
 const PAUSE_PER_OPERATION: Duration = Duration::from_millis(50);
+/// The lowest limit on assembly. Past it every channel loses parts, and its incomplete segments keep the limit
+/// exceeded. The newest parts are also in the live cache, so they usually take no memory of their own.
+const MIN_ASSEMBLY_BYTES: u64 = 32 << 20;
 const MAX_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
@@ -80,7 +83,7 @@ impl Saves {
     }
 
     pub fn handle_live_part(&mut self, environment: &mut Environment, part: &Part) {
-        let max_bytes = environment.catalog.max_buffered_bytes();
+        let max_bytes = MIN_ASSEMBLY_BYTES.max(environment.catalog.max_buffered_bytes());
         if let Some(parts) = self
             .assembler
             .insert_part(environment.now.instant, part, max_bytes)

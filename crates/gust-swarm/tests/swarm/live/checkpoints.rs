@@ -336,3 +336,32 @@ fn known_issue_homes_that_drop_every_offer_hide_a_brief_fork() {
     network.run_for(Duration::from_secs(10));
     assert_eq!(network.count_compromised(), 12, "known issue");
 }
+
+/// Shows two rival checkpoints, `age_seconds` old, to different relays while all homes drop every offer.
+/// Returns the number of relays that have the proof 10 s later.
+fn count_proofs_behind_dropping_homes(age_seconds: u64) -> usize {
+    let mut network = TestNetwork::new(12);
+    network.dropping_witnesses.extend(0..5);
+    let checkpoints = [0, 1].map(|variant| {
+        let mut encoder = network.add_encoder([], variant);
+        let mut headers = std::iter::repeat_with(|| encoder.sign_part(network.now).header);
+        headers.find(|header| is_checkpoint(header)).unwrap()
+    });
+    network.run_for(Duration::from_secs(age_seconds));
+    for (header, rank) in checkpoints.iter().zip(10..) {
+        show_header(&mut network, rank, header);
+    }
+    network.run_for(Duration::from_secs(10));
+    network.count_compromised()
+}
+
+#[test]
+fn homes_that_drop_every_offer_do_not_hide_a_recent_checkpoint() {
+    assert_eq!(count_proofs_behind_dropping_homes(20), 12);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_homes_that_drop_every_offer_hide_an_old_fork() {
+    assert_eq!(count_proofs_behind_dropping_homes(40), 12, "known issue");
+}
