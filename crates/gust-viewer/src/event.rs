@@ -189,7 +189,8 @@ pub enum StallReason {
 /// and is at most the Unix time of its capture. Some in the range may never have been published.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AvailableRange {
-    /// The oldest stored sequence. Relays report it unsigned.
+    /// The oldest stored sequence. Relays report it unsigned. Until one does, it is the start of the newest
+    /// broadcast, or of the retention period.
     pub first_sequence: u64,
     /// The sequence of the newest verified header.
     pub last_sequence: u64,

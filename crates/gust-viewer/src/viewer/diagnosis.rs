@@ -143,6 +143,10 @@ impl Diagnosis {
             .is_some_and(|busy_at| now - busy_at < REPLY_TIMEOUT * 2)
     }
 
+    pub fn has_oldest_sequence(&self) -> bool {
+        !self.oldest_sequences.is_empty()
+    }
+
     pub fn get_available_range(&self) -> Option<AvailableRange> {
         let newest = self.find_stored_head()?;
         let last_sequence = newest.position.sequence;

@@ -35,7 +35,7 @@ pub struct ChannelStatus {
     pub state: ChannelState,
     /// Why the channel is not live.
     pub reason: Option<StallReason>,
-    /// The sequences that can be played.
+    /// The sequences that can be played, if a relay reported the oldest.
     pub available_range: Option<AvailableRange>,
     /// The newest header of an unrevoked key that a relay announced.
     pub head: Option<VerifiedHeader>,
@@ -166,7 +166,9 @@ impl StatusQuery {
         Some(Ok(ChannelStatus {
             state,
             reason,
-            available_range: diagnosis.get_available_range(),
+            available_range: diagnosis
+                .get_available_range()
+                .filter(|_| diagnosis.has_oldest_sequence()),
             head: diagnosis.newest_header().cloned(),
             profile: session.control().profile(),
             renditions: manifest.map_or_else(Vec::new, |manifest| manifest.renditions.clone()),

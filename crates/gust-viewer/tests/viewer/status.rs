@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use gust_testnet::{EventQueue, create_input, create_welcome};
-use gust_viewer::{ChannelState, StatusQuery};
-use gust_wire::{Command, Input, Node};
+use gust_viewer::{ChannelState, ChannelStatus, StatusQuery};
+use gust_wire::{Command, Input, LiveMessage, Message, Node};
 
 use crate::harness::{Harness, JOIN_MS, get_channel};
 
@@ -12,6 +12,15 @@ const STEP_MS: u64 = 10;
 
 /// Returns the state of a live channel, whose relays complete no handshake for `outage_ms`.
 fn query_state(outage_ms: u64, feed_delay_ms: u64) -> Option<ChannelState> {
+    query_status(outage_ms, feed_delay_ms, |reply| reply).map(|status| status.state)
+}
+
+/// Like [`query_state`]. Each reply of a relay passes through `alter_reply`.
+fn query_status(
+    outage_ms: u64,
+    feed_delay_ms: u64,
+    alter_reply: fn(Message) -> Message,
+) -> Option<ChannelStatus> {
     let mut config = None;
     let mut harness = Harness::new(5, |settings| config = Some(settings.clone()));
     harness
@@ -55,7 +64,8 @@ fn query_state(outage_ms: u64, feed_delay_ms: u64) -> Option<ChannelState> {
                     let replies = relay
                         .handle_message(time_ms, subscriber, message)
                         .into_iter();
-                    inputs.extend(replies.map(|reply| create_input(connection, reply)));
+                    inputs
+                        .extend(replies.map(|reply| create_input(connection, alter_reply(reply))));
                 }
                 _ => {}
             }
@@ -71,7 +81,7 @@ fn query_state(outage_ms: u64, feed_delay_ms: u64) -> Option<ChannelState> {
             .for_each(|input| query.handle_input(now, input));
         query.handle_timeout(now);
         if let Some(result) = query.poll_result() {
-            return result.ok().map(|status| status.state);
+            return result.ok();
         }
         assert!(
             harness.elapsed_ms < JOIN_MS + 12_000,
@@ -94,4 +104,24 @@ fn slow_first_answer_does_not_make_a_live_channel_offline() {
 #[test]
 fn channel_whose_media_is_late_is_offline() {
     assert_eq!(query_state(0, 8000), Some(ChannelState::Offline));
+}
+
+#[test]
+fn status_has_no_range_unless_a_relay_reports_its_oldest_segment() {
+    let status = query_status(0, 0, |reply| reply).unwrap();
+    assert!(status.available_range.is_some());
+    let status = query_status(0, 0, |mut reply| {
+        if let Message::Live(LiveMessage::Subscribed {
+            oldest_sequence, ..
+        }) = &mut reply
+        {
+            *oldest_sequence = None;
+        }
+        reply
+    })
+    .unwrap();
+    assert_eq!(
+        (status.state, status.available_range),
+        (ChannelState::Live, None)
+    );
 }
