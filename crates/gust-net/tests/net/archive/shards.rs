@@ -572,3 +572,32 @@ fn archive_state_stops_growing_after_the_retention() {
         "{first:?} lines, then {second:?}"
     );
 }
+
+#[test]
+fn shards_of_recent_blocks_are_replaced_after_a_restore_from_older_snapshots() {
+    const BLOCK_COUNT: u64 = 12;
+    let mut network = VirtualNetwork::start(30);
+    let order = network.get_order();
+    let holders = &order[HOME_COUNT..][..6];
+    let mut snapshots = Vec::new();
+    let parts = sign_stream(1, START - 19..=START - 20 + 20 * BLOCK_COUNT, 0);
+    for block in parts.chunks(100) {
+        snapshots = Vec::from_iter(
+            holders
+                .iter()
+                .map(|&index| network.hosts[index].disk.clone()),
+        );
+        network.store_parts(&order[..HOME_COUNT], block);
+        spread_block(&mut network, block);
+        network.run_for_seconds(20);
+    }
+    let shard_count = BLOCK_COUNT * SHARD_COUNT as u64;
+    assert_eq!(count_shards(&network), shard_count);
+    for (&index, snapshot) in holders.iter().zip(snapshots) {
+        network.hosts[index].disk = snapshot;
+        network.restart_relay(index);
+    }
+    assert_eq!(count_shards(&network), shard_count - 6);
+    network.run_for_seconds(180);
+    assert_eq!(count_shards(&network), shard_count);
+}
