@@ -1,0 +1,10 @@
+# A transcode of one frame a second with B-frames is left out (a limit)
+
+- **Found by:** a model tester (clients), as a lead: with `--renditions`, 2 of 12 frames and 4 s of sound were missing, with a warning.
+- **Reproduced:** on real processes, with three B-frames and a keyframe every four frames. The source quality had all 20 frames and all
+  its sound. The transcoded one had 15 frames and lacked 9 s of sound, with a warning and two `gap` events of two sequences each.
+  With no B-frames, with two, and with three in ten frames, both qualities were complete.
+- **Cause:** ffmpeg's decoder and encoder hold several pictures, and each is a second here. The rendition is then late for over 3 s, and omitted.
+- **Why no fix:** a longer wait would delay every quality past the 5 s bound on live video. The source is saved whole.
+- **The events name fewer sequences than the media that is missing:** a viewer has played the empty slices of the first 3 s
+  before the publisher decides to omit them. [docs/streamers.md](../docs/streamers.md) now says so.
