@@ -18,3 +18,4 @@ timers and pauses of over 700 ms in the arriving media, and only those excuse on
 17 had no such stall, and four of the others were stills without audio. A page whose timers do not run can change no label, and each frame is judged when it is shown.
 
 With five browsers on three cores, the restored and new checks passed, and 20 encoder runs and two pauses had no such gap.
+[A review](test-changes.md#review-of-the-browsers-catch-up-gaps) then tied each gap to a stall just before it.

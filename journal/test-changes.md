@@ -491,3 +491,15 @@ matches the unchanged text of P2. [The reason](checker-start-after-end.md).
 
 `known_issue_buffers_and_the_live_cache_can_exceed_the_memory_limit` became `buffers_and_the_live_cache_add_up_to_less_than_the_memory_limit`. It now takes
 the limits from the relay's configuration, and adds the program, the connections and the broadcasts. The proxy counts within the connections' buffers.
+
+## Review of the browser's catch-up gaps
+
+A model that had not written [the change](bug-loosened-browser-checks.md) compared it with the tests before `0c1d898`.
+
+| Check | As strict? | Now |
+|---|---|---|
+| A catch-up gap in the encoder tests needs a recorded stall | Stricter than the original, which read no notice. But one freeze of 200 ms at any time, even after the gap, excused every gap. The two stills without audio always had a "stall", their own | Each gap needs a stall in the 5 s before it, other than the still |
+| A further gap after a pause needs one too | **No**: the original allowed none, and any stall excused any number | The same rule. It stays looser than the original, which a correct player fails after a freeze |
+| A still of 2 s without audio stays `live` | **No**: `0c1d898` replaced these three tests by stills of 8 s, which expect a stall | Restored |
+| `live` counts until the page's timers last ran | Looser by at most 100 ms on a running page. The old check was wrong for a frozen one, which can change no label | Accepted. Each frame is still judged when it is shown |
+| Firefox may miss three last frames | Yes, it is restored: the picture must be the last frame | Unchanged |

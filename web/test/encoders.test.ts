@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, type Fixture, testInBothBrowsers } from "./support/fixture";
+import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 
 /** Each stream must play from its first picture to the frame with this index. */
 const LAST_FRAME_INDEX = 16 * FRAME_RATE;
@@ -12,6 +12,10 @@ const CATCH_UP_NOTICE = /^Gap: (under 1|[1-3]) s skipped to return to live$/;
 
 /** No picture from 5 s to 13 s, and no keyframe after that. */
 const STILL = "-vf select='not(between(t,5,13))' -vsync vfr -g 999";
+/** The shortest pause in the arriving media that `STILL` causes without audio. */
+const MIN_STILL_MS = 7000;
+/** No picture from 5 s to 7 s, which is within the bound on the lag of live video. */
+const SHORT_STILL = "-vf select='not(between(t,5,7))' -vsync vfr -g 999";
 
 describeSuite("encoders", () => {
   for (const [name, options] of [
@@ -22,11 +26,19 @@ describeSuite("encoders", () => {
     ["a still picture", `${STILL} -bf 0`],
     ["a still picture with B-frames", `${STILL} -bf 3 -x264-params b-adapt=0`],
     ["a still picture that ends with a keyframe", `${STILL} -g 150`],
+    ["a short still picture without audio", `${SHORT_STILL} -an -bf 0`],
     ["one picture a second", "-vf select='not(mod(n,30))' -vsync vfr -tune zerolatency -bf 0"],
   ] as const)
     testInBothBrowsers(`stays live through ${name}`, async (fixture) => {
       assert.deepEqual(await playStream(fixture, options), []);
     });
+
+  testPlayer(
+    "stays live through a short still picture with B-frames and no audio",
+    async (fixture) => {
+      assert.deepEqual(await playStream(fixture, `${SHORT_STILL} -an`), []);
+    },
+  );
 
   // Nothing arrives for 8 s, so the picture on display cannot be proven live.
   for (const [name, options] of [
@@ -67,11 +79,13 @@ async function playStream({ cluster, player, openLink }: Fixture, options: strin
   await player.waitForIndex(LAST_FRAME_INDEX);
   const { states, notices, holeTimes } = await player.readRecording();
   assert.deepEqual(holeTimes, []);
-  const hasStall = await player.hasStallSince(startMs);
-  assert.deepEqual(
-    notices.filter(({ text }) => !(hasStall && CATCH_UP_NOTICE.test(text))),
-    [],
-  );
+  for (const { text, unixMs } of notices) {
+    assert.match(text, CATCH_UP_NOTICE);
+    assert.ok(
+      await player.hasStallBefore(unixMs, startMs, MIN_STILL_MS),
+      `no stall before "${text}"`,
+    );
+  }
   assert.deepEqual(player.warnings, []);
   await player.assertFramesInOrder();
   return states.filter(({ unixMs }) => unixMs > first.unixMs).map(({ state }) => state);

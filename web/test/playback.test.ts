@@ -173,16 +173,22 @@ describeSuite("playback", () => {
       const after = await player.waitForFrames();
       const { notices, inputTimes } = await player.readRecording();
       const [pauseMs, resumeMs] = inputTimes.slice(-2) as [number, number];
-      const [skipped = NaN, ...others] = notices
+      const [skipped, ...others] = notices
         .filter(({ unixMs }) => unixMs > pauseMs)
-        .map(({ text }) => Number(/^Gap: (\d+) s skipped/.exec(text)?.[1]));
-      assert.ok(Math.abs(skipped - (resumeMs - pauseMs) / 1000) <= 1, JSON.stringify(notices));
-      // A busy browser may fall behind and skip again, but no further gap repeats the pause.
-      const maxSeconds = (await player.hasStallSince(resumeMs)) ? 4 : 0;
+        .map(({ text, unixMs }) => ({
+          seconds: Number(/^Gap: (\d+) s skipped/.exec(text)?.[1]),
+          unixMs,
+        }));
       assert.ok(
-        others.every((other) => other < maxSeconds),
+        Math.abs((skipped?.seconds ?? NaN) - (resumeMs - pauseMs) / 1000) <= 1,
         JSON.stringify(notices),
       );
+      // A busy browser may fall behind and skip again, but no further gap repeats the pause.
+      for (const other of others)
+        assert.ok(
+          other.seconds < 4 && (await player.hasStallBefore(other.unixMs, resumeMs)),
+          JSON.stringify(notices),
+        );
       await waitUntil("one notice for each counted gap", () =>
         player.page.evaluate(
           () =>

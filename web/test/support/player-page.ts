@@ -28,6 +28,8 @@ export interface StateEntry {
 const MAX_INDEX_STEP = FRAME_RATE / 2;
 /** A longer interval between two fragments can leave a correct player a second behind. */
 const MAX_MEDIA_INTERVAL_MS = 700;
+/** A player skips to live at most this long after a stall, and may do so just before it is recorded. */
+const SKIP_DELAY_MS = { min: -1000, max: 5000 };
 
 declare global {
   interface Window {
@@ -179,15 +181,20 @@ export class PlayerPage {
     return { inputMs, origin: frames[frames.length - later.length - 1], target };
   }
 
-  /** Returns whether the page froze or the media paused after `startMs`, which justifies a skip to live. */
-  async hasStallSince(startMs: number): Promise<boolean> {
+  /**
+   * Returns whether the page froze or the media paused after `startMs` and shortly before `skipMs`, which
+   * justifies a skip to live. A pause of at least `stillMs` is the stream's own, and justifies none.
+   */
+  async hasStallBefore(skipMs: number, startMs: number, stillMs = Infinity): Promise<boolean> {
     const { freezeEndTimes, mediaTimes } = await this.readRecording();
-    const arrivalTimes = mediaTimes.filter((unixMs) => unixMs > startMs);
-    return (
-      freezeEndTimes.some((unixMs) => unixMs > startMs) ||
-      arrivalTimes
-        .slice(1)
-        .some((unixMs, index) => unixMs - arrivalTimes[index]! > MAX_MEDIA_INTERVAL_MS)
+    const pauseEndTimes = mediaTimes
+      .filter((unixMs) => unixMs > startMs)
+      .filter((unixMs, index, times) => {
+        const intervalMs = unixMs - (times[index - 1] ?? unixMs);
+        return intervalMs > MAX_MEDIA_INTERVAL_MS && intervalMs < stillMs;
+      });
+    return [...freezeEndTimes.filter((unixMs) => unixMs > startMs), ...pauseEndTimes].some(
+      (unixMs) => skipMs - unixMs >= SKIP_DELAY_MS.min && skipMs - unixMs <= SKIP_DELAY_MS.max,
     );
   }
 
