@@ -7,7 +7,7 @@ use gust_net::DriverOptions;
 use gust_net::client::{query_status, send_raid_notice};
 use gust_net::files::generate_secret_key;
 use gust_publisher::{Credentials, PublishError};
-use gust_viewer::{ChannelState, ViewerConfig};
+use gust_viewer::{ChannelState, StallReason, ViewerConfig};
 
 use crate::credentials::CredentialOptions;
 use crate::exit::UsageError;
@@ -51,7 +51,10 @@ pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
         })?;
     }
     let status = query_status(ViewerConfig::new(&link.network), channel).await?;
-    let head = status.head.filter(|_| status.state == ChannelState::Live);
+    // A broadcast runs on, and keeps its viewers, while its encoder is disconnected.
+    let is_broadcasting =
+        status.state == ChannelState::Live || status.reason == Some(StallReason::EncoderStopped);
+    let head = status.head.filter(|_| is_broadcasting);
     let head = head.with_context(|| {
         format!("your channel {channel} is not live; raid before you stop publishing")
     })?;

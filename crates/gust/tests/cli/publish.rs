@@ -415,3 +415,29 @@ fn every_command_works_while_27_of_30_relays_are_paused() {
     run_command(&["raid", &target, "--identity", "identity.key", "--force"]);
     assert_success(cluster.run(REVOKE));
 }
+
+#[test]
+fn a_raid_works_while_the_encoder_is_disconnected() {
+    let cluster = Cluster::start(5, 3);
+    let target = assert_success(cluster.run(&["key", "generate", "--output", "target.key"]));
+    let arguments = [
+        "publish",
+        "--identity",
+        "identity.key",
+        "--rtmp",
+        "127.0.0.1:0",
+    ];
+    let _publisher = cluster.spawn_client("publisher", &arguments);
+    let viewer = cluster.spawn_viewer("viewer", &[]);
+    wait_for_message(&viewer, "their encoder sends no video");
+    assert_success(cluster.run(&[
+        "raid",
+        &target,
+        "--force",
+        "--identity",
+        "identity.key",
+        "--network",
+        "network.toml",
+    ]));
+    assert_eq!(viewer.wait_for_events("raid", 1)["target"], target);
+}
