@@ -9,6 +9,9 @@ use gust_log::{
 
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
 
+/// The streamer is told this many seconds before an exported key expires.
+const KEY_WARNING_SECONDS: [u64; 2] = [600, 60];
+
 /// A publisher's keys. Automatic session keys exist only here, and are erased when replaced.
 #[derive(Debug)]
 pub(crate) struct KeyRing {
@@ -22,6 +25,8 @@ pub(crate) struct KeyRing {
     lifetime_seconds: u64,
     highest_serial: u64,
     is_rotation_requested: bool,
+    /// The shortest remaining lifetime of the exported key so far.
+    remaining_seconds: Option<u64>,
 }
 
 impl Credentials {
@@ -51,6 +56,7 @@ impl KeyRing {
             lifetime_seconds: lifetime.as_secs().clamp(1, MAX_KEY_LIFETIME.as_secs()),
             highest_serial,
             is_rotation_requested: false,
+            remaining_seconds: None,
         }
     }
 
@@ -74,6 +80,19 @@ impl KeyRing {
             Credentials::Identity(_) => None,
             Credentials::Session(key) => Some(key.delegation.last_sequence),
         }
+    }
+
+    /// Returns the exported key's remaining seconds at `sequence`, if a warning has become due. A start is
+    /// warned only within the last of [`KEY_WARNING_SECONDS`].
+    pub fn poll_expiry_warning(&mut self, sequence: u64) -> Option<u64> {
+        let remaining = self.final_sequence()?.saturating_sub(sequence);
+        let previous = self.remaining_seconds.unwrap_or(KEY_WARNING_SECONDS[1] + 1);
+        self.remaining_seconds = Some(remaining.min(self.remaining_seconds.unwrap_or(u64::MAX)));
+        let is_crossed = |seconds| (remaining..previous).contains(seconds);
+        KEY_WARNING_SECONDS
+            .iter()
+            .any(is_crossed)
+            .then_some(remaining)
     }
 
     pub fn request_rotation(&mut self) {

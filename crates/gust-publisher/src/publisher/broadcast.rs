@@ -18,8 +18,6 @@ use crate::{DiskRequest, PublishError, PublisherEvent, PublisherState, Publisher
 const MAX_CLOCK_JUMP_MS: i64 = 1000;
 /// Viewers do not show older media as live.
 const MAX_LIVE_AGE_MS: u64 = 5000;
-/// The streamer is told this many seconds before an exported key expires.
-const KEY_WARNING_SECONDS: [u64; 2] = [600, 60];
 
 #[derive(Debug)]
 pub(super) struct Broadcast {
@@ -105,11 +103,7 @@ impl Publisher {
             self.announce_backlog(now, true);
             self.append_part(now, draft);
         }
-        self.phase = Phase::Saving {
-            clock: None,
-            ended_at: now,
-            result: Err(PublishError::KeyExpired),
-        };
+        self.handle_key_expiry(now);
     }
 
     /// Continues under a new key if the current one is revoked. Relays drop the revoked parts, so
@@ -243,16 +237,37 @@ impl Publisher {
         if let Some(key) = self.keys.current_key() {
             self.profile.sign_profile(key, sequence, &self.control);
         }
-        let remaining_seconds = self.keys.final_sequence().map(|last| last - sequence);
-        let is_due = |seconds: &u64| {
-            KEY_WARNING_SECONDS.contains(seconds)
-                || self.head.is_none() && *seconds < KEY_WARNING_SECONDS[1]
-        };
-        if let Some(remaining_seconds) = remaining_seconds.filter(is_due) {
+        self.report_key_expiry(sequence);
+        Ok(())
+    }
+
+    fn report_key_expiry(&mut self, sequence: u64) {
+        if let Some(remaining_seconds) = self.keys.poll_expiry_warning(sequence) {
             self.output
                 .emit_warning(PublisherWarning::KeyExpiring { remaining_seconds });
         }
-        Ok(())
+    }
+
+    /// Lets an exported key expire while the start waits for another encoder.
+    pub(super) fn check_standby_key(&mut self, now: Instant) {
+        let domain_count = self.discovery.directory.domain_count();
+        if matches!(&self.phase, Phase::Starting(startup) if startup.has_other_encoder())
+            && let Some(final_sequence) = self.keys.final_sequence()
+            && let Some(clock) = self.discovery.clock_check.find_consensus(domain_count)
+        {
+            match clock.to_sequence(now) {
+                sequence if sequence > final_sequence => self.handle_key_expiry(now),
+                sequence => self.report_key_expiry(sequence),
+            }
+        }
+    }
+
+    fn handle_key_expiry(&mut self, now: Instant) {
+        self.phase = Phase::Saving {
+            clock: None,
+            ended_at: now,
+            result: Err(PublishError::KeyExpired),
+        };
     }
 
     fn append_part(&mut self, now: Instant, draft: PartDraft) {

@@ -70,9 +70,9 @@ const CARRIER_SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 enum Phase {
     Starting(Startup),
     Live(Broadcast),
-    /// The end marker is signed. `result` is reported once the spool is saved.
+    /// The end marker is signed, or the key has expired. `result` is reported once the spool is saved.
     Saving {
-        /// `None` after a suspend, when the clock can no longer prove freshness.
+        /// `None` after a suspend or the key's expiry, when freshness can no longer be proven.
         clock: Option<BroadcastClock>,
         ended_at: Instant,
         result: Result<(), PublishError>,
@@ -257,7 +257,10 @@ impl Publisher {
             published_bytes: self.published_bytes,
             queued_bytes: self.segmenter.queued_bytes() as u64,
             home_count: self.homes.iter_responsive(self.last_call.instant).count(),
-            key_last_sequence: self.session_key().map(|key| key.delegation.last_sequence),
+            key_last_sequence: self
+                .session_key()
+                .map(|key| key.delegation.last_sequence)
+                .or(self.keys.final_sequence()),
         }
     }
 
@@ -304,6 +307,7 @@ impl Publisher {
             self.handle_tick(now.instant);
             self.release_acknowledgements(now);
             self.check_reachability(now.instant)?;
+            self.check_standby_key(now.instant);
         }
         self.next_part_at = None;
         self.try_start_broadcast(now);

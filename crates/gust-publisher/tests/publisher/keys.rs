@@ -182,6 +182,28 @@ fn a_session_key_that_expires_during_a_pause_ends_the_broadcast_unless_another_e
 }
 
 #[test]
+fn a_waiting_standby_warns_before_its_session_key_expires_and_then_exits() {
+    for clock_offset_ms in [0, 3_600_000, -3_600_000] {
+        let mut standby = start_with_session_key(0, 70);
+        standby.clock_offset_ms = clock_offset_ms;
+        standby.restart_publisher();
+        run_primary(&mut standby, 69);
+        let mut warnings = standby.list_warnings();
+        warnings.retain(|warning| matches!(warning, PublisherWarning::KeyExpiring { .. }));
+        let remaining_seconds = 60;
+        assert_eq!(
+            warnings,
+            [PublisherWarning::KeyExpiring { remaining_seconds }]
+        );
+        assert!(standby.publisher.status().key_last_sequence.is_some());
+        assert_eq!(standby.get_result(), None);
+        run_primary(&mut standby, 10);
+        assert_eq!(standby.get_result(), Some(Err(PublishError::KeyExpired)));
+        assert_eq!(standby.parts.len(), 0);
+    }
+}
+
+#[test]
 fn forged_revocations_and_headers_change_nothing() {
     let mut encoder = Encoder::start();
     encoder.stream_for(3);
