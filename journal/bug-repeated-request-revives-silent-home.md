@@ -30,6 +30,6 @@ Those four were not fixed:
   In 510371 it keeps searching the hole after that segment, probably because the failed relays could hide a standby's broadcast
   there. No fix was tried: `known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail`. 510559 no longer shows it.
 - **510090:** A save takes 10.4 s, with two holders destroyed, full disks and malicious relays. The substitute that saves it
-  had refused a segment, and gets no offer of it for 8 s.
+  had refused a segment, and gets no offer of it for 8 s. It [no longer reproduces](slow-save-under-random-faults.md).
 - **510582:** The checker reports P2 when a thief starts a broadcast with the streamer's unrevoked key just after an end marker.
-  It excuses an unlinked start only by the same author, which no viewer can know. The checker was not changed.
+  It excuses an unlinked start only by the same author, which no viewer can know. The checker was [corrected later](checker-start-after-end.md).

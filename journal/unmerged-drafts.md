@@ -15,5 +15,3 @@ later elsewhere (4 of 4 runs; it passes with 20 s between them). The likely caus
   skipped 7 saved parts without a gap, and another declared a `revoked` gap over saved parts.
 - A fetch says "never published" of signed, unsaved sequences after the publisher lost its state directory.
 - `gust status --only-relay` said `offline` for a live channel in a partition.
-- A fed standby publishes its whole queue as a new show after the primary's clean end.
-- `explore --all-properties`: seed 510090 has a save of 10.4 s, and seed 510582 a P2 report that may be the checker's error.

@@ -161,3 +161,15 @@ fn known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail() {
         !violations.any(|violation| violation.message.contains("rewound but played nothing"))
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_publisher_saves_on_ranks_that_relays_beyond_a_partition_have_taken() {
+    assert_promise(
+        simulate_seeds("known-issues/join-beyond-partition", 2),
+        |report| {
+            let mut violations = report.violations.iter();
+            !violations.any(|violation| violation.message.contains("ranks that no fetch searches"))
+        },
+    );
+}

@@ -429,3 +429,15 @@ fn a_key_that_leaks_in_a_partition_is_revoked_on_both_sides() {
     let report = simulate(include_str!("../../../../scenarios/leak-partition.toml"));
     assert!(report.passed, "{report}");
 }
+
+#[test]
+fn saves_are_fetched_while_the_publisher_has_yet_to_learn_of_120_new_relays() {
+    let text = include_str!("../../../../scenarios/known-issues/join-beyond-partition.toml");
+    let (without_partition, _) = text.rsplit_once("[[events]]").unwrap();
+    let report = simulate(without_partition);
+    assert!(
+        report.passed && report.figures.fetch_count >= 200,
+        "{report}"
+    );
+    assert_eq!(report.figures.saved_lost_share, Some(0.0), "{report}");
+}

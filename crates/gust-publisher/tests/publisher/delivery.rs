@@ -359,6 +359,16 @@ fn a_start_with_27_of_30_relays_paused_stores_within_8_s_and_saves_only_on_searc
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_three_domains_beyond_the_searched_ranks_save_nothing() {
+    let mut encoder = Encoder::start_with(TestNetwork::with_three_survivors_among(30), |_| {});
+    encoder.stream_for(20);
+    let status = encoder.publisher.status();
+    assert_eq!(status.home_count, 3);
+    assert!(status.saved_through.is_some(), "known issue");
+}
+
+#[test]
 fn a_32_kbit_stream_on_six_times_its_rate_survives_four_withholding_homes() {
     let mut encoder = Encoder::start();
     encoder.network.uplink_bytes_per_second = 24_000;
