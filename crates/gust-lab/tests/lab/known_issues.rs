@@ -34,8 +34,19 @@ fn assert_promise(reports: impl Iterator<Item = Report>, is_kept: impl Fn(&Repor
     reports.for_each(|report| assert!(is_kept(&report), "known issue: {report}"));
 }
 
+/// Yields the reports in the order of their seeds, and simulates `BATCH_SIZE` of them at a time.
 fn simulate_random_faults() -> impl Iterator<Item = Report> {
-    (70_000..70_200).map(|seed| simulate_text(&generate_scenario(seed, true)))
+    const BATCH_SIZE: usize = 10;
+    (70_000..70_200).step_by(BATCH_SIZE).flat_map(|first_seed| {
+        std::thread::scope(|scope| {
+            let seeds = (first_seed..).take(BATCH_SIZE);
+            let threads =
+                Vec::from_iter(seeds.map(|seed| {
+                    scope.spawn(move || simulate_text(&generate_scenario(seed, true)))
+                }));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        })
+    })
 }
 
 #[test]
