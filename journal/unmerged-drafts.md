@@ -11,7 +11,5 @@ later elsewhere (4 of 4 runs; it passes with 20 s between them). The likely caus
 
 ## Leads of model testers, seen once or only read
 
-- After a CPU overload, saves, fetches and status failed for minutes, possibly through the tester's firewall rules. In that run one viewer
-  skipped 7 saved parts without a gap, and another declared a `revoked` gap over saved parts.
 - A fetch says "never published" of signed, unsaved sequences after the publisher lost its state directory.
 - `gust status --only-relay` said `offline` for a live channel in a partition.

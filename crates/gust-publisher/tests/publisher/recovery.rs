@@ -178,3 +178,20 @@ fn an_open_segment_is_saved_although_a_second_kill_preceded_its_check() {
     encoder.restart_publisher();
     assert_eq!(encoder.finish_stream(), Some(Ok(())));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_restart_reports_a_saved_segment_with_an_empty_file_as_unsaved() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(5);
+    let saved_sequence = encoder.publisher.status().saved_through.unwrap();
+    // A full disk leaves an empty file, which is kept until its segment is spread.
+    let mut stored = encoder.disk.load_state();
+    stored.unreadable_sequences.push(saved_sequence);
+    encoder.network.disconnect_client();
+    let (now, config) = (encoder.read_clocks(), encoder.config.clone());
+    encoder.publisher = Publisher::new(now, config, stored, [1; 32]);
+    encoder.stream_for(5);
+    let result = encoder.finish_stream().unwrap();
+    assert_eq!(result, Ok(()), "known issue");
+}
