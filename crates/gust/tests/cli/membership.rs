@@ -812,3 +812,34 @@ fn a_renewal_keeps_a_readmission_that_is_not_yet_submitted() {
     let line = format!("{reissue} --ledger backup.ledger --output restored");
     assert_failure(run_command(&cluster, &line), 1, "the denial of");
 }
+
+#[test]
+fn a_renewal_from_a_restored_ledger_covers_expired_and_readmitted_relays() {
+    let cluster = Cluster::start(5, 5);
+    let run = |line: String| assert_success(run_command(&cluster, &line));
+    let [expired, readmitted] = [0, 1].map(|index| &cluster.relays[index].id);
+    // The backup has a denial and no certificate of relay 1, and lacks the later domain of relay 0.
+    let backup = format!("{AUTHORITY} --ledger backup.ledger");
+    run(format!(
+        "network deny {readmitted} {backup} --output denial.toml"
+    ));
+    run(format!(
+        "network deny --undo {readmitted} {AUTHORITY} {NETWORK}"
+    ));
+    run(format!(
+        "network certify {expired} {backup} --domain earlier --output earlier.toml"
+    ));
+    run(format!(
+        "network certify {expired} {AUTHORITY} --domain later --valid-for 15s --output relay-0/certificate.toml"
+    ));
+    cluster.signal_relay(0, rustix::process::Signal::HUP);
+    wait_until("the expiry", TIMEOUT, || {
+        (cluster.request_admin(0, "/readyz"))
+            .is_ok_and(|text| text.contains(" 503 ") && text.contains("expired"))
+    });
+    run(format!(
+        "network reissue {backup} {NETWORK} --unlisted keep --output renewed"
+    ));
+    assert!(read_certificate_file(&cluster, &format!("renewed/{readmitted}.toml")).is_some());
+    assert!(is_every_relay_renewed(&cluster));
+}

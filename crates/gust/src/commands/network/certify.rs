@@ -122,7 +122,7 @@ pub async fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
     let (authority, ledger) = args.signing.authority.open_authority()?;
     ensure!(
         ledger.path().exists(),
-        "the ledger {} does not exist",
+        "the ledger {} does not exist; to rebuild it from the relays, create it as an empty file and pass --unlisted keep",
         ledger.path().display()
     );
     let network = args.network.find_network()?;

@@ -58,7 +58,9 @@ pub async fn import_unlisted_for_renewal(
             .context("no relay answered")?;
         anyhow::Ok(query_membership(&network).await?)
     };
-    match (query.await).context("cannot compare the ledger with the relays") {
+    match (query.await)
+        .context("cannot compare the ledger with the relays, which must be newer than 0.5.0")
+    {
         Ok(mut records) => {
             records.retain(|_, record| record.authority() == Some(authority));
             select_unlisted(&records, ledger, policy)
@@ -128,10 +130,7 @@ fn find_missing_action(
             Subject::Relay(denial.subject.into()),
         ]
         .into_iter()
-        .find(|&subject| {
-            ledger.denial_times().contains_key(&subject)
-                && denial.serial > ledger.get_serial(subject)
-        })
+        .find(|&subject| is_readmission_missing(subject, records, ledger))
         .map(|subject| {
             (
                 Action::UndoDenial(subject),
@@ -145,13 +144,17 @@ fn find_missing_action(
             ))
         }
         ControlRecord::Advertisement(relay)
-            if is_certificate_missing(&relay.certificate, ledger)
-                && !relay.certificate.is_expired(get_unix_ms()) =>
+            if is_certificate_missing(&relay.certificate, records, ledger) =>
         {
             Some((
                 Action::Certify(relay.certificate.content().clone()),
                 format!(
-                    "the certificate of {} in domain {:?} for {} Mbit/s",
+                    "the {}certificate of {} in domain {:?} for {} Mbit/s",
+                    if relay.certificate.is_expired(get_unix_ms()) {
+                        "expired "
+                    } else {
+                        ""
+                    },
                     relay.id(),
                     relay.domain(),
                     relay.certificate.weight_mbit
@@ -175,11 +178,33 @@ fn find_missing_action(
     }
 }
 
+/// Returns whether the ledger denies `subject`, and `records` have a later readmission.
+fn is_readmission_missing(
+    subject: Subject,
+    records: &BTreeMap<RecordKey, ControlRecord>,
+    ledger: &Ledger,
+) -> bool {
+    let key = RecordKey {
+        subject: subject.to_key(),
+        kind: RecordKind::Denial,
+    };
+    match (records.get(&key), ledger.denial_times().get(&subject)) {
+        (Some(ControlRecord::Denial(denial)), Some(&serial)) => {
+            !denial.is_denied && denial.serial > serial
+        }
+        _ => false,
+    }
+}
+
 /// Returns whether the ledger lacks the relay, or has it only with an earlier domain or weight.
-fn is_certificate_missing(certificate: &Signed<RelayCertificate>, ledger: &Ledger) -> bool {
+fn is_certificate_missing(
+    certificate: &Signed<RelayCertificate>,
+    records: &BTreeMap<RecordKey, ControlRecord>,
+    ledger: &Ledger,
+) -> bool {
     let subject = Subject::Relay(certificate.relay);
     let Some(listed) = ledger.certificates().get(&certificate.relay) else {
-        return !ledger.contains(subject);
+        return !ledger.contains(subject) || is_readmission_missing(subject, records, ledger);
     };
     (&listed.domain, listed.weight_mbit) != (&certificate.domain, certificate.weight_mbit)
         && match certificate.serial() {
