@@ -25,7 +25,11 @@
   quick dials end halfway, since their limit is the length of a shrinking list. And five colluders from the reserve end the search.
   With one share for each relay, and the whole reserve dialled once any relay answers, isolated viewers that had played before the partition
   fell from 7 to 3 on the four seeds that chose it, and from 3 to 1 on seeds 101 to 112. The first two changes alone gained nothing, and a viewer
-  that colluders keep live dials only once a second. `step_down_in_quality_waits_for_a_keyframe` failed in that build, and the failure was not traced.
+  that colluders keep live dials only once a second. `step_down_in_quality_waits_for_a_keyframe` failed in that build.
+- **Second look at that draft (6e5d915), not kept:** On seeds 301 to 312 of `partition-without-seeds`, runs with an isolated viewer fell from 8 to 7, and the
+  mean of their share from 1.6 to 1.1%. The test still fails, on seed 2 with 99.970%. In the trace, one viewer's link shrinks to 1.5 Mbit/s, and it subscribes to seven further
+  relays in 1.5 s. Their copies of the same parts fill the link, and it is not live for 3.6 s. That is the remainder of
+  [a fault of the hedges](bug-hedges-fill-a-shrunk-link.md), in which the reserve takes no visible part. The draft needs that fixed first, and does not end the isolation.
 - **No fix:** The other eleven joined during it and never connected. In the traced cases, as on seed 3 of `leak-partition`, the viewer kept
   dialling every address of its link and seeds, and none was on its side.
 - **Tests:** `partition::*` of the viewer.
