@@ -28,7 +28,7 @@ Those four were not fixed:
 
 - **510371, 510559:** A rewind starts in a segment that a crash of the publisher cut short, and does not continue within 10 s.
   In 510371 it keeps searching the hole after that segment, probably because the failed relays could hide a standby's broadcast
-  there. No fix was tried: `known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail`. 510559 no longer shows it.
+  there. [It is partly fixed](bug-rewind-waits-for-banned-home.md). 510559 no longer shows it.
 - **510090:** A save takes 10.4 s, with two holders destroyed, full disks and malicious relays. The substitute that saves it
   had refused a segment, and gets no offer of it for 8 s. It [no longer reproduces](slow-save-under-random-faults.md).
 - **510582:** The checker reports P2 when a thief starts a broadcast with the streamer's unrevoked key just after an end marker.

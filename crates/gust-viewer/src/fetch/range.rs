@@ -218,6 +218,12 @@ impl RangeFetcher {
         Some((sequence, answers.is_blocked_by_all_holders(sequences)))
     }
 
+    /// Returns whether the gap at the cursor holds no saved broadcast that a wait could reveal.
+    pub(crate) fn excludes_broadcast(&self, now: Instant) -> bool {
+        let sequences = self.window.cursor()..=self.window.find_gap_end(&self.search);
+        self.search.answers().excludes_broadcast(now, sequences)
+    }
+
     /// Returns the first header of the retrieved segment that follows the next sequence.
     pub(crate) fn find_successor(&self) -> Option<&gust_log::SignedHeader> {
         self.collect_evidence().next

@@ -172,7 +172,7 @@ impl Backfill {
             (fetch.fetcher.received_at()).is_some_and(|time| now - time < REPLY_TIMEOUT);
         if fetch.is_in_backlog && !fetch.fetcher.is_busy(now) {
             Some(StallReason::Delayed)
-        } else if is_receiving && !fetch.needs_retry {
+        } else if is_receiving && !fetch.needs_retry && !fetch.is_inconclusive {
             Some(StallReason::SlowConnection)
         } else if fetch.is_unconfirmed {
             Some(StallReason::Unconfirmed)
@@ -386,11 +386,16 @@ impl Backfill {
             let successor = fetch.fetcher.find_successor();
             let is_successor_start = successor.map(|next| next.is_broadcast_start());
             let is_continued = (timeline.last_header().zip(successor))
-                .is_some_and(|(last, next)| is_direct_continuation(last, next));
+                .is_some_and(|(last, next)| is_direct_continuation(last, next))
+                || !is_conclusive
+                    && is_successor_start == Some(true)
+                    && fetch.fetcher.excludes_broadcast(now.instant);
             let may_have_rest = (successor.and_then(|next| next.previous))
                 .is_none_or(|link| Some(link.position) >= timeline.get_first_missing());
             let item = fetch.fetcher.poll_item(now, &mut pool.outbox)?;
-            fetch.is_inconclusive = false;
+            // Each repeated search downloads the fragment before a hole again.
+            fetch.is_inconclusive &= matches!(&item, FetchItem::Segment(segment)
+                if !segment.is_sealed && Some(segment.last_header().position) < timeline.next_position());
             // A hole also covers the rest of a preceding fragment, about which its own search shows nothing.
             let fragment_search = fetch.fragment_search.take().filter(|_| may_have_rest);
             let is_rest_absent = fragment_search.is_none_or(|search| search.is_conclusive);

@@ -99,6 +99,7 @@ impl Viewer {
     /// Starts a session, ending the current one. Connections and revocation state are kept.
     ///
     /// If a file or pipe follows a raid after a backlog, [`StartAt::Live`] starts at the time of the raid.
+    /// If it plays its channel again from a sequence, the raids since its first session are reported again.
     pub fn watch(&mut self, now: Now, channel: ChannelId, start: StartAt) {
         let raids = self.session.as_ref().map(Session::raids);
         let raid_sequence = raids.and_then(|raids| match start {
@@ -108,6 +109,11 @@ impl Viewer {
             StartAt::Sequence(_) => raids.find_reported_sequence(channel),
             _ => None,
         });
+        let is_replay =
+            matches!(start, StartAt::Sequence(_)) && !self.pool.config.playback.is_player();
+        let replayed_sequence = (self.session.as_ref())
+            .filter(|session| is_replay && session.channel() == channel)
+            .map(|session| session.raids().get_start_sequence(now, session.timeline()));
         let reported_sequence = raids.and_then(|raids| raids.find_reported_sequence(channel));
         if reported_sequence.is_some() && !self.pool.config.playback.is_player() {
             let read_part = self.channel().zip(self.events.get_read_part());
@@ -126,6 +132,9 @@ impl Viewer {
         self.start_session(now, channel, start, false);
         if let Some((session, sequence)) = self.session.as_mut().zip(reported_sequence) {
             session.record_raid(sequence, raid_sequence.is_some(), left_part);
+        }
+        if let Some((session, sequence)) = self.session.as_mut().zip(replayed_sequence) {
+            session.record_replay(sequence);
         }
     }
 

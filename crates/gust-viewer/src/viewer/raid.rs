@@ -36,7 +36,8 @@ pub(super) struct Raids {
     current: Option<Box<Raid>>,
     /// The records of targets that a later notice replaced.
     superseded: Vec<ChannelControl>,
-    /// The sequence of the late raid that started this session, which stands for its start.
+    /// Stands for the session's start: the sequence of the late raid that started it, or the start of the
+    /// session that it replays.
     pub followed_sequence: Option<u64>,
 }
 
@@ -228,13 +229,10 @@ impl Raids {
         self.superseded
     }
 
-    /// Returns whether `notice` was signed after the session began, by more than its clock can be wrong.
-    pub fn is_after_start(&self, now: Now, notice: &RaidNotice, timeline: &Timeline) -> bool {
+    /// Returns the last sequence whose notices may precede the session, given that its clock can be wrong.
+    pub fn get_start_sequence(&self, now: Now, timeline: &Timeline) -> u64 {
         let start = timeline.get_session_start(now, timeline.estimate_head_time_ms(now));
-        notice.sequence
-            > self
-                .followed_sequence
-                .unwrap_or(start.sequence + MIN_CLOCK_OFFSET_MS / 1000)
+        (self.followed_sequence).unwrap_or(start.sequence + MIN_CLOCK_OFFSET_MS / 1000)
     }
 
     pub fn handle_notice(

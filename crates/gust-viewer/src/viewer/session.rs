@@ -135,6 +135,11 @@ impl Session {
         }));
     }
 
+    /// Makes the session report the raids after `sequence`, at which an earlier one of its channel started.
+    pub fn record_replay(&mut self, sequence: u64) {
+        self.raids.followed_sequence = Some(sequence);
+    }
+
     pub fn liveness(&self) -> &Liveness {
         &self.liveness
     }
@@ -552,7 +557,7 @@ impl Session {
             } => self.handle_freshness(context, nonce, &path, &statement)?,
             LiveMessage::Backlog(notice) => self.handle_backlog(context, notice)?,
             LiveMessage::PastRaid(notice)
-                if !self.raids.is_after_start(now, &notice, &self.timeline) => {}
+                if notice.sequence <= self.raids.get_start_sequence(now, &self.timeline) => {}
             LiveMessage::Raid(notice) | LiveMessage::PastRaid(notice) => self.raids.handle_notice(
                 now,
                 notice,

@@ -291,7 +291,12 @@ impl Supply {
         // Until then another relay may supply the playing rendition.
         let is_stalled = timeline.last_header().is_none()
             || now.instant - timeline.released_at() >= HOLE_TIMEOUT * 3 / 4;
+        // A pipe declares its tracks with its first part, so that must have video.
+        let needs_video = timeline.playback() == Playback::Streamed
+            && !timeline.has_released()
+            && timeline.renditions.find_lowest_video() <= Some(timeline.renditions.index());
         if (link.is_source() && is_playing || is_stalled)
+            && !needs_video
             && self.adaptation.handle_limit(
                 now.instant,
                 first_index,

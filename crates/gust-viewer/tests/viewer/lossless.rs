@@ -1530,3 +1530,67 @@ fn outage_over_a_revocation_and_the_end_of_the_next_key_ends_a_pipe_or_player() 
         }
     }
 }
+
+#[test]
+fn rewind_passes_a_restart_with_two_silent_homes_and_a_banned_one() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 0..=4, false);
+    append_broadcast(&mut parts, &create_key(2), 12..=16, true);
+    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+        relay.parts = parts.clone();
+        relay.archive = (index < 3).then(|| parts.clone());
+    }
+    show.harness.relays[0].filter = Some(Box::new(|mut message| {
+        if let Message::Archive(ArchiveMessage::Data { part, .. }) = &mut message {
+            part.payload = Payload::new(vec![1; 8]);
+        }
+        vec![(0, message)]
+    }));
+    show.harness.run_for(10_000);
+    assert_eq!(show.harness.list_plays().len(), parts.len());
+}
+
+#[test]
+fn waiting_pipe_gets_a_show_that_ended_within_its_outage() {
+    for return_ms in [42_000, 700_000] {
+        let parts = create_broadcast(&create_key(1), 25..=35);
+        let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
+        show.run_until(23_000);
+        show.suspend_until(return_ms);
+        show.assert_complete(return_ms + 10_000);
+        assert_eq!(show.harness.list_gaps(), []);
+    }
+}
+
+#[test]
+fn waiting_pipe_ignores_a_show_that_ended_before_its_start() {
+    for clock_error_ms in [0, -10_000] {
+        let parts = create_broadcast(&create_key(1), 0..=15);
+        let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
+        show.harness.clock_error_ms = clock_error_ms;
+        show.harness.watch_for(0);
+        show.run_until(100_000);
+        assert_eq!(show.harness.list_plays().len(), 0);
+        assert_eq!(show.harness.viewer.state(), ViewerState::Stalled);
+    }
+}
+
+#[test]
+fn rewind_that_waits_after_a_fragment_does_not_blame_its_link() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 0..=4, false);
+    parts.truncate(23);
+    append_broadcast(&mut parts, &create_key(2), 12..=16, true);
+    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+        relay.parts = parts.clone();
+        relay.archive = (index < 2).then(|| parts.clone());
+    }
+    show.harness.run_for(15_000);
+    for _ in 0..100 {
+        show.harness.run_for(200);
+        let reason = show.harness.viewer.stall_reason();
+        assert_eq!(reason, Some(StallReason::HoldersUnreachable));
+    }
+}

@@ -560,3 +560,23 @@ fn gap_of_a_pipe_ends_at_a_late_raid_and_continues_if_that_is_ignored() {
     assert_eq!((gaps.len(), gaps[1].reason), (2, GapReason::Late));
     assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
+
+#[test]
+fn replay_of_the_same_channel_is_told_of_a_raid_since_the_first_session() {
+    for (second, is_reported) in [(19, false), (26, true)] {
+        let target = derive_key("identity", 1).public_key().into();
+        let mut harness = Harness::start_live(|_| {});
+        harness.elapsed_ms = 40_000;
+        let LiveMessage::Raid(notice) = create_notice(BASE + second, target) else {
+            unreachable!();
+        };
+        for relay in &mut harness.relays {
+            relay.archive = Some(relay.parts.clone());
+            relay.notices = vec![LiveMessage::PastRaid(notice.clone())];
+        }
+        (harness.viewer).watch(harness.now(), get_channel(), StartAt::Sequence(BASE + 15));
+        harness.run_for(5000);
+        let report_ms = harness.find_event(&ViewerEvent::Raid { target });
+        assert_eq!(report_ms.is_some(), is_reported);
+    }
+}

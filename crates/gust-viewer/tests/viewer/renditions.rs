@@ -639,3 +639,44 @@ fn paused_reader_loses_nothing_at_a_change_of_the_manifest() {
         assert_eq!(harness.viewer.state(), ViewerState::Live);
     }
 }
+
+#[test]
+fn pipe_that_joins_full_relays_waits_for_video() {
+    for (playback, expected) in [(Playback::Streamed, 1), (Playback::Paced, 2)] {
+        let parts = create_player(&[720, 360, 0], RenditionChoice::Auto).relays[0]
+            .parts
+            .clone();
+        let mut harness = Harness::new(5, |config| {
+            (config.playback, config.rendition) = (playback, RenditionChoice::Auto)
+        });
+        harness.set_parts(&parts);
+        for relay in &mut harness.relays {
+            relay.filter = Some(Box::new(|message| match message {
+                Message::Live(LiveMessage::Part(part)) if !part.renditions().contains(2) => {
+                    let (channel, first_index) = (get_channel(), 2);
+                    let manifest = part
+                        .init
+                        .map(|init| LiveMessage::Manifest { channel, init });
+                    let limit = LiveMessage::LimitRenditions {
+                        channel,
+                        first_index,
+                    };
+                    Vec::from_iter(
+                        manifest
+                            .into_iter()
+                            .chain([limit])
+                            .map(|message| (0, message.into())),
+                    )
+                }
+                message => vec![(0, message)],
+            }));
+        }
+        harness.watch_for(5000);
+        for relay in &mut harness.relays {
+            relay.filter = None;
+        }
+        harness.run_for(5000);
+        assert_eq!(list_played(&harness)[0], expected);
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+    }
+}

@@ -376,6 +376,19 @@ impl<'a> Answers<'a> {
             && self.has_quorum(sequence..=sequence, |_| true)
     }
 
+    /// Returns whether too few relays could still reveal a broadcast that was saved in `sequences`. Unlike
+    /// in [`Self::is_conclusive`], a banned home does not count, since no wait can make it a witness.
+    pub fn excludes_broadcast(self, now: Instant, sequences: RangeInclusive<u64>) -> bool {
+        let is_settled = |home: &Holder| {
+            home.is_banned()
+                || home.is_synchronized() && home.find_full_answer(&sequences, |_| true).is_some()
+        };
+        let possible_homes = (self.iter_homes()).filter(|home| !home.is_some_and(is_settled));
+        possible_homes.count() < SAVED_DOMAIN_COUNT
+            && !self.is_overloaded(now)
+            && self.has_quorum(sequences, |_| true)
+    }
+
     /// Returns the median of the relays' retention boundaries, which a minority cannot move.
     pub fn estimate_retained_from(self) -> u64 {
         let listings = self.holders.iter().flat_map(|holder| &holder.listing);

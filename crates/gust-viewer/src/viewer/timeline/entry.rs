@@ -81,9 +81,14 @@ impl Timeline {
     }
 
     /// Moves a recording that has released nothing back to the time of its own start, if it has missed
-    /// video since. `newest` is the highest unrevoked header, which may be stale or expired.
+    /// video since. `newest` is the highest unrevoked header, which may be stale or expired. A pipe goes
+    /// back only if that ends the show, since it then gets no entry point.
     pub fn enter_missed_broadcast(&mut self, now: Now, newest: Option<&SignedHeader>) {
-        let Some(newest) = newest.filter(|_| self.is_waiting_recording()) else {
+        let is_waiting_pipe =
+            self.playback == Playback::Streamed && !self.is_rewinding && self.uncovered.is_none();
+        let Some(newest) = newest
+            .filter(|newest| self.is_waiting_recording() || is_waiting_pipe && newest.flags.is_end)
+        else {
             return;
         };
         let broadcast_start = get_broadcast_start(newest);
@@ -95,6 +100,8 @@ impl Timeline {
             && (broadcast_start >= start || newest.position.sequence > start.sequence + 1);
         if self.next.is_none() && has_missed {
             (self.next, self.uncovered) = (Some(start), Some(start));
+            self.starts_at_keyframe = true;
+            self.is_reader_behind |= is_waiting_pipe;
         }
     }
 
