@@ -65,6 +65,10 @@ struct Fetch {
     fetcher: RangeFetcher,
     started_at: Instant,
     searched_at: Instant,
+    /// When the session last asked for an item.
+    polled_at: Instant,
+    /// The session has been paused since the last search, whose listings may lack a vouch.
+    is_search_outdated: bool,
     /// It stays open until then, since a source that lost one part often loses more.
     idle_deadline: Instant,
     first_sequence: u64,
@@ -264,6 +268,8 @@ impl Backfill {
             self.fetch = Some(Box::new(Fetch {
                 fetcher,
                 searched_at: now.instant,
+                polled_at: now.instant,
+                is_search_outdated: false,
                 idle_deadline: now.instant,
                 started_at: now.instant,
                 first_sequence: missing.sequence,
@@ -317,7 +323,7 @@ impl Backfill {
         }
         if has_resumed && fetch.parts.is_empty() || is_retry_due {
             (fetch.searched_at, fetch.needs_retry) = (now.instant, false);
-            fetch.fragment_search = None;
+            (fetch.fragment_search, fetch.is_search_outdated) = (None, false);
             fetcher.retry_from(now, outbox, missing.sequence);
         }
         fetch.first_sequence = fetch.first_sequence.max(missing.sequence);
@@ -367,6 +373,8 @@ impl Backfill {
         events: &mut EventQueue,
     ) -> Option<SavedPart> {
         let fetch = self.fetch.as_mut()?;
+        fetch.is_search_outdated |=
+            now.instant - std::mem::replace(&mut fetch.polled_at, now.instant) >= HOLE_TIMEOUT;
         // A recording has moved its start back, or held parts have become unplayable.
         if (timeline.get_first_missing())
             .is_some_and(|missing| missing.sequence < fetch.first_sequence)
@@ -416,7 +424,8 @@ impl Backfill {
                 && !(self.timer).record_inconclusive_search(now.instant, timeline, true);
             if fetch.is_unconfirmed
                 || fetch.is_in_backlog
-                || is_revoked(&item) && now.instant < self.vouch_deadline
+                || is_revoked(&item)
+                    && (now.instant < self.vouch_deadline || fetch.is_search_outdated)
             {
                 fetch.needs_retry = true;
                 break;

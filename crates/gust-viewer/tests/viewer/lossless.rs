@@ -1594,3 +1594,9 @@ fn rewind_that_waits_after_a_fragment_does_not_blame_its_link() {
         assert_eq!(reason, Some(StallReason::HoldersUnreachable));
     }
 }
+
+#[test]
+fn vouch_that_arrives_during_a_pause_of_the_reader_is_found() {
+    run_random_faults(1_000_862, false);
+    run_random_faults(1_000_486, true);
+}
