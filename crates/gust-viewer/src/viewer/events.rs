@@ -117,9 +117,11 @@ impl EventQueue {
         first
     }
 
-    /// Drops the unread media of a session that has ended.
+    /// Drops the unread media of a session that has ended, and the raid that followed it.
     pub fn remove_media(&mut self) {
-        self.events.retain(|(_, event)| !is_media_event(event));
+        self.events.retain(|(_, event)| {
+            !is_media_event(event) && !matches!(event, ViewerEvent::Raid { .. })
+        });
         (self.read_capture_ms, self.read_part) = (None, None);
     }
 }

@@ -111,9 +111,15 @@ impl Viewer {
         });
         let is_replay =
             matches!(start, StartAt::Sequence(_)) && !self.pool.config.playback.is_player();
-        let replayed_sequence = (self.session.as_ref())
+        let replayed = (self.session.as_ref())
             .filter(|session| is_replay && session.channel() == channel)
-            .map(|session| session.raids().get_start_sequence(now, session.timeline()));
+            .map(|session| {
+                let raids = session.raids();
+                (
+                    raids.get_start_sequence(now, session.timeline()),
+                    raids.get_notice().cloned(),
+                )
+            });
         let reported_sequence = raids.and_then(|raids| raids.find_reported_sequence(channel));
         if reported_sequence.is_some() && !self.pool.config.playback.is_player() {
             let read_part = self.channel().zip(self.events.get_read_part());
@@ -133,8 +139,10 @@ impl Viewer {
         if let Some((session, sequence)) = self.session.as_mut().zip(reported_sequence) {
             session.record_raid(sequence, raid_sequence.is_some(), left_part);
         }
-        if let Some((session, sequence)) = self.session.as_mut().zip(replayed_sequence) {
-            session.record_replay(sequence);
+        if let Some((sequence, notice)) = replayed {
+            self.update_session(now, |session, context| {
+                session.record_replay(context, sequence, notice)
+            });
         }
     }
 

@@ -176,6 +176,10 @@ impl Raids {
         self.current.as_ref()?.report_at
     }
 
+    pub fn get_notice(&self) -> Option<&Delegated<RaidNotice>> {
+        Some(&self.current.as_ref()?.notice)
+    }
+
     pub fn get_serial(&self) -> Option<u64> {
         Some(self.current.as_ref()?.notice.serial())
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use gust_log::{
     Advertisement, BacklogNotice, BroadcastId, CLOCK_TOLERANCE_SECONDS, ChannelControl, ChannelId,
-    Delegated, FreshnessStatement, Hash, Part, PathStep, Position, Rejection, SignedHeader,
-    VerifiedHeader,
+    Delegated, FreshnessStatement, Hash, Part, PathStep, Position, RaidNotice, Rejection,
+    SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
     ControlMessage, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
@@ -136,8 +136,19 @@ impl Session {
     }
 
     /// Makes the session report the raids after `sequence`, at which an earlier one of its channel started.
-    pub fn record_replay(&mut self, sequence: u64) {
+    /// That one had received `notice`.
+    pub fn record_replay(
+        &mut self,
+        context: &mut Context,
+        sequence: u64,
+        notice: Option<Delegated<RaidNotice>>,
+    ) {
         self.raids.followed_sequence = Some(sequence);
+        if let Some(notice) = notice {
+            let (now, control) = (context.now, self.authenticator.control());
+            // It fails only if its key has been revoked since.
+            let _ = (self.raids).handle_notice(now, notice, &self.timeline, control, context.pool);
+        }
     }
 
     pub fn liveness(&self) -> &Liveness {

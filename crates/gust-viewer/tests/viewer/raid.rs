@@ -3,7 +3,7 @@
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{ChannelId, ControlRecord, Part, Position, RaidNotice, Revocation, Signed};
 use gust_viewer::{GapReason, Play, Playback, StartAt, ViewerEvent, ViewerState};
-use gust_wire::{ControlMessage, LiveMessage};
+use gust_wire::{ControlMessage, LiveMessage, Node};
 
 use crate::delivery::append_end;
 use crate::harness::{BASE, Harness, create_key, create_parts, create_revocation, get_channel};
@@ -579,4 +579,29 @@ fn replay_of_the_same_channel_is_told_of_a_raid_since_the_first_session() {
         let report_ms = harness.find_event(&ViewerEvent::Raid { target });
         assert_eq!(report_ms.is_some(), is_reported);
     }
+}
+
+#[test]
+fn unread_raid_follows_the_replay_of_its_channel() {
+    let target = derive_key("identity", 1).public_key().into();
+    let mut harness = Harness::start_live(|_| {});
+    for relay in &mut harness.relays {
+        relay.archive = Some(relay.parts.clone());
+    }
+    harness.run_for(2000);
+    harness.send_from(0, create_notice(BASE + 25, target));
+    harness.run_for(900);
+    harness.elapsed_ms += 1200;
+    // This queues the report. No relay repeats the notice.
+    harness.viewer.handle_timeout(harness.now());
+    (harness.viewer).watch(harness.now(), get_channel(), StartAt::Sequence(BASE + 15));
+    harness.events.clear();
+    harness.run_for(5000);
+    let raid_ms = harness.find_event(&ViewerEvent::Raid { target }).unwrap();
+    let plays = harness.list_plays();
+    let (_, last) = plays
+        .iter()
+        .rfind(|(time_ms, _)| *time_ms <= raid_ms)
+        .unwrap();
+    assert!(last.part.header.position.sequence >= BASE + 25);
 }
