@@ -404,6 +404,7 @@ impl Backfill {
             // Each repeated search downloads the fragment before a hole again.
             fetch.is_inconclusive &= matches!(&item, FetchItem::Segment(segment)
                 if !segment.is_sealed && Some(segment.last_header().position) < timeline.next_position());
+            let follows_unsealed_fragment = fetch.fragment_search.is_some();
             // A hole also covers the rest of a preceding fragment, about which its own search shows nothing.
             let fragment_search = fetch.fragment_search.take().filter(|_| may_have_rest);
             let is_rest_absent = fragment_search.is_none_or(|search| search.is_conclusive);
@@ -419,7 +420,7 @@ impl Backfill {
             self.has_records |= fetch.fetcher.has_records();
             fetch.is_unconfirmed = !self.has_records
                 && matches!(&item, FetchItem::Segment(segment) if !segment.is_from_identity());
-            let is_announced = is_in_backlog(&item, timeline);
+            let is_announced = is_in_backlog(&item, follows_unsealed_fragment, timeline);
             fetch.is_in_backlog = is_announced
                 && !(self.timer).record_inconclusive_search(now.instant, timeline, true);
             if fetch.is_unconfirmed
@@ -605,14 +606,19 @@ fn is_revoked(item: &FetchItem) -> bool {
 }
 
 /// Returns whether `item` is missing or revoked only until the publisher has uploaded its backlog.
-fn is_in_backlog(item: &FetchItem, timeline: &Timeline) -> bool {
-    let last_sequence = match (item, find_hole(item, timeline)) {
-        (_, Some(hole)) if hole.reason != MissingReason::Expired => hole.last_sequence,
-        (FetchItem::Segment(segment), _) if segment.is_revoked => segment.id.sequence,
+fn is_in_backlog(item: &FetchItem, follows_unsealed_fragment: bool, timeline: &Timeline) -> bool {
+    let (first_sequence, last_sequence) = match (item, find_hole(item, timeline)) {
+        // A sealed fragment has no rest to upload.
+        (_, Some(hole)) if hole.reason != MissingReason::Expired => (
+            hole.first_sequence * u64::from(!follows_unsealed_fragment),
+            hole.last_sequence,
+        ),
+        (FetchItem::Segment(segment), _) if segment.is_revoked => (0, segment.id.sequence),
         _ => return false,
     };
     timeline.get_first_missing().is_some_and(|missing| {
-        (timeline.publisher_backlog).overlaps_range(missing.sequence..=last_sequence)
+        (timeline.publisher_backlog)
+            .overlaps_range(missing.sequence.max(first_sequence)..=last_sequence)
     })
 }
 

@@ -1600,3 +1600,26 @@ fn vouch_that_arrives_during_a_pause_of_the_reader_is_found() {
     run_random_faults(1_000_862, false);
     run_random_faults(1_000_486, true);
 }
+
+#[test]
+fn last_notice_does_not_hold_a_rewind_after_a_fragment_that_is_sealed() {
+    let (key, mut parts) = (create_key(2), Vec::new());
+    append_broadcast(&mut parts, &create_key(1), 0..=14, false);
+    parts.truncate(parts.len() - 2);
+    let seal = Statement::sign_seal(&key, parts[parts.len() - 1].header.link());
+    append_broadcast(&mut parts, &key, 17..=19, true);
+    let notice = LiveMessage::Backlog(key.sign_record(BacklogNotice {
+        channel: get_channel(),
+        delegation_hash: key.delegation.hash(),
+        delegated_sequence: BASE,
+        unix_seconds: BASE + 17,
+        ranges: vec![(BASE + 14, BASE + 14)],
+    }));
+    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+    for relay in &mut show.harness.relays {
+        (relay.parts, relay.archive) = (parts.clone(), Some(parts.clone()));
+        (relay.statements, relay.notices) = (vec![seal.clone()], vec![notice.clone()]);
+    }
+    show.harness.run_for(10_000);
+    show.assert_complete(0);
+}
