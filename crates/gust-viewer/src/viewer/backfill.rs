@@ -455,10 +455,9 @@ impl Backfill {
                 let is_conclusive = is_conclusive || is_unobtainable;
                 let is_tail = !has_successor && timeline.find_awaited(now).is_none();
                 // A publisher's link or end marker says nothing of a broadcast that it did not see.
-                let may_hide_broadcast = !is_conclusive
-                    && timeline.is_rewinding()
-                    && timeline.has_released()
-                    && !is_continued;
+                let is_uncertain = !is_conclusive && timeline.is_rewinding() && !is_continued;
+                // A rewind starts without that evidence, and declares a gap instead.
+                let may_hide_broadcast = is_uncertain && timeline.has_released();
                 let is_final = if may_hide_broadcast && is_tail && timeline.has_reached_end() {
                     fetch.is_inconclusive = true;
                     if self.timer.record_inconclusive_end(now.instant, timeline) {
@@ -492,7 +491,11 @@ impl Backfill {
                 // An announced hole gets here only when the wait for it has timed out.
                 if is_final || is_announced {
                     skip_hole(&hole, has_successor, timeline, events);
-                    if hole.reason == MissingReason::Unreachable {
+                    if hole.reason == MissingReason::Unreachable
+                        || hole.reason == MissingReason::NeverPublished
+                            && is_uncertain
+                            && blocked.is_none()
+                    {
                         timeline
                             .record_skipped_video(blocked_sequence.unwrap_or(hole.first_sequence));
                     }

@@ -1623,3 +1623,40 @@ fn last_notice_does_not_hold_a_rewind_after_a_fragment_that_is_sealed() {
     show.harness.run_for(10_000);
     show.assert_complete(0);
 }
+
+/// Rewinds `parts` by 10 minutes while three relays are silent, and the others lack the first `hidden_count`.
+fn rewind_with_hidden_start(parts: Vec<Part>, hidden_count: usize) -> Show {
+    let start = StartAt::Behind(std::time::Duration::from_secs(600));
+    let mut show = Show::start(parts.clone(), Playback::Lossless, start);
+    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+        relay.parts = parts[hidden_count..].to_vec();
+        relay.archive = (index < 2).then(|| relay.parts.clone());
+    }
+    show.harness.run_for(30_000);
+    show
+}
+
+#[test]
+fn rewind_waits_for_first_segments_whose_holders_return_one_by_one() {
+    let mut shows = create_broadcast(&create_key(1), 0..=2);
+    append_broadcast(&mut shows, &create_key(1), 6..=9, true);
+    for parts in [create_broadcast(&create_key(1), 0..=9), shows] {
+        let mut show = rewind_with_hidden_start(parts, 15);
+        for index in 2..5 {
+            show.harness.relays[index].archive = Some(show.parts.clone());
+            show.harness.run_for(10_000);
+        }
+        show.assert_complete(100_000);
+    }
+}
+
+#[test]
+fn rewind_declares_a_gap_where_silent_relays_may_hold_an_unlinked_first_show() {
+    let shows = [0..=2, 6..=9].map(|seconds| create_broadcast(&create_key(1), seconds));
+    let show = rewind_with_hidden_start(shows.concat(), 15);
+    assert_eq!(show.harness.list_plays().len(), 20);
+    let gaps = show.harness.list_gaps();
+    assert!(
+        matches!(gaps[..], [gap] if gap.first.sequence <= BASE && gap.last.sequence == BASE + 5)
+    );
+}
