@@ -7,6 +7,5 @@
 - **Fix:** while every relay that has answered blocks the channel, the viewer tries three further ones from the samples.
   A refusal that names no relay is the network's, and starts no search. In one run all 16 were live within 0.8 s.
 - **Cost:** such a viewer dials within its retry budget for as long as it waits.
-- **Open:** `gust status` still gives its verdict after 4 s, so it can miss the carriers if they are few enough. The tester's
-  "busy" for an ended show behind blocking relays was not traced.
+- **Left out:** [`gust status`](bug-status-misses-few-carriers.md).
 - **Test:** `viewer_whose_relays_all_block_the_channel_finds_another`.

@@ -11,4 +11,6 @@
 - **Measured:** The script then used 81 of 138 MB. A relay that regains space still downloads segments that later ranks have taken over. In the
   virtual network, a live channel that fitted on none of 20 relays had up to 8.6 to 9.2 copies on average, in 12 seeds with a retention of
   300 s. Every sampled segment over 30 s old had at least four.
+- **The nine copies** lose no saved segment, and no document promises at most five. They do exceed the sizing rule, and take space from the saves of other
+  channels, which are then refused and not acknowledged. Nothing was tried against them. `docs/storage.md` states the limit.
 - **Test:** `full_relays.rs`.

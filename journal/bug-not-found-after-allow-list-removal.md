@@ -9,7 +9,7 @@
   lists any segment of the channel, since all file viewers search at once after an outage.
 - **Rejected:** a relay that lists itself as blocking after each start. Publishers would then count receipts of later ranks.
 - **Cost:** up to 44 more connections for such a search.
-- **Limit:** if every later holder is also unreachable from that restart on, nothing tells a client that the block existed.
+- **Left out:** [later holders that are unreachable](bug-silent-holders-behind-former-block.md).
 - **Test:** `show_behind_relays_that_have_restarted_without_their_block_is_found` and
   `show_is_found_just_after_the_relays_that_blocked_it_restart_without_the_block`. On 36 real relays, the first of 12 fetches was
   wrong before the fix, and none after it.

@@ -503,3 +503,10 @@ A model that had not written [the change](bug-loosened-browser-checks.md) compar
 | A still of 2 s without audio stays `live` | **No**: `0c1d898` replaced these three tests by stills of 8 s, which expect a stall | Restored |
 | `live` counts until the page's timers last ran | Looser by at most 100 ms on a running page. The old check was wrong for a frozen one, which can change no label | Accepted. Each frame is still judged when it is shown |
 | Firefox may miss three last frames | Yes, it is restored: the picture must be the last frame | Unchanged |
+
+## Deciding vouches and the status query
+
+| Test | Change | Why |
+|---|---|---|
+| `rewinds_play_only_the_branch_that_a_vouch_decides_for` | Both branches end with an end marker. Each viewer must exit 0, and its output is compared after the exit | The review's objection: a viewer could play a branch after its first gap |
+| The two unit tests of `confirm_status` | Moved to `gust-net`. Their stub also returns the relays' time, which is fixed and far behind the local clock | Same checks, and now for a fast clock |

@@ -32,6 +32,18 @@ impl SessionKey {
     pub fn from_identity(identity: &SecretKey) -> Self {
         delegate_key(identity, identity.clone(), 0..=0, IDENTITY_SERIAL, 0)
     }
+
+    /// Like [`Self::from_identity`], for the vouches that the streamer asks for. See [`crate::Statement::precedence`].
+    pub fn derive_explicit_voucher(identity: &SecretKey) -> Self {
+        let seed = blake3::derive_key("gust explicit vouch key", &identity.to_seed());
+        delegate_key(
+            identity,
+            SecretKey::from_seed(seed),
+            0..=0,
+            IDENTITY_SERIAL,
+            0,
+        )
+    }
 }
 
 /// Authorizes `secret_key` to sign `sequences` of the channel of `identity`. `serial` must be at

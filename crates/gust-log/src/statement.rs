@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, NetworkId, Position, Record,
-    Rejection, SessionKey, SessionRecord, Signed, SignedHeader,
+    ChannelId, Delegated, Delegation, Hash, IDENTITY_SERIAL, Link, MAX_SEQUENCE, NetworkId,
+    Position, Record, Rejection, SessionKey, SessionRecord, Signed, SignedHeader,
 };
 
 /// Most segments in one [`Vouch`], which then takes 2.3 KB.
@@ -201,6 +201,16 @@ impl Statement {
         self.delegation().serial
     }
 
+    /// Returns the order in which vouches decide a fork: by serial, and then by whether the streamer asked for
+    /// it. Each of two encoders with the identity key vouches automatically for its own branch.
+    pub fn precedence(&self) -> (u64, bool) {
+        let is_self_delegated = self.channel() == self.delegation().session_key.into();
+        (
+            self.serial(),
+            self.serial() == IDENTITY_SERIAL && !is_self_delegated,
+        )
+    }
+
     /// Returns the sequences of the segments that it names.
     pub fn sequences(&self) -> RangeInclusive<u64> {
         let (first_sequence, count) = match self {
@@ -313,12 +323,12 @@ impl StatementSet {
         self.find_seal(link, first.serial())
     }
 
-    /// Returns the vouch of the newest key for the segment that ends at `last`, unless `floor` revokes it.
+    /// Returns the vouch of the highest precedence for the segment that ends at `last`, unless `floor` revokes it.
     pub fn find_vouch(&self, last: Link, floor: u64) -> Option<&Statement> {
         self.iter_naming(last)
             .filter(|statement| matches!(statement, Statement::Vouch(_)))
             .filter(|statement| !statement.is_void(floor))
-            .max_by_key(|statement| statement.serial())
+            .max_by_key(|statement| statement.precedence())
     }
 
     fn iter_naming(&self, last: Link) -> impl Iterator<Item = &Statement> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use gust_log::{ChannelId, Part, PartHeader, Payload, SessionKey, SignedHeader};
-use gust_net::client::query_status;
+use gust_net::client::query_status_once;
 use gust_net::files::TomlFile;
 use gust_net::relay::{RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay};
 use gust_net::{Driver, DriverOptions};
@@ -98,7 +98,12 @@ pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
 pub async fn run_equivocate(options: EquivocateOptions) -> anyhow::Result<()> {
     let network = Network::read_file(&options.network)?;
     let key = SessionKey::read_file(&options.session_key)?;
-    let status = query_status(ViewerConfig::new(&network), key.delegation.channel).await?;
+    let status = query_status_once(
+        ViewerConfig::new(&network),
+        key.delegation.channel,
+        Default::default(),
+    )
+    .await?;
     let head = status
         .head
         .context("the channel has no current segment; start `gust publish` first")?;
@@ -129,7 +134,7 @@ pub async fn run_equivocate(options: EquivocateOptions) -> anyhow::Result<()> {
 }
 
 async fn wait_for_proof(network: &Network, channel: ChannelId) {
-    while !query_status(ViewerConfig::new(network), channel)
+    while !query_status_once(ViewerConfig::new(network), channel, Default::default())
         .await
         .is_ok_and(|status| status.state == ChannelState::Compromised)
     {

@@ -9,6 +9,7 @@ mod records;
 mod revocations;
 mod roster_sample;
 mod state_directory;
+mod status;
 mod submit;
 mod sync_thread;
 mod watch;
@@ -21,8 +22,9 @@ pub use records::{query_membership, query_records, wait_for_running_relay};
 pub use revocations::RevocationCache;
 pub use roster_sample::sample_roster;
 pub use state_directory::{OpenError, get_channel_directory};
+pub use status::{StatusError, query_status, query_status_once};
 pub use submit::{
     DeliveryError, query_network_time, query_network_time_within, send_raid_notice, submit_batch,
     submit_record,
 };
-pub use watch::{StatusError, Watcher, query_status, query_status_with_options};
+pub use watch::Watcher;

@@ -1,4 +1,4 @@
-//! Watches a channel, or queries its state.
+//! Watches a channel.
 
 use std::future::poll_fn;
 use std::io;
@@ -7,25 +7,21 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use gust_log::{
-    Advertisement, ChannelId, ConflictProof, ControlRecord, Manifest, RecordKind, Rejection,
-};
+use gust_log::{Advertisement, ChannelId, ControlRecord, Manifest, Rejection};
 use gust_viewer::{
-    AvailableRange, ChannelStatus, RenditionChoice, StallReason, StartAt, StatusQuery, Viewer,
-    ViewerConfig, ViewerEvent, ViewerState, ViewerWarning,
+    AvailableRange, RenditionChoice, StallReason, StartAt, Viewer, ViewerConfig, ViewerEvent,
+    ViewerState,
 };
 use gust_wire::Network;
 
+use super::PeerCache;
 use super::peers::SeedRefresh;
-use super::{DeliveryError, PeerCache, query_records};
 use crate::clock::BootClock;
-use crate::random::{generate_seed, generate_short_seed};
+use crate::random::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Queued events are returned for at most this long before the connections are read again.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A live head that has waited longer for the records is queried again, since a raid notice names it.
-const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 
 /// Watches one channel at a time, and yields its verified parts in order.
 ///
@@ -56,20 +52,6 @@ pub struct Watcher {
     peer_cache: Option<PeerCache>,
     polled_at: gust_wire::Instant,
     seed_refresh: Option<SeedRefresh>,
-}
-
-/// Why [`query_status`] has no result.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the error messages document the variants")]
-pub enum StatusError {
-    #[error("cannot read the system's random source")]
-    Random(#[from] io::Error),
-    #[error("no relay of the network is reachable; the last failure was {0}")]
-    Unreachable(String),
-    #[error(transparent)]
-    Failed(ViewerWarning),
-    #[error("cannot check for a revocation: {0}")]
-    Unconfirmed(DeliveryError),
 }
 
 impl Watcher {
@@ -197,96 +179,8 @@ impl Watcher {
         self.driver.node().lag_ms(self.driver.now())
     }
 
-    /// Returns the latest connection failure, which explains [`ViewerWarning::Unreachable`].
+    /// Returns the latest connection failure, which explains [`gust_viewer::ViewerWarning::Unreachable`].
     pub fn last_failure(&self) -> Option<&ConnectionFailure> {
         self.driver.last_failure()
-    }
-}
-
-/// Returns the verified state of `channel`, without downloading media.
-///
-/// The few relays that show the state may collude, so the records are also asked of every source.
-pub async fn query_status(
-    config: ViewerConfig,
-    channel: ChannelId,
-) -> Result<ChannelStatus, StatusError> {
-    query_status_with_options(config, channel, DriverOptions::default()).await
-}
-
-/// Like [`query_status`], and judges the channel's headers by the clock of `options`.
-pub async fn query_status_with_options(
-    config: ViewerConfig,
-    channel: ChannelId,
-    options: DriverOptions,
-) -> Result<ChannelStatus, StatusError> {
-    let timed_status = async {
-        let status = run_status_query(config.clone(), channel, &[], options.clone()).await?;
-        Ok((status, tokio::time::Instant::now()))
-    };
-    let ((status, answered_at), records) =
-        tokio::try_join!(timed_status, query_channel_records(&config, channel))?;
-    let is_missed = |record: &ControlRecord| match record.key().kind {
-        RecordKind::Floor => record.version() > status.revocation_floor,
-        RecordKind::Conflict => {
-            Some(record.version()) > status.proof.as_ref().map(ConflictProof::lower_serial)
-        }
-        _ => false,
-    };
-    let is_stale =
-        status.state == gust_viewer::ChannelState::Live && answered_at.elapsed() > MAX_STATUS_AGE;
-    match is_stale || records.iter().any(is_missed) {
-        true => run_status_query(config, channel, &records, options).await,
-        false => Ok(status),
-    }
-}
-
-async fn query_channel_records(
-    config: &ViewerConfig,
-    channel: ChannelId,
-) -> Result<Vec<ControlRecord>, StatusError> {
-    if config.is_pinned {
-        return Ok(Vec::new());
-    }
-    let mut rng = fastrand::Rng::with_seed(generate_short_seed()?);
-    let network = Network {
-        id: Some(config.network_id),
-        authorities: config.authorities.clone(),
-        bootstrap: (config.known_peers).order_contacts(
-            &config.bootstrap,
-            config.transport,
-            &mut rng,
-        ),
-        ..Network::default()
-    };
-    let records = query_records(&network, &[channel.into()]).await;
-    Ok(records
-        .map_err(StatusError::Unconfirmed)?
-        .into_values()
-        .collect())
-}
-
-async fn run_status_query(
-    config: ViewerConfig,
-    channel: ChannelId,
-    records: &[ControlRecord],
-    options: DriverOptions,
-) -> Result<ChannelStatus, StatusError> {
-    let query = StatusQuery::with_records(
-        options.clock.now(),
-        config,
-        channel,
-        records,
-        generate_seed()?,
-    );
-    let mut driver = Driver::new(query, options).with_priority();
-    loop {
-        driver.step().await;
-        match (driver.node_mut().poll_result(), driver.last_failure()) {
-            (None, _) => {}
-            (Some(Err(ViewerWarning::Unreachable)), Some(failure)) => {
-                return Err(StatusError::Unreachable(failure.to_string()));
-            }
-            (Some(result), _) => return result.map_err(StatusError::Failed),
-        }
     }
 }

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use gust_log::{RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed};
-use gust_swarm::{ChannelPolicy, RelaySettings};
+use gust_swarm::RelaySettings;
 use gust_wire::{Contact, Network, Transport};
 
 use super::limits::Limits;
+use super::policy_history::{ChannelLists, record_lists};
 use super::{BrowserConfig, RelayAddresses, RelayConfig, RelayError};
 use crate::client::discover_peers;
 use crate::files::{RelayKeyFile, TomlFile};
@@ -67,7 +68,8 @@ impl RelayIdentity {
         peers.order_contacts(&[], Transport::Tls, &mut rng)
     }
 
-    /// Returns the state machine's settings and the host's limits. `serial` orders advertisements.
+    /// Returns the state machine's settings and the host's limits. `serial` orders advertisements, and is the
+    /// time in Unix milliseconds.
     pub(super) fn build_settings(
         &self,
         config: &RelayConfig,
@@ -84,14 +86,15 @@ impl RelayIdentity {
             Signed::sign_with_fields(advertisement, gust_wire::describe_build(), &self.key);
         let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
         let limits = Limits::compute(&config.limits, self.certificate.weight_mbit);
+        let lists = ChannelLists {
+            allow: config.channels.allow.clone(),
+            block: config.channels.block.clone(),
+        };
         let settings = RelaySettings {
             bandwidth_mbit: limits.bandwidth_mbit,
             cache_bytes: limits.cache_bytes,
             memory_bytes: limits.memory_bytes,
-            channel_policy: ChannelPolicy {
-                allowed: config.channels.allow.clone(),
-                blocked: config.channels.block.clone(),
-            },
+            channel_policy: record_lists(&config.data_directory, lists, serial / 1000),
             ..RelaySettings::new(self.key.clone(), advertisement, self.network.clone(), seed)
         };
         Ok((settings, limits))

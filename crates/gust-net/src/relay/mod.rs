@@ -10,6 +10,7 @@ mod host;
 mod identity;
 mod init;
 mod limits;
+mod policy_history;
 mod reload;
 mod seeds;
 

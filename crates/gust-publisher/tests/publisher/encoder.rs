@@ -70,14 +70,13 @@ impl Encoder {
 
     /// Kills the publisher and starts another from `self.disk` in the same instant.
     pub fn restart_publisher(&mut self) {
+        self.restart_with_state(self.disk.load_state());
+    }
+
+    pub fn restart_with_state(&mut self, stored: gust_publisher::StoredState) {
         self.network.disconnect_client();
         let seed = std::array::from_fn(|_| self.rng.u8(..));
-        self.publisher = Publisher::new(
-            self.read_clocks(),
-            self.config.clone(),
-            self.disk.load_state(),
-            seed,
-        );
+        self.publisher = Publisher::new(self.read_clocks(), self.config.clone(), stored, seed);
     }
 
     pub fn create_chunk(&mut self, length: usize) -> Chunk {

@@ -316,6 +316,7 @@ impl TestNetwork {
                     save_ages_seconds: Default::default(),
                     started_at_sequence: Default::default(),
                     is_blocked: None,
+                    was_blocked: None,
                 }))
                 .into()
             }

@@ -266,6 +266,37 @@ fn a_torn_spool_file_of_an_earlier_sequence_is_not_sealed() {
 }
 
 #[test]
+fn next_run_signs_a_resumption_if_the_last_spool_files_are_unreadable() {
+    for unreadable_count in [0, 6] {
+        let mut encoder = Encoder::start();
+        encoder.stream_for(4);
+        encoder.network.set_behaviour(0..20, Behaviour::Silent);
+        encoder.stream_for(10);
+        let last_sequence = encoder.parts.last().unwrap().header.position.sequence;
+        let lost = last_sequence + 1 - unreadable_count..=last_sequence;
+        for sequence in lost.clone() {
+            encoder
+                .disk
+                .execute_request(DiskRequest::RemoveSegment(sequence));
+        }
+        let mut stored = encoder.disk.load_state();
+        stored.unreadable_sequences = lost.collect();
+        let part_count = encoder.parts.len();
+        encoder.network.set_behaviour(0..20, Behaviour::Honest);
+        encoder.restart_with_state(stored);
+        encoder.stream_for(8);
+        let mut statements = gust_log::StatementSet::default();
+        for message in &encoder.network.sent_messages {
+            if let Message::Archive(ArchiveMessage::Statement(statement)) = message {
+                statements.insert_verified(statement);
+            }
+        }
+        let resumption = statements.find_resumption(&encoder.parts[part_count].header);
+        assert_eq!(resumption.is_some(), unreadable_count > 0);
+    }
+}
+
+#[test]
 fn a_lost_spool_file_is_reported_and_fails_the_run() {
     let mut encoder = Encoder::start();
     encoder.stream_for(4);

@@ -375,6 +375,35 @@ fn full_store_has_a_reserve_for_statements_within_its_quota() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_store_above_its_quota_has_no_reserve_for_statements() {
+    let (directory, segments) = (TempDir::new().unwrap(), create_segments(800));
+    let open_store =
+        |quota_bytes| TestStore::open_with(directory.path(), StoreOptions::new(quota_bytes));
+    let store = open_store(600_000);
+    assert!((segments.iter()).any(|parts| store.write_segment(parts, 5) == Err(DiskError::Full)));
+    drop(store);
+    let (store, key) = (
+        open_store(500_000),
+        create_session_key(&derive_key("channel", 0), 1, 0..=0),
+    );
+    store.store.submit(DiskRequest::WriteStatement {
+        token: 0,
+        can_use_reserve: true,
+        clock_seconds: 5,
+        statement: Statement::sign_seal(&key, segments[0][0].header.link()),
+    });
+    let response = store.responses.recv().unwrap();
+    assert!(
+        matches!(
+            response,
+            DiskResponse::StatementWritten { result: Ok(_), .. }
+        ),
+        "known issue"
+    );
+}
+
+#[test]
 fn quota_is_hard_across_restarts_until_files_expire() {
     const QUOTA_BYTES: u64 = 20_000;
     let (directory, segments) = (TempDir::new().unwrap(), create_segments(20));

@@ -14,6 +14,8 @@ use super::rebuild_status::RebuildStatus;
 
 /// The frame space that a listing saves with each segment below [`MAX_LISTING_LENGTH`].
 const SEGMENT_ID_BYTES: usize = 48;
+/// Time for a publisher to notice the end of a block, and return from the later ranks.
+const UNBLOCK_MARGIN_SECONDS: u64 = 3600;
 
 #[derive(Debug, Default)]
 pub(super) struct Listings {
@@ -108,6 +110,10 @@ fn create_listing(
         save_ages_seconds: None,
         started_at_sequence: None,
         is_blocked: Some(environment.placement.is_blocked(control, channel)),
+        was_blocked: Some(environment.placement.policy().was_blocked_after(
+            channel,
+            (catalog.compute_retained_from(now)).saturating_sub(UNBLOCK_MARGIN_SECONDS),
+        )),
     };
     (listing.pointers).extend(control.records().list_former_holders(channel));
     listing.pointers.truncate(MAX_LISTING_POINTERS);

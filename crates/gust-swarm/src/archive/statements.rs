@@ -12,7 +12,8 @@ use super::disk::DiskRequest;
 /// Approximate size of a statement without its hashes.
 const OVERHEAD_BYTES: usize = 320;
 /// Bytes that one key and all newer ones may state about one inventory block: a statement for each
-/// sequence, twice over. A stolen key thus cannot use up the space of the key that replaces it.
+/// sequence, twice over. A stolen key thus cannot use up the space of the key that replaces it,
+/// nor two encoders that of an explicit vouch.
 const MAX_BLOCK_BYTES: usize = 2 * INVENTORY_BLOCK_LENGTH as usize * (OVERHEAD_BYTES + 32);
 /// Statements of one channel about sequences past retention, which only a late backlog needs.
 const MAX_EXPIRED_COUNT: usize = 32_768;
@@ -96,7 +97,7 @@ impl Statements {
         max_bytes: usize,
     ) -> Vec<Statement> {
         let mut statements: Vec<_> = self.iter_range(channel, sequences, floor).collect();
-        statements.sort_by_key(|statement| Reverse(statement.serial()));
+        statements.sort_by_key(|statement| Reverse(statement.precedence()));
         let mut byte_count = 0;
         let fits = |statement: &&Statement| {
             byte_count += measure_statement(statement);
@@ -215,7 +216,7 @@ impl Statements {
         let block = block_start..=block_start.saturating_add(INVENTORY_BLOCK_LENGTH - 1);
         let block_bytes: usize = self
             .iter_range(channel, block, 0)
-            .filter(|other| other.serial() >= statement.serial())
+            .filter(|other| other.precedence() >= statement.precedence())
             .map(measure_statement)
             .sum();
         let mut expired = self.iter_range(channel, 0..=*retained.start(), 0);

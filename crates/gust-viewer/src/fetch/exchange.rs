@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gust_log::{Advertisement, Hash, SAVED_DOMAIN_COUNT, Statement, StatementSet, count_domains};
-use gust_wire::{ArchiveMessage, Command, Input, Instant, Node, Now, Outbox};
+use gust_wire::{ArchiveMessage, Command, Contact, Input, Instant, Node, Now, Outbox};
 
 use super::download::BUSY_TIMEOUT;
 use super::search::{POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
@@ -103,6 +103,16 @@ impl StatementExchange {
     /// Returns the relays that may hold a part of the range and have not answered.
     pub fn list_silent_relays(&self) -> Vec<Advertisement> {
         (self.search.answers()).list_silent(self.search.config().sequences.clone())
+    }
+
+    /// If relays block the channel, returns the first ranks that have answered and do not.
+    pub fn list_substitute_homes(&self) -> Vec<Contact> {
+        self.search.answers().list_substitute_homes()
+    }
+
+    /// Returns the sequence at `time` by the lower median of the relays' clocks and the local one.
+    pub fn estimate_sequence(&self, time: Now) -> u64 {
+        self.search.answers().estimate_sequence(time).0
     }
 
     /// Returns in how many domains a relay claims a segment from `sequence` on, below the range.

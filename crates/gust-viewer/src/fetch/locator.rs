@@ -27,7 +27,7 @@ pub(super) struct Locator {
     first_sequence: Option<u64>,
     /// The first header of the show's earliest broadcast so far.
     first_header: Option<SignedHeader>,
-    /// The unfinished broadcast before the show, if an earlier run of the publisher signed it.
+    /// The unfinished or blocked broadcast before the show, if an earlier run of the publisher signed it.
     pub earlier_run: Option<MissingRange>,
     /// The highest sequence of which a segment was retrieved.
     highest_sequence: u64,
@@ -60,6 +60,25 @@ impl Locator {
     /// Returns the sequences to list for a probe of `sequence`.
     pub fn get_page(sequence: u64) -> RangeInclusive<u64> {
         sequence.saturating_sub(PROBE_PAGE_LENGTH - 1)..=sequence
+    }
+
+    /// Returns whether the probe at the cursor of `window` ends an earlier run of the publisher, whose holders
+    /// block the channel. A running publisher keeps its key until that expires or is revoked.
+    pub fn is_blocked_run(&self, window: &Window, search: &Search) -> bool {
+        let sequence = window.cursor();
+        let Some(next) = self.first_header.as_ref().filter(|next| {
+            self.broadcast.is_none()
+                && next.previous.map(|link| link.position.sequence) == Some(sequence)
+        }) else {
+            return false;
+        };
+        let (answers, earlier_serials) = (
+            search.answers(),
+            next.delegation.revocation_floor..next.serial(),
+        );
+        window.get_branches(sequence).is_empty()
+            && answers.has_quorum(sequence..=sequence, |_| false)
+            && answers.is_saved_on_blocking(sequence, earlier_serials)
     }
 
     /// Takes the result of the probe at the cursor of `window`. Returns the next probe, or the range.
@@ -96,6 +115,14 @@ impl Locator {
     /// or a restart of the publisher.
     fn find_next_probe(&mut self, window: &Window, search: &Search) -> Option<u64> {
         let (sequence, segment) = (window.cursor(), window.choose_branch(search));
+        if self.is_blocked_run(window, search) {
+            self.earlier_run = Some(MissingRange {
+                first_sequence: sequence,
+                last_sequence: sequence,
+                reason: MissingReason::BlockedRun,
+            });
+            return None;
+        }
         self.judge_claimants(segment.as_ref(), window, search);
         if let Some(broadcast) = self.broadcast.take() {
             let mut headers = window

@@ -442,6 +442,8 @@ impl RangeFetcher {
             true => {
                 self.window.get_branches(cursor).is_empty()
                     && !self.window.has_quorum(&self.search, cursor)
+                    && !(self.locator.as_ref())
+                        .is_some_and(|locator| locator.is_blocked_run(&self.window, &self.search))
             }
             false => self
                 .search

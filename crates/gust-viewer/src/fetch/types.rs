@@ -164,7 +164,7 @@ pub struct MissingRange {
 pub enum MissingReason {
     /// They are older than the relays' retention.
     Expired,
-    /// They lie before or between broadcasts.
+    /// They lie before or between the saved broadcasts. A publisher that lost its state directory may have signed them.
     NeverPublished,
     /// They follow the newest segment that was found. Nothing signed proves that there are none.
     BeyondHead,
@@ -179,13 +179,15 @@ pub enum MissingReason {
     NotStored,
     /// They precede a range that starts with [`Bound::LastBroadcast`], and may belong to the same show.
     EarlierRun,
+    /// The same for the end of a broadcast that is stored only on relays that block the channel.
+    BlockedRun,
 }
 
 impl fmt::Display for MissingRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let explanation = match self.reason {
             MissingReason::Expired => "have expired: they are older than the relays' retention",
-            MissingReason::NeverPublished => "were never published",
+            MissingReason::NeverPublished => "were never published, or never saved",
             MissingReason::BeyondHead => {
                 "were not found: no relay that answered holds a segment this late"
             }
@@ -198,6 +200,9 @@ impl fmt::Display for MissingRange {
             }
             MissingReason::EarlierRun => {
                 "are left out: they are an unfinished broadcast from before the publisher's restart, which --from can include"
+            }
+            MissingReason::BlockedRun => {
+                "are left out: they end an earlier broadcast, whose holders block the channel"
             }
             MissingReason::Revoked => {
                 "were signed by a revoked key, and the streamer has not vouched for them"

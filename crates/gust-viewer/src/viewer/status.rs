@@ -120,6 +120,13 @@ impl StatusQuery {
         }
     }
 
+    /// Returns whether most of the relays that have answered block the channel.
+    fn is_mostly_blocked(&self) -> bool {
+        let pool = &self.viewer.pool;
+        pool.count_links(|link| link.subscription.is_blocked()) * 2
+            > pool.count_links(|link| link.subscription.has_answered())
+    }
+
     fn compute_status(&self, now: Now) -> Option<Result<ChannelStatus, ViewerWarning>> {
         let session = self.viewer.session.as_ref()?;
         let (timeline, diagnosis) = (session.timeline(), session.diagnosis());
@@ -155,6 +162,12 @@ impl StatusQuery {
                 return None;
             }
             None | Some(StallReason::RelaysBusy) if !is_overdue => return None,
+            // The search among blocking relays has used up the time.
+            None | Some(StallReason::RelaysBusy)
+                if self.is_mostly_blocked() && !diagnosis.has_busy_relay(now.instant) =>
+            {
+                return Some(Err(ViewerWarning::NotAdmitted));
+            }
             Some(StallReason::RelaysBusy)
                 if session.has_records() || diagnosis.has_busy_relay(now.instant) =>
             {

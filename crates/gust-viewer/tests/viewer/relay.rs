@@ -189,6 +189,7 @@ impl Relay {
                     save_ages_seconds: None,
                     started_at_sequence: None,
                     is_blocked: None,
+                    was_blocked: None,
                     is_synchronized: true,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]

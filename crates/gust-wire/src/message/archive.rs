@@ -131,6 +131,9 @@ pub struct Listing {
     /// The relay does not carry the channel, so a further rank is searched in its place.
     #[serde(default, deserialize_with = "crate::decode_appended")]
     pub is_blocked: Option<bool>,
+    /// It blocked the channel while a retained segment may have been saved, so a further rank is searched too.
+    #[serde(default, deserialize_with = "crate::decode_appended")]
+    pub was_blocked: Option<bool>,
 }
 
 impl Listing {

@@ -15,7 +15,7 @@ use gust_log::{
 };
 use gust_net::client::{
     StatusError, get_channel_directory, query_network_time, query_network_time_within,
-    query_records, query_status_with_options, wait_for_running_relay,
+    query_records, query_status_once, wait_for_running_relay,
 };
 use gust_net::files::{TomlFile, generate_secret_key};
 use gust_net::{Clock, DriverOptions, SystemClock};
@@ -364,7 +364,7 @@ async fn query_higher_floor(
         ..DriverOptions::default()
     };
     let (status_floor, head_result) =
-        match query_status_with_options(ViewerConfig::new(network), channel, options).await {
+        match query_status_once(ViewerConfig::new(network), channel, options).await {
             Ok(status) => (find_higher_floor(&status, floor), Ok(())),
             Err(StatusError::Failed(ViewerWarning::NotAdmitted)) => {
                 let records = query_records(network, &[channel.into()]).await?;

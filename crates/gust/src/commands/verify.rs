@@ -10,7 +10,7 @@ use clap::Args;
 use gust_log::Manifest;
 use gust_log::{ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
 use gust_media::{OutputWriter, PlayedPart};
-use gust_net::client::{exchange_statements, query_status};
+use gust_net::client::{exchange_statements, query_status_once};
 use gust_viewer::RenditionChoice;
 use gust_viewer::fetch::{
     FetchConfig, RecordingContents, RecordingError, RecordingReader, StatementExchange,
@@ -75,7 +75,9 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         }
         .discover_network()
         .await?;
-        status = Some(query_status(ViewerConfig::new(&network), channel).await?);
+        status = Some(
+            query_status_once(ViewerConfig::new(&network), channel, Default::default()).await?,
+        );
         config = Some(ViewerConfig::new(&network));
     }
     if magic == PROOF_FILE_MAGIC {

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use gust_log::{SessionKey, Statement};
 use gust_net::client::{exchange_statements, read_journal};
-use gust_publisher::{Journal, SignedSegment};
+use gust_publisher::{Credentials, Journal, SignedSegment};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, append_statements};
 use gust_wire::Network;
@@ -68,7 +68,10 @@ impl StateDirectoryOption {
 }
 
 pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
-    let key = args.credentials.read_credentials()?.to_statement_key();
+    let key = match args.credentials.read_credentials()? {
+        Credentials::Identity(identity) => SessionKey::derive_explicit_voucher(&identity),
+        Credentials::Session(key) => key,
+    };
     ensure!(
         key.delegation.is_for_statements() || !key.delegation.is_expired(get_unix_ms()),
         "the session key has expired; vouch with the identity key or a newer session key"

@@ -4,16 +4,16 @@ use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
-use gust_log::{ControlRecord, Part, Revocation, SessionKey, Signed, Statement};
+use gust_log::{
+    ControlRecord, Part, PublicKey, Revocation, SecretKey, SessionKey, Signed, Statement,
+};
 use gust_net::Driver;
 use gust_net::client::submit_record;
 use gust_net::files::TomlFile;
 use gust_viewer::fetch::{RecordingReader, RecordingWriter};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Network, Node, Now, Outbox};
 
-use crate::harness::{
-    Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify, wait_until,
-};
+use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify};
 
 #[derive(Default)]
 struct Uploader {
@@ -157,6 +157,75 @@ fn neither_branch_is_fetched_until_a_later_key_vouches_for_one() {
     assert_eq!(fork.fetch_parts(&[]), fork.parts[..10]);
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct IdentityFile {
+    public_key: PublicKey,
+    secret_key: SecretKey,
+}
+
+impl TomlFile for IdentityFile {
+    const FORMAT: &'static str = "gust-identity-key";
+    const IS_SECRET: bool = true;
+}
+
+/// Returns whether `gust key vouch` decides a fork in which two encoders with the identity key have each
+/// vouched automatically for `segment_count` segments.
+fn decide_identity_fork(segment_count: u64) -> bool {
+    let (cluster, secret_key) = (Cluster::start(3, 3), derive_key("channel", 0));
+    let sequence = (UNIX_EPOCH.elapsed().unwrap().as_secs() - 100) / 64 * 64;
+    let sequences = sequence..=sequence + segment_count - 1;
+    let [parts, rival] = [1, 2].map(|serial| {
+        let key = create_session_key(&secret_key, serial, sequences.clone());
+        let parts = create_stream(&key, sequences.clone(), serial as u32);
+        store_parts(&cluster, 3, &parts[..15]);
+        for parts in parts.chunks(5 * 16) {
+            let vouches = parts.chunks(5).flat_map(|parts| {
+                Statement::sign_vouches(
+                    &SessionKey::from_identity(&secret_key),
+                    &[parts[4].header.link()],
+                )
+            });
+            send_messages(
+                &cluster,
+                3,
+                vouches.map(ArchiveMessage::Statement),
+                parts.len() / 5,
+            );
+        }
+        parts
+    });
+    let fork = Fork {
+        cluster,
+        sequence,
+        parts,
+        rival,
+    };
+    assert_failure(fork.run_fetch(&[]), 3, "nothing shows which branch");
+
+    let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+    (fork.parts.iter()).for_each(|part| writer.write_part(part).unwrap());
+    fs::write(fork.cluster.path("own"), writer.finish(Vec::new()).unwrap()).unwrap();
+    let identity = IdentityFile {
+        public_key: secret_key.public_key(),
+        secret_key,
+    };
+    identity
+        .write_file(&fork.cluster.path("channel.key"))
+        .unwrap();
+    let command = "key vouch --identity channel.key --network network.toml --recording own";
+    fork.cluster
+        .run(&Vec::from_iter(command.split(' ')))
+        .status
+        .success()
+        && fork.fetch_parts(&[]) == fork.parts[..10]
+}
+
+#[test]
+fn vouch_decides_a_fork_of_two_encoders_with_the_identity_key() {
+    // Their automatic vouches then fill a relay's quota for one inventory block.
+    assert!(decide_identity_fork(64));
+}
+
 #[test]
 fn rewinds_play_only_the_branch_that_a_vouch_decides_for() {
     // With floor 2 only the revoked branch has a vouch. With floor 3 both are revoked, and both have one.
@@ -164,11 +233,12 @@ fn rewinds_play_only_the_branch_that_a_vouch_decides_for() {
         let mut cluster = Cluster::start(5, 5);
         let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 100;
         let branches = [1, 2].map(|serial| {
-            create_stream(
-                &create_key(serial, sequence),
-                sequence..=sequence + 2,
-                serial as u32,
-            )
+            let key = create_key(serial, sequence);
+            let mut parts = create_stream(&key, sequence..=sequence + 2, serial as u32);
+            let mut last = parts[14].header.content().clone();
+            last.flags.is_end = true;
+            parts[14].header = key.sign_record(last);
+            parts
         });
         (branches.iter()).for_each(|parts| store_parts(&cluster, 5, parts));
         let (channel, identity) = (branches[0][0].header.channel, derive_key("channel", 0));
@@ -185,21 +255,19 @@ fn rewinds_play_only_the_branch_that_a_vouch_decides_for() {
             );
         }
         cluster.channel = channel.to_string();
-        let viewers = Vec::from_iter((0..10).map(|index| {
+        let mut viewers = Vec::from_iter((0..10).map(|index| {
             let first_sequence = (sequence + index % 3).to_string();
             cluster.spawn_viewer(&format!("viewer-{index}"), &["--from", &first_sequence])
         }));
-        for (index, viewer) in viewers.iter().enumerate() {
+        for (index, viewer) in viewers.iter_mut().enumerate() {
             let mut expected = Vec::new();
             if floor == 2 {
                 (branches[0][5 * (index % 3)..].iter())
                     .for_each(|part| expected.extend_from_slice(&part.payload));
-                wait_until("the output of the rewind", TIMEOUT, || {
-                    viewer.read_stdout().len() >= expected.len()
-                });
             } else {
                 viewer.wait_for_events("gap", 1);
             }
+            assert_eq!(viewer.wait_for_exit(), Some(0));
             assert_eq!(viewer.read_stdout(), expected);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_net::client::Watcher;
+use gust_net::client::{StatusError, Watcher, query_status};
 use gust_net::files::TomlFile;
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent};
 use gust_wire::Network;
@@ -80,4 +80,21 @@ async fn ended_broadcast_of_the_identity_key_has_a_range_after_a_revocation() {
     })
     .await;
     assert!(watcher.available_range().unwrap().has_ended);
+}
+
+#[tokio::test]
+async fn status_query_does_not_say_offline_while_three_domains_are_silent() {
+    let cluster = Cluster::start(5, 5);
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    let network = Network::read_file(&cluster.path("network.toml")).unwrap();
+    // An application may run the query as a task.
+    let query = query_status(
+        ViewerConfig::new(&network),
+        cluster.channel.parse().unwrap(),
+    );
+    let result = tokio::spawn(query).await.unwrap();
+    assert!(
+        matches!(result, Err(StatusError::SilentRelays(_))),
+        "{result:?}"
+    );
 }

@@ -249,6 +249,20 @@ fn segments_of_which_only_shards_remain_get_five_plain_copies_again() {
 }
 
 #[test]
+fn unsealed_prefix_does_not_prevent_the_restoration_of_its_segment() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let (parts, order) = (spread_stream(&mut network), network.get_order());
+    (order[..HOME_COUNT].iter()).for_each(|&index| network.replace_disk(index));
+    network.store_parts(&order[..HOME_COUNT], &parts[..2]);
+    network.run_for_seconds(80);
+    for indices in order[..24].chunks(2) {
+        indices.iter().for_each(|&index| network.cut_power(index));
+        network.run_for_seconds(30);
+    }
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+#[test]
 fn lost_shards_go_to_the_domains_that_hold_the_fewest() {
     const LARGE_DOMAIN: usize = 19;
     let mut network = VirtualNetwork::start(0);

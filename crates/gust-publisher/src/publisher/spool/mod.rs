@@ -58,6 +58,8 @@ pub(super) struct Spool {
     seal_check: SealCheck,
     /// The segments whose predecessor relays may never hold. Their uploads carry a resumption.
     resumed_sequences: BTreeSet<u64>,
+    /// The last spool file of the previous run is unreadable, so the next signed part needs a resumption.
+    has_lost_tail: bool,
     /// The lengths of the saved segments whose files are kept until they are spread.
     retained: BTreeMap<u64, u64>,
     retained_bytes: u64,
@@ -91,6 +93,7 @@ impl Spool {
             unchecked: Vec::new(),
             seal_check: SealCheck::default(),
             resumed_sequences: BTreeSet::new(),
+            has_lost_tail: false,
             retained: BTreeMap::new(),
             retained_bytes: 0,
             offers: Offers::new(rng),
@@ -189,6 +192,15 @@ impl Spool {
 
     pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {
         output.request_disk(DiskRequest::AppendPart(part.clone()));
+        if std::mem::take(&mut self.has_lost_tail)
+            && let Some(previous) = part.header.previous
+        {
+            (self.statements).queue_resumption(
+                part.header.position.sequence,
+                previous.hash,
+                output,
+            );
+        }
         let content = SpooledSegment::from_part(part);
         self.byte_count += content.byte_count;
         self.segments

@@ -47,6 +47,10 @@ impl Spool {
         }
         let mut contents = stored.segments.clone();
         contents.sort_by_key(|content| content.last.position);
+        self.has_lost_tail = stored.unreadable_sequences.iter().max().copied()
+            > contents
+                .last()
+                .map(|content| content.last.position.sequence);
         // A spool that was full may have dropped its oldest segments. Those that left from between
         // two others were lost, or were saved and may have expired since.
         let byte_count: u64 = contents.iter().map(|content| content.byte_count).sum();

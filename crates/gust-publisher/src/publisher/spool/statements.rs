@@ -132,7 +132,12 @@ impl StatementQueue {
         let sequence = last.position.sequence;
         self.pending
             .retain(|pending| !pending.statement.is_resumption_at(sequence));
-        if let Some(statement) = self.sign_resumption(sequence + 1, last.hash) {
+        self.queue_resumption(sequence + 1, last.hash, output);
+    }
+
+    /// Queues a resumption at `sequence`, whose first part links to `previous_hash`.
+    pub fn queue_resumption(&mut self, sequence: u64, previous_hash: Hash, output: &mut Output) {
+        if let Some(statement) = self.sign_resumption(sequence, previous_hash) {
             output.emit_event(PublisherEvent::Stated(statement.clone()));
             self.queue_statement(statement);
         }

@@ -111,7 +111,10 @@ pub fn list_plain_masks(
         return None;
     }
     let entries = environment.catalog.index().get_entries(channel).iter();
-    let blocks = summarize_inventory(entries.map(|entry| entry.id), std::iter::empty());
+    // A relay may hold only the prefix that it stored while the publisher paused.
+    let ids = (entries.map(|entry| entry.id))
+        .filter(|&id| environment.catalog.has_signed_end(channel, id));
+    let blocks = summarize_inventory(ids, std::iter::empty());
     Some(
         blocks
             .iter()

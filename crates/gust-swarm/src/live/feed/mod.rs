@@ -351,9 +351,10 @@ impl Feed {
                 self.health.advanced_at = advanced_at.unwrap_or(self.health.advanced_at);
                 result?;
             }
-            LiveMessage::Referral { .. } => {
+            LiveMessage::Referral { reason, .. } => {
                 if let Some(upstream) = self.upstreams.find(sender) {
-                    self.topology.record_refusal(scope, upstream.relay.id());
+                    self.topology
+                        .record_refusal(scope, upstream.relay.id(), reason);
                 }
                 self.replace_upstream(scope, sender);
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use gust_log::{Advertisement, HOME_COUNT, MAX_RANK_WEIGHT_MBIT, Position, RelayId};
-use gust_wire::{ConnectionId, Instant};
+use gust_wire::{ConnectionId, Instant, ReferralReason};
 
 use super::upstreams::{Upstream, UpstreamKind, Upstreams};
 use crate::live::load::convert_mbit;
@@ -55,6 +55,8 @@ pub(super) struct Topology {
     has_one_refusal: bool,
     /// Refusals since the feed was last healthy.
     refusal_count: usize,
+    /// Those of them that were not for a block of the channel, and so suggest that the parents are full.
+    capacity_refusal_count: usize,
     /// The first upstreams have been added. Every later one is a retry.
     is_started: bool,
     roster_generation: u64,
@@ -176,7 +178,7 @@ impl Topology {
                 .is_unresponsive(now, upstream.connection)
         });
         let is_cut_off = unresponsive.count() * 2 >= upstream_count;
-        let is_swarm_full = self.refusal_count >= UPSTREAM_TARGET && !status.is_root;
+        let is_swarm_full = self.capacity_refusal_count >= UPSTREAM_TARGET && !status.is_root;
         // After an outage of every relay, the publisher is on its way back to the same homes.
         let is_premature = scope.context.budgets.is_recovering(now)
             && self.attempt_count <= ATTEMPTS_PER_DOUBLING + 1;
@@ -206,6 +208,7 @@ impl Topology {
             return;
         }
         (self.attempt_count, self.refusal_count) = (0, 0);
+        self.capacity_refusal_count = 0;
         for upstream in upstreams
             .iter()
             .filter(|upstream| upstream.kind != UpstreamKind::Passive)
@@ -235,7 +238,7 @@ impl Topology {
 
     /// Returns whether the parents are full: several have refused, and none has accepted.
     pub fn is_refused(&self, now: Instant, upstreams: &Upstreams) -> bool {
-        self.refusal_count >= UPSTREAM_TARGET
+        self.capacity_refusal_count >= UPSTREAM_TARGET
             && !upstreams.iter().any(|upstream| {
                 upstream.has_accepted && upstream.kind != UpstreamKind::Passive
                     || upstreams.is_prompt(now, upstream)
@@ -248,8 +251,12 @@ impl Topology {
     }
 
     /// Moves one tier down if the parents have no room for more children. One refusal may be a lie.
-    pub fn record_refusal(&mut self, scope: &Scope, relay: RelayId) {
+    pub fn record_refusal(&mut self, scope: &Scope, relay: RelayId, reason: ReferralReason) {
         self.refusal_count += 1;
+        if reason == ReferralReason::NotAdmitted {
+            return;
+        }
+        self.capacity_refusal_count += 1;
         let ranks = scope.tier_shape().get_ranks(self.tier.saturating_sub(1));
         if scope.is_within(relay, ranks.end) && !scope.is_within(relay, ranks.start) {
             if self.has_one_refusal {

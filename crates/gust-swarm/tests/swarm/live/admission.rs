@@ -102,6 +102,25 @@ fn blocked_channel_is_neither_ingested_nor_served() {
 }
 
 #[test]
+fn relay_behind_blocking_ones_is_not_full_and_finds_the_publisher() {
+    let channel: ChannelId = derive_key("identity", 0).public_key().into();
+    for (blocking_count, rank) in [(10, 20), (20, 29), (27, 29)] {
+        // The seed of a relay is its rank.
+        let mut network = TestNetwork::with_settings(30, |settings| {
+            if settings.seed < blocking_count as u64 {
+                settings.channel_policy.blocked = [channel].into();
+            }
+        });
+        let viewer = network.add_viewer(rank);
+        network.run_for(Duration::from_secs(4));
+        assert_eq!(network.get_referral(viewer), None);
+        let mut encoder = network.add_encoder(blocking_count..rank.min(blocking_count + 5), 0);
+        network.stream_for(&mut encoder, 6);
+        assert_eq!(network.get_parts(viewer).last(), encoder.parts.last());
+    }
+}
+
+#[test]
 fn idle_and_impersonating_connections_are_closed_and_floods_are_limited() {
     let mut network = TestNetwork::new(2);
     let subscriber = network.subscribe_client(0, SubscriptionMode::Control, Start::Keyframe, false);

@@ -1,10 +1,10 @@
 //! What the relays of a search have answered so far, taken together.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use gust_log::{Advertisement, HOME_COUNT, PublicKey, SAVED_DOMAIN_COUNT, count_domains};
-use gust_wire::{Instant, Listing, Now, SegmentId, StorageOrder};
+use gust_wire::{Contact, Instant, Listing, Now, SegmentId, StorageOrder};
 
 use super::holder::{Holder, Origin, RESPONSE_TIMEOUT};
 use crate::fetch::types::FetchConfig;
@@ -36,20 +36,23 @@ impl<'a> Answers<'a> {
         }
     }
 
-    /// Returns how many ranks may have saved a segment. Those that block the channel do not count toward the limit.
+    /// Returns how many ranks may have saved a segment. Those that block the channel, or lately did, do not count toward the limit.
     pub(super) fn compute_search_depth(self) -> usize {
-        WIDE_SEARCH_DEPTH + self.count_blocking()
+        let is_passed_over = |holder: &&Holder| holder.is_blocking || holder.was_blocking;
+        WIDE_SEARCH_DEPTH + self.holders.iter().filter(is_passed_over).count()
     }
 
     /// Returns whether most homes have started too recently to point to the holders on later ranks, which
-    /// saved the channel if the first ranks blocked it until then.
+    /// saved the channel if the first ranks blocked it until then. A home of version 0.5.0 sends no start
+    /// time, and counts too: beside such relays, a publisher of that version may have saved on any rank.
     pub(super) fn may_lack_pointers(self, now: Instant) -> bool {
         // A holder behind a proxy does not send its clock.
         let fallback_clock = self.holders.iter().find_map(|holder| holder.clock);
         let uptimes_seconds = self.iter_homes().flatten().filter_map(|home| {
             let (instant, unix_ms) = home.clock.or(fallback_clock)?;
             let sequence = unix_ms / 1000 + (now - instant).as_secs();
-            Some(sequence.saturating_sub(home.listing.as_ref()?.started_at_sequence?))
+            let started_at_sequence = home.listing.as_ref()?.started_at_sequence;
+            Some(sequence.saturating_sub(started_at_sequence.unwrap_or(sequence)))
         });
         let recent = uptimes_seconds.filter(|&seconds| seconds < POINTER_RECOVERY_SECONDS);
         recent.count() >= SAVED_DOMAIN_COUNT
@@ -162,6 +165,28 @@ impl<'a> Answers<'a> {
             holder.busy_at() < Some(instant) && holder.get_claims_from(0).next().is_some()
         };
         self.count_busy(instant) > self.holders.iter().filter(is_available).count()
+    }
+
+    /// If relays block the channel, returns the first ranks that have answered and do not.
+    pub fn list_substitute_homes(self) -> Vec<Contact> {
+        let ranks = self.order.iter().filter(|_| self.count_blocking() > 0);
+        let carriers = (ranks.filter_map(|relay| self.find_holder(relay)))
+            .filter(|holder| holder.is_synchronized() && !holder.is_blocking);
+        Vec::from_iter(
+            carriers
+                .take(HOME_COUNT)
+                .map(|holder| holder.contact.clone()),
+        )
+    }
+
+    /// Returns whether relays in three domains block the channel, and list a segment of `sequence` that a key
+    /// among `serials` signed.
+    pub fn is_saved_on_blocking(self, sequence: u64, serials: Range<u64>) -> bool {
+        let blocking = self.holders.iter().filter(|holder| {
+            (holder.iter_blocked(sequence..=sequence)).any(|id| serials.contains(&id.serial))
+        });
+        count_domains(blocking.filter_map(|holder| Some(holder.relay()?.domain())))
+            >= SAVED_DOMAIN_COUNT
     }
 
     /// Returns how many domains the first ranks span.

@@ -38,6 +38,8 @@ pub struct Holder {
     pub(super) order_length: usize,
     /// Its latest listing said that it does not carry the channel.
     pub(super) is_blocking: bool,
+    /// It said that it has lately blocked the channel.
+    pub(super) was_blocking: bool,
     /// The pending query only repeats an earlier one, so the search does not wait for it.
     pub(super) is_polled: bool,
     /// Repeated queries since the search last started.
@@ -167,6 +169,7 @@ impl Holder {
             has_named_order: false,
             order_length: 0,
             is_blocking: false,
+            was_blocking: false,
             is_polled: false,
             poll_count: 0,
             has_reconnected: false,
@@ -373,6 +376,7 @@ impl Holder {
             .min(now - self.queried_at.max(self.connected_at));
         listing.pointers.truncate(MAX_LISTING_POINTERS);
         self.is_blocking = listing.is_blocked == Some(true);
+        self.was_blocking = listing.was_blocked == Some(true);
         self.listing = Some(listing);
         true
     }

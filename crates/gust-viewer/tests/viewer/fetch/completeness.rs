@@ -726,3 +726,109 @@ fn fetch_through_a_blocking_relay_is_not_retried_and_names_no_silent_relay() {
     assert!(network.time_ms < 10_000 && network.fetcher.silent_relays().is_empty());
     assert_eq!(network.fetcher.count_blocking_relays(), 1);
 }
+
+#[test]
+fn blocked_earlier_show_is_named_unless_it_may_be_the_same_run() {
+    let earlier = sign_broadcast(&[], 1, 0, 3, true);
+    // The next show has a new key, the same key, or a key that follows a revocation.
+    for (serial, floor, is_other_run) in [(2, 0, true), (1, 0, false), (2, 2, false)] {
+        let (identity, session) = (derive_key("channel", 0), derive_key("session", serial));
+        let key = delegate_key(&identity, session, FIRST..=FIRST + 100, serial, floor);
+        let parts = sign_with_key(&earlier, &key, 4, 3, true);
+        let mut relays = store_on_homes(&earlier, 0);
+        (relays[..5].iter_mut()).for_each(|relay| relay.behaviour = Behaviour::Block);
+        (relays[5..10].iter_mut()).for_each(|relay| relay.store_parts(&parts));
+        let mut network = start_fetch(&relays, LAST_SHOW);
+        let items = network.finish_fetch();
+        let is_named = items.contains(&FetchItem::Missing(MissingRange {
+            first_sequence: FIRST + 2,
+            last_sequence: FIRST + 2,
+            reason: MissingReason::BlockedRun,
+        }));
+        assert!(collect_output(items) == is_other_run.then_some(parts));
+        assert_eq!(is_named, is_other_run);
+        assert!(!is_other_run || network.time_ms <= 10_000);
+    }
+}
+
+/// Returns what a default fetch writes if the homes hold one show, and the last three ranks the next, which
+/// are the second result. The others have `behaviour`.
+fn fetch_show_on_late_ranks(
+    behaviour: Behaviour,
+    are_holders_silent: bool,
+) -> (Option<Vec<Part>>, Vec<Part>) {
+    let earlier = sign_broadcast(&[], 1, 0, 3, true);
+    let parts = sign_broadcast(&earlier, 2, 20, 3, true);
+    let mut relays = store_on_homes(&earlier, 0);
+    (relays.iter_mut()).for_each(|relay| relay.behaviour = behaviour);
+    (relays[22..].iter_mut()).for_each(|relay| relay.store_parts(&parts));
+    if are_holders_silent {
+        silence_relays(&mut relays[22..]);
+    }
+    let mut config = FetchConfig {
+        bounds: Some(LAST_SHOW),
+        requires_confirmation: true,
+        ..configure_fetch(0..=0)
+    };
+    config.bootstrap.truncate(2);
+    (
+        collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch()),
+        parts,
+    )
+}
+
+#[test]
+fn show_that_version_0_5_saved_on_late_ranks_is_found_without_pointers() {
+    let (output, expected) = fetch_show_on_late_ranks(Behaviour::OmitAppendedFields, false);
+    assert!(output == Some(expected));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_show_that_version_0_5_saved_beyond_a_partition_is_not_reported() {
+    let (output, _) = fetch_show_on_late_ranks(Behaviour::OmitAppendedFields, true);
+    assert!(
+        output.is_none(),
+        "known issue: the fetch returns the earlier show"
+    );
+}
+
+#[test]
+fn holders_behind_formerly_blocking_relays_are_searched_and_their_silence_counts() {
+    let (output, expected) = fetch_show_on_late_ranks(Behaviour::Unblock, false);
+    assert!(output == Some(expected));
+    assert!(
+        fetch_show_on_late_ranks(Behaviour::Unblock, true)
+            .0
+            .is_none()
+    );
+}
+
+#[test]
+fn one_explicit_vouch_decides_between_two_automatic_ones() {
+    let branches = [1, 2].map(|serial| sign_broadcast(&[], serial, 0, 3, true));
+    let key = SessionKey::derive_explicit_voucher(&derive_key("channel", 0));
+    // The explicitly vouched branches, the stored ones, and the result.
+    for (vouched, stored, expected) in [
+        (0..0, 0..2, None),
+        (0..1, 0..2, Some(&branches[0][..])),
+        (1..2, 0..2, Some(&branches[1][..])),
+        (0..2, 0..2, None),
+        (0..1, 1..2, None),
+    ] {
+        let mut relays = store_on_homes(&branches[stored].concat(), 3);
+        let statements = &mut relays[0].statements;
+        statements.extend(
+            branches
+                .iter()
+                .flat_map(|parts| sign_identity_vouches(parts)),
+        );
+        for parts in &branches[vouched] {
+            let links = parts
+                .chunks(PARTS_PER_SEGMENT)
+                .map(|parts| parts[1].header.link());
+            statements.extend(Statement::sign_vouches(&key, &Vec::from_iter(links)));
+        }
+        assert_output(&relays, create_bounds(0, 2), expected);
+    }
+}

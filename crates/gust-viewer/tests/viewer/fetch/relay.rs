@@ -41,6 +41,10 @@ pub enum Behaviour {
     },
     /// Does not carry the channel.
     Block,
+    /// Has lately stopped blocking the channel.
+    Unblock,
+    /// Sends the listings of version 0.5.0.
+    OmitAppendedFields,
     /// Replaces payloads.
     Alter,
     /// Holds its segments only as shards.
@@ -200,11 +204,15 @@ impl ModelRelay {
                     save_ages_seconds: None,
                     started_at_sequence: Some(self.started_at_sequence),
                     is_blocked: Some(self.behaviour == Behaviour::Block),
+                    was_blocked: Some(self.behaviour == Behaviour::Unblock),
                     is_synchronized,
                 };
                 if matches!(self.behaviour, Behaviour::Rebuild | Behaviour::FailRebuild) {
                     listing.coded_sequences =
                         listing.segments.iter().map(|id| id.sequence).collect();
+                }
+                if self.behaviour == Behaviour::OmitAppendedFields {
+                    (listing.started_at_sequence, listing.is_blocked) = (None, None);
                 }
                 if let Behaviour::Paginate { page_length } = self.behaviour {
                     let create_claim = |index: u64| SegmentId {
@@ -237,7 +245,8 @@ impl ModelRelay {
             .find(|(id, _)| id.last_hash == last_hash);
         let mut parts = match (self.behaviour, segment) {
             (Behaviour::Withhold, _) => return Vec::new(),
-            (Behaviour::Refuse { .. } | Behaviour::FailRebuild, _) | (_, None) => {
+            (Behaviour::Refuse { .. } | Behaviour::FailRebuild | Behaviour::Block, _)
+            | (_, None) => {
                 return vec![ArchiveMessage::NotHeld { request }];
             }
             (_, Some((_, parts))) => parts.clone(),

@@ -195,7 +195,10 @@ impl Summary {
     }
 
     pub fn add_missing(&mut self, range: MissingRange) {
-        if range.reason != MissingReason::EarlierRun {
+        if !matches!(
+            range.reason,
+            MissingReason::EarlierRun | MissingReason::BlockedRun
+        ) {
             self.progress
                 .dec_length(range.last_sequence - range.first_sequence + 1);
         }
@@ -238,6 +241,10 @@ impl Summary {
                 sequences.start(),
                 last.position.sequence
             ));
+        } else if let Some((sequences, range)) = fetch.sequences().zip(self.unavailable.first())
+            && range.last_sequence < *sequences.end()
+        {
+            causes.push(format!("--from {} skips them", range.last_sequence + 1));
         }
         let silent_relays = if fetch.is_busy() {
             &[]

@@ -1,0 +1,9 @@
+# Segments that a restart abandoned were "unreachable"
+
+- **Found by:** a model tester (operator), on real processes.
+- **Symptom:** a publisher with a full state directory was killed in an outage. Its restart abandoned the empty spool files, and a fetch with `--from` across them
+  exited 1 after 15 s, with every relay up.
+- **Cause:** a resumption was signed only for a readable segment after the lost ones, and there was none.
+- **Fix:** if the last spool file is unreadable, the new run signs a resumption at its first segment. The fetch then names the range as not stored.
+- **Cost:** one statement.
+- **Test:** `next_run_signs_a_resumption_if_the_last_spool_files_are_unreadable`.
