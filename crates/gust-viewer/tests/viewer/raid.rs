@@ -407,7 +407,7 @@ fn late_raid_leaves_its_channel_where_a_live_viewer_did() {
     let seconds = follow_return_raid(Playback::Lossless, 0);
     assert_eq!(seconds, [(23, 27), (25, 36), (34, 59)]);
     let seconds = follow_return_raid(Playback::Streamed, 0);
-    assert_eq!(seconds, [(25, 36), (34, 59)]);
+    assert_eq!(seconds, [(23, 27), (25, 36), (34, 59)]);
 }
 
 #[test]
@@ -547,9 +547,23 @@ fn target_that_ends_during_the_switch_ends_the_session() {
 fn gap_of_a_pipe_ends_at_a_late_raid_and_continues_if_that_is_ignored() {
     let (_, target) = start_with_target();
     let mut harness = Harness::start_live(|config| config.playback = Playback::Streamed);
-    harness.send_from(0, create_notice(BASE + 27, target));
+    // The pipe skips to the live edge, and the notice arrives before a part from there.
+    for relay in &mut harness.relays {
+        relay.filter = Some(Box::new(|mut message| {
+            if let gust_wire::Message::Live(LiveMessage::Part(part)) = &message {
+                message = LiveMessage::Header(part.header.clone()).into();
+            }
+            vec![(0, message)]
+        }));
+    }
     harness.elapsed_ms = 44_000;
-    harness.run_for(5000);
+    harness.run_for(300);
+    harness.send_from(0, create_notice(BASE + 27, target));
+    harness.run_for(100);
+    for relay in &mut harness.relays {
+        relay.filter = None;
+    }
+    harness.run_for(6000);
     let raid_ms = harness.find_event(&ViewerEvent::Raid { target }).unwrap();
     let gaps = harness.list_gaps();
     assert_eq!(gaps[0].last.sequence, BASE + 26);

@@ -802,6 +802,7 @@ impl Timeline {
         let is_streamed_whole = || {
             self.is_reader_behind
                 || self.last.is_none()
+                || self.release_limit.is_some()
                 || self
                     .window
                     .head()
