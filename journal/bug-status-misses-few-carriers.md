@@ -7,8 +7,8 @@
 - **Fix:** after "do not admit", the library walks the storage order as a fetch does, and repeats the query on the first five carriers. `gust key revoke`
   thereby no longer takes such a channel to have no head. A relay counts a block only for the pace of its search.
 - **Rejected:** the client's fix alone. Pinned to a carrier, 3 of 6 queries of the ended show still said "busy" in one run.
-- **A gap in the fix:** on saturated CPUs the new test got "busy" in 4 of 18 runs, although no relay had said so: the query timed out among blocking relays.
-  That now also leads to the carriers, after 8 s.
+- **A gap in the fix:** on saturated CPUs the new test got "busy" in 4 of 18 runs. A carrier had refused once, and the query then spent its time on blocking relays.
+  A timeout among mostly blocking relays now also leads to the carriers, after 8 s. Doing so only if no relay had been busy left 4 of 24 failing.
 - **Cost:** a query that ends with "do not admit" first dials 20 relays, and up to 64 if they block. A carrier of 0.5.0 still says "busy".
 - **Measured:** afterwards 32 of 32 queries were right in each of three runs (27 blocking and live, 27 and ended, 20 and live), within 6 s.
 - **Test:** `status_finds_the_few_relays_that_do_not_block_the_channel` and `relay_behind_blocking_ones_is_not_full_and_finds_the_publisher`.

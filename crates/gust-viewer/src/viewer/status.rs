@@ -163,9 +163,7 @@ impl StatusQuery {
             }
             None | Some(StallReason::RelaysBusy) if !is_overdue => return None,
             // The search among blocking relays has used up the time.
-            None | Some(StallReason::RelaysBusy)
-                if self.is_mostly_blocked() && !diagnosis.has_busy_relay(now.instant) =>
-            {
+            None | Some(StallReason::RelaysBusy) if self.is_mostly_blocked() => {
                 return Some(Err(ViewerWarning::NotAdmitted));
             }
             Some(StallReason::RelaysBusy)

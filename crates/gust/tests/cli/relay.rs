@@ -297,3 +297,21 @@ fn viewer_waits_among_blocking_relays_until_the_carriers_return() {
     publisher.feed_stdin(&[1; 1_000_000], 10_000);
     viewer.wait_for_state("live", TIMEOUT);
 }
+
+#[test]
+fn status_finds_the_few_relays_that_do_not_block_the_channel() {
+    let cluster = Cluster::start(24, 24);
+    let block = format!("block = [{:?}]", cluster.channel);
+    for index in 0..22 {
+        reload_config(&cluster, index, "block = []", &block);
+    }
+    (0..22).for_each(|index| wait_for_log(&cluster, index, "reloaded the configuration"));
+    let arguments = ["status", &cluster.channel, "--network", "network.toml"];
+    std::thread::scope(|scope| {
+        for _ in 0..12 {
+            scope.spawn(|| {
+                assert!(assert_success(cluster.run(&arguments)).contains("state: offline"))
+            });
+        }
+    });
+}
