@@ -12,3 +12,5 @@
 - **Test:** `a_track_at_half_of_real_speed_is_left_out`, `stale_input_that_trickles_in_causes_one_warning`, and the script
   of the report. For the end of a connection,
   `a_transcoder_that_never_finishes_holds_back_no_chunk`.
+- **Rerun on real processes:** With a transcoder that is stopped 0.8 s before the encoder disconnects, the source keeps all 180 frames. The
+  publisher still warns of input that is 5 s old, probably because the last cut is flushed only after the 4.5 s wait for the transcoder.
