@@ -55,6 +55,17 @@ export interface Gap {
 }
 
 /**
+ * Missing video that no fragment follows.
+ */
+export interface FinalGap {
+    /**
+     * Unix time on the publisher's clock.
+     */
+    endCaptureTimeMs: number;
+    reason: string;
+}
+
+/**
  * One `moof` and `mdat`, on a timeline without holes.
  */
 export interface Fragment {
@@ -75,6 +86,10 @@ export interface Fragment {
     rendition: string | undefined;
     startSeconds: number;
     endSeconds: number;
+    /**
+     * The time from which the display is no older than `capture_time_ms`.
+     */
+    displaySeconds: number;
     /**
      * Unix time on the publisher's clock.
      */
@@ -203,6 +218,10 @@ export class BrowserViewer {
      */
     setPaused(is_paused: boolean): void;
     /**
+     * Returns the video that is missing after the last fragment, once. Call it at the end of a show.
+     */
+    takeFinalGap(): FinalGap | undefined;
+    /**
      * Switches to the live edge of `channel`. Connections and revocations are kept.
      */
     watchChannel(channel: string): void;
@@ -241,6 +260,7 @@ export interface InitOutput {
     readonly browserviewer_seekTo: (a: number, b: number, c: number) => [number, number];
     readonly browserviewer_selectRendition: (a: number, b: number, c: number, d: number, e: number) => void;
     readonly browserviewer_setPaused: (a: number, b: number) => void;
+    readonly browserviewer_takeFinalGap: (a: number) => [number, number, number];
     readonly browserviewer_watchChannel: (a: number, b: number, c: number) => [number, number];
     readonly normalizeLink: (a: number, b: number) => [number, number, number, number];
     readonly verifyFile: (a: number, b: number) => [number, number, number];

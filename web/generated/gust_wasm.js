@@ -178,6 +178,17 @@ export class BrowserViewer {
         wasm.browserviewer_setPaused(this.__wbg_ptr, is_paused);
     }
     /**
+     * Returns the video that is missing after the last fragment, once. Call it at the end of a show.
+     * @returns {FinalGap | undefined}
+     */
+    takeFinalGap() {
+        const ret = wasm.browserviewer_takeFinalGap(this.__wbg_ptr);
+        if (ret[2]) {
+            throw takeFromExternrefTable0(ret[1]);
+        }
+        return takeFromExternrefTable0(ret[0]);
+    }
+    /**
      * Switches to the live edge of `channel`. Connections and revocations are kept.
      * @param {string} channel
      */
