@@ -11,4 +11,5 @@
 - **Cost:** On a channel with a revocation and no unrevoked head, two lying homes can delay a start by 60 s. So can the dead links
   of the same machine after a power loss.
 - **Not fixed:** A 0.5.0 primary proves no key, so its links do not count. Counting anonymous links would let anyone delay a takeover.
+  Its expected failure is `known_issue_link_of_a_publisher_that_proves_no_key_does_not_delay_a_standby`.
 - **Test:** `a_standby_waits_for_a_connected_primary_whose_head_is_revoked`. The tester's script passes (one run).

@@ -374,3 +374,25 @@ fn only_a_current_claim_with_a_key_delays_another_encoder() {
     network.run_for(CLAIM_LIFETIME);
     assert_index(&mut network, third, 0, 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_link_of_a_publisher_that_proves_no_key_does_not_delay_a_standby() {
+    let mut network = TestNetwork::new(3);
+    let mut primary = network.add_encoder([0], 0);
+    network.stream_for(&mut primary, 3);
+    let (standby, channel) = (network.connect_client(0), network.channel);
+    network.send_message(standby, IngestMessage::Publish(channel));
+    network.run_for(Duration::from_secs(5));
+    network.send_message(standby, IngestMessage::Claim(channel));
+    network.run_for(CLAIM_LIFETIME / 10);
+    let find_count = |message: &Message| match message {
+        Message::Ingest(IngestMessage::Claimed {
+            other_link_count, ..
+        }) => *other_link_count,
+        _ => None,
+    };
+    let link_count = network.get_messages(standby).iter().find_map(find_count);
+    assert!(network.is_connected(primary.links[0]));
+    assert_eq!(link_count.unwrap(), 1, "known issue");
+}
