@@ -252,8 +252,16 @@ fn segments_of_which_only_shards_remain_get_five_plain_copies_again() {
 fn unsealed_prefix_does_not_prevent_the_restoration_of_its_segment() {
     let mut network = VirtualNetwork::start_with_capabilities(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
+    let shard_holders = &order[HOME_COUNT..2 * HOME_COUNT];
+    network.store_parts(shard_holders, &parts[..2]);
+    network.run_for_seconds(1);
+    let sequence = *SEQUENCES.start();
+    assert!(
+        network
+            .find_holders(sequence..=sequence)
+            .ends_with(shard_holders)
+    );
     (order[..HOME_COUNT].iter()).for_each(|&index| network.replace_disk(index));
-    network.store_parts(&order[..HOME_COUNT], &parts[..2]);
     network.run_for_seconds(80);
     for indices in order[..24].chunks(2) {
         indices.iter().for_each(|&index| network.cut_power(index));

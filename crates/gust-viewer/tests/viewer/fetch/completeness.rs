@@ -832,3 +832,20 @@ fn one_explicit_vouch_decides_between_two_automatic_ones() {
         assert_output(&relays, create_bounds(0, 2), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_broadcast_with_only_a_partial_segment_hides_the_last_show() {
+    for has_end in [true, false] {
+        let parts = sign_broadcast(&[], 1, 0, 3, has_end);
+        let fragment = &sign_broadcast(&parts, 2, 20, 1, false)[..1];
+        let relays = store_on_homes(&[&parts[..], fragment].concat(), 0);
+        let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
+        assert!(items.contains(&FetchItem::Missing(MissingRange {
+            first_sequence: FIRST + 20,
+            last_sequence: FIRST + 20,
+            reason: MissingReason::Partial,
+        })));
+        assert!(collect_output(items) == Some(parts), "known issue");
+    }
+}

@@ -416,6 +416,10 @@ fn measure_input(input: &Input) -> usize {
             message: Message::Archive(ArchiveMessage::Data { part, .. }),
             ..
         } => part.payload.len(),
+        Input::Message {
+            message: Message::Archive(ArchiveMessage::Proxied { message, .. }),
+            ..
+        } if let gust_wire::FetchMessage::Data { part, .. } = &**message => part.payload.len(),
         _ => 0,
     }
 }
