@@ -10,4 +10,9 @@
 - **Cost:** an explicit vouch for a thief's branch now wins against the streamer's automatic one, where the fork stayed undecided.
 - **Failed attempt:** the client's part alone. Two encoders' automatic vouches fill a relay's quota for a block of 64 sequences, and it refused the explicit
   one. The quota now counts by precedence. A relay of 0.5.0 still refuses it after so long a fork.
+- **Regression:** the first version also disputed an automatically vouched segment beside an explicit vouch for a branch that no relay supplied. A model tester (fetch fixes)
+  vouched for a dead primary's state directory, which lists segments that were never uploaded, and the standby's saved show became unfetchable. That rule is removed. So while
+  the deciding branch is unreachable, a fetch can return the streamer's other one, as it did before.
+- **Open:** the same tester showed that the losing branch's tail has no rival if it is longer, and stays valid. No fix was tried:
+  `known_issue_branch_that_outlasts_the_explicitly_vouched_one_breaks_the_recording`.
 - **Test:** `one_explicit_vouch_decides_between_two_automatic_ones` and `vouch_decides_a_fork_of_two_encoders_with_the_identity_key`.

@@ -514,4 +514,5 @@ A model that had not written [the change](bug-loosened-browser-checks.md) compar
 | `rewinds_play_only_the_branch_that_a_vouch_decides_for` | Both branches end with an end marker. Each viewer must exit 0, and its output is compared after the exit | The review's objection: a viewer could play a branch after its first gap |
 | The two unit tests of `confirm_status` | Moved to `gust-net`. Their stub also returns the relays' time, which is fixed and far behind the local clock | Same checks, and now for a fast clock |
 | `unsealed_prefix_does_not_prevent_the_restoration_of_its_segment` | The prefix is on shard holders, not on the homes | Its first version passed without the fix |
+| `one_explicit_vouch_decides_between_two_automatic_ones` | If only the automatically vouched branch is stored, the fetch must return it | It demanded the refusal that made a standby's saved show unfetchable |
 | The modelled downlink of the fetch tests | Also counts proxied parts | Stricter |

@@ -87,8 +87,7 @@ impl Judge<'_> {
         });
         branches.dedup_by_key(|branch| branch.id);
         let mut segment = branches.remove(0);
-        let is_decided = branches.iter().map(get_decider).max().flatten() < get_decider(&segment)
-            && !self.is_other_vouched(&segment);
+        let is_decided = branches.iter().map(get_decider).max().flatten() < get_decider(&segment);
         segment.rivals = branches;
         segment.is_disputed = !is_decided && self.is_disputed(&segment);
         Some(segment)
@@ -138,16 +137,13 @@ impl Judge<'_> {
     }
 
     /// Returns whether a newer key than that of `segment` vouches for another branch, and none for it.
-    /// Automatic vouches do not count beside an explicit one.
     fn is_other_vouched(&self, segment: &FetchedSegment) -> bool {
-        let (sequence, floor) = (segment.id.sequence, self.control.floor());
-        let is_explicit =
-            |vouch: &Statement| matches!(vouch, Statement::Vouch(_)) && vouch.precedence().1;
-        let has_explicit = (self.statements.iter_range(sequence..=sequence)).any(is_explicit);
-        self.find_voucher(sequence) > Some(segment.id.serial)
+        let floor = self.control.floor();
+        self.find_voucher(segment.id.sequence) > Some(segment.id.serial)
             && (segment.parts.iter()).all(|part| {
-                (self.statements.find_vouch(part.header.link(), floor))
-                    .is_none_or(|vouch| has_explicit && !is_explicit(vouch))
+                self.statements
+                    .find_vouch(part.header.link(), floor)
+                    .is_none()
             })
     }
 

@@ -814,7 +814,8 @@ fn one_explicit_vouch_decides_between_two_automatic_ones() {
         (0..1, 0..2, Some(&branches[0][..])),
         (1..2, 0..2, Some(&branches[1][..])),
         (0..2, 0..2, None),
-        (0..1, 1..2, None),
+        // A dead primary never uploaded what its state directory lists.
+        (0..1, 1..2, Some(&branches[1][..])),
     ] {
         let mut relays = store_on_homes(&branches[stored].concat(), 3);
         let statements = &mut relays[0].statements;
@@ -848,4 +849,27 @@ fn known_issue_broadcast_with_only_a_partial_segment_hides_the_last_show() {
         })));
         assert!(collect_output(items) == Some(parts), "known issue");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_branch_that_outlasts_the_explicitly_vouched_one_breaks_the_recording() {
+    let (winner, loser) = (
+        sign_broadcast(&[], 1, 0, 3, true),
+        sign_broadcast(&[], 2, 0, 5, true),
+    );
+    let mut relays = store_on_homes(&[&winner[..], &loser].concat(), 3);
+    let key = SessionKey::derive_explicit_voucher(&derive_key("channel", 0));
+    let links = winner
+        .chunks(PARTS_PER_SEGMENT)
+        .map(|parts| parts[1].header.link());
+    relays[0].statements = [
+        sign_identity_vouches(&winner),
+        sign_identity_vouches(&loser),
+        Statement::sign_vouches(&key, &Vec::from_iter(links)),
+    ]
+    .concat();
+    assert_output(&relays, create_bounds(0, 2), Some(&winner));
+    let output = collect_output(start_fetch(&relays, LAST_SHOW).finish_fetch());
+    assert!(output == Some(winner), "known issue");
 }
