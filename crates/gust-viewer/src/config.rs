@@ -35,6 +35,8 @@ pub struct ViewerConfig {
     /// Keep up to 2 MB of received headers, which expose an old fork without a relay's help. Only a
     /// simulation of channels that never fork should turn it off.
     pub keeps_headers: bool,
+    /// Clear it if the application ignores [`crate::ViewerEvent::Raid`]. A pipe then fetches no backlog for one.
+    pub follows_raids: bool,
 }
 
 /// How the application consumes parts. It decides where lag is judged, and whether a viewer that
@@ -145,6 +147,7 @@ impl ViewerConfig {
             control_relay_count: DEFAULT_CONTROL_RELAY_COUNT,
             reports_headers: false,
             keeps_headers: true,
+            follows_raids: true,
         }
     }
 

@@ -137,6 +137,11 @@ impl Diagnosis {
             .is_some_and(|media_at| now - media_at < duration)
     }
 
+    /// Returns whether relays have carried the channel for long enough to have shown a running broadcast.
+    pub fn has_lasting_carrier(&self, now: Instant) -> bool {
+        (self.carried_since).is_some_and(|since| now - since >= OFFLINE_TIMEOUT)
+    }
+
     /// Returns whether a relay has lately declined for lack of capacity.
     pub fn has_busy_relay(&self, now: Instant) -> bool {
         self.busy_at
@@ -321,9 +326,7 @@ impl Diagnosis {
         let carrier_count = pool.count_links(|link| link.is_carrying());
         let is_confirmed = has_records
             && count_refusals(ReferralReason::Full) <= carrier_count
-            && self
-                .carried_since
-                .is_some_and(|since| now - since >= OFFLINE_TIMEOUT);
+            && self.has_lasting_carrier(now);
         let connected_count = pool.count_links(|link| link.advertisement.is_some());
         let denial_count = count_refusals(ReferralReason::NotAdmitted);
         // Each operator may block a channel, so the relays of the viewer's own sample get their time.

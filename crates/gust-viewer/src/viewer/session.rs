@@ -227,7 +227,8 @@ impl Session {
         context.pool.record_wakeup(now.instant, self.timer_due_at);
         self.diagnosis.record_wakeup(now.instant, self.timer_due_at);
         context.events.now = now.instant;
-        self.timeline.release_limit = self.raids.find_release_limit(self.timeline.playback());
+        self.timeline.release_limit = (self.raids.find_release_limit(self.timeline.playback()))
+            .filter(|_| context.pool.config.follows_raids);
         if is_maintenance_due {
             let is_starved = self.judge_health(now) == Health::Starved
                 || self.authenticator.is_awaiting_quorum();
@@ -262,7 +263,9 @@ impl Session {
             self.timeline.enter_missed_broadcast(now, newest);
             if self.diagnosis.reason() == Some(StallReason::Revoked) {
                 self.timeline.enter_unannounced_broadcast(now);
-                self.timeline.enter_revoked_backlog();
+                if self.diagnosis.has_lasting_carrier(now.instant) {
+                    self.timeline.enter_revoked_backlog();
+                }
             }
             if self.diagnosis.reason() == Some(StallReason::Ended)
                 && let Some(end) = (self.diagnosis.newest_header()).filter(|end| end.flags.is_end)
@@ -275,6 +278,8 @@ impl Session {
             ) {
                 self.timeline.enter_offline_channel(now, newest);
             }
+            let is_carried = self.diagnosis.has_lasting_carrier(now.instant);
+            self.timeline.leave_ended_backlog(now, is_carried);
             self.release_parts(context);
         }
         if is_maintenance_due {

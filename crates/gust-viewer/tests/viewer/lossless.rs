@@ -1566,12 +1566,15 @@ fn waiting_pipe_gets_a_show_that_ended_within_its_outage() {
 
 #[test]
 fn waiting_pipe_ignores_a_show_that_ended_before_its_start() {
-    for clock_error_ms in [0, -10_000] {
+    for clock_error_ms in [0, -10_000, -70_000] {
         let parts = create_broadcast(&create_key(1), 0..=15);
         let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
         show.harness.clock_error_ms = clock_error_ms;
         show.harness.watch_for(0);
-        show.run_until(100_000);
+        show.run_until(50_000);
+        // New links bring the head again, which is no longer ahead of the clock.
+        show.restart_relays(0..5, 51_000);
+        show.run_until(120_000);
         assert_eq!(show.harness.list_plays().len(), 0);
         assert_eq!(show.harness.viewer.state(), ViewerState::Stalled);
     }
@@ -1660,4 +1663,46 @@ fn rewind_declares_a_gap_where_silent_relays_may_hold_an_unlinked_first_show() {
     assert!(
         matches!(gaps[..], [gap] if gap.first.sequence <= BASE && gap.last.sequence == BASE + 5)
     );
+}
+
+#[test]
+fn pipe_resumes_at_the_live_edge_of_the_next_key_after_an_outage() {
+    // The next broadcast starts in the first outage, or in a second one.
+    for (first_second, outages_ms) in [
+        (35, &[(28_000, 60_000)][..]),
+        (55, &[(28_000, 40_000), (50_000, 80_000)]),
+    ] {
+        let mut parts = Vec::new();
+        append_broadcast(&mut parts, &create_key(1), 22..=33, false);
+        append_broadcast(&mut parts, &create_key(2), first_second..=100, true);
+        let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
+        show.revocations = vec![(34_000, 2)];
+        for &(start_ms, end_ms) in outages_ms {
+            show.run_until(start_ms);
+            show.suspend_until(end_ms);
+        }
+        let return_ms = show.harness.elapsed_ms;
+        show.run_until(return_ms + 6000);
+        assert_eq!(show.harness.viewer.state(), ViewerState::Live);
+        for (time_ms, play) in show.harness.list_plays() {
+            let capture_ms = play.part.header.capture_time_ms - BASE * 1000;
+            assert!(
+                time_ms < return_ms || time_ms < capture_ms + 5000,
+                "{}",
+                show.harness.describe_events()
+            );
+        }
+    }
+}
+
+#[test]
+fn pipe_gets_the_end_of_a_key_that_expired_while_its_publisher_was_paused() {
+    let key = create_session_key(&get_identity(), 1, BASE..=BASE + 35);
+    let parts = create_broadcast(&key, 22..=35);
+    let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
+    show.outage_ms = 30_000..120_000;
+    show.run_until(123_000);
+    let end = LiveMessage::Header(show.parts[show.parts.len() - 1].header.clone());
+    (0..5).for_each(|index| show.harness.send_from(index, end.clone()));
+    show.assert_complete(130_000);
 }

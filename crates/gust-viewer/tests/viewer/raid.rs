@@ -619,3 +619,26 @@ fn unread_raid_follows_the_replay_of_its_channel() {
         .unwrap();
     assert!(last.part.header.position.sequence >= BASE + 25);
 }
+
+#[test]
+fn pipe_that_ignores_raids_resumes_at_the_live_edge() {
+    for (follows_raids, has_backlog) in [(true, true), (false, false)] {
+        let target = derive_key("identity", 1).public_key().into();
+        let mut harness = Harness::start_live(|config| {
+            (config.playback, config.follows_raids) = (Playback::Streamed, follows_raids)
+        });
+        for relay in &mut harness.relays {
+            relay.archive = Some(relay.parts.clone());
+        }
+        harness.send_from(0, create_notice(BASE + 35, target));
+        harness.elapsed_ms = 54_000;
+        harness.run_for(6000);
+        assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+        let mut plays = harness.list_plays().into_iter();
+        assert_eq!(
+            plays.any(|(_, play)| play.part.header.position.sequence == BASE + 30),
+            has_backlog
+        );
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+    }
+}

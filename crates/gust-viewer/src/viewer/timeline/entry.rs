@@ -24,6 +24,8 @@ const MAX_WAIT_SEQUENCES: u64 = 5;
 const MAX_KEYFRAME_SEQUENCES: u64 = 30;
 /// A recording whose join takes longer begins at the time of its start, instead of at the live edge.
 const MAX_JOIN_DURATION: Duration = Duration::from_secs(1);
+/// A wall clock that is up to this slow does not make a show from before the session's start count as later.
+const MAX_SLOW_CLOCK_MS: u64 = 24 * 3600 * 1000;
 
 /// What a session takes over from the one whose raid it follows.
 #[derive(Debug)]
@@ -101,7 +103,6 @@ impl Timeline {
         if self.next.is_none() && has_missed {
             (self.next, self.uncovered) = (Some(start), Some(start));
             self.starts_at_keyframe = true;
-            self.is_reader_behind |= is_waiting_pipe;
         }
     }
 
@@ -127,24 +128,36 @@ impl Timeline {
 
     /// Makes a pipe that was behind at a revocation search the archive, where a vouched end may follow.
     pub fn enter_revoked_backlog(&mut self) {
-        if self.playback == Playback::Streamed && self.may_be_behind && self.next.is_none() {
-            (self.next, self.is_reader_behind) = (self.uncovered, self.uncovered.is_some());
+        if self.playback == Playback::Streamed && self.may_be_behind && self.uncovered.is_some() {
+            (self.next, self.has_ended_backlog) = (self.next.or(self.uncovered), true);
         }
     }
 
-    /// Continues a session that a revocation has left without a position, after a later key has signed `end`.
-    /// No entry point can follow, so a pipe fetches the rest, and a player skips it.
+    /// Returns a pipe from the backlog of a show that seemed over to the live edge, once a broadcast runs or
+    /// relays may not have shown one (`is_carried` is false).
+    pub fn leave_ended_backlog(&mut self, now: Now, is_carried: bool) {
+        let is_running =
+            |head: &Slot| !head.header.flags.is_end && self.is_fresh(now, &head.header);
+        if self.has_ended_backlog && (!is_carried || self.window.head().is_some_and(is_running)) {
+            self.has_ended_backlog = false;
+            if self.is_stopped_by_revocation() && !self.is_rewinding && !self.is_reader_behind {
+                (self.next, self.gap_reason) = (None, GapReason::Revoked);
+            }
+        }
+    }
+
+    /// Continues a session that has yet to reach `end`, which no entry point can follow. A pipe fetches the rest.
+    /// A player skips it if a revocation has left it without a position.
     pub fn enter_ended_broadcast(&mut self, end: &VerifiedHeader, events: &mut EventQueue) {
-        let is_behind = self.uncovered.is_some_and(|first| first <= end.position);
-        if !is_behind || self.next.is_some() {
+        if self.uncovered.is_none_or(|first| first > end.position) {
             return;
         }
-        if self.playback.is_player() {
-            self.skip_to(end.next_position(), GapReason::Revoked);
-            self.skip_end(end.clone(), events);
-        } else {
+        if self.playback == Playback::Streamed {
             self.record_backlog();
             self.enter_revoked_backlog();
+        } else if self.playback.is_player() && self.next.is_none() {
+            self.skip_to(end.next_position(), GapReason::Revoked);
+            self.skip_end(end.clone(), events);
         }
     }
 
@@ -198,7 +211,11 @@ impl Timeline {
     /// Dates the session's start by relays whose clocks are `offset_ms` ahead of the wall clock. An
     /// offline channel has no freshness proof that could. Returns whether the next position moved.
     pub fn correct_start_time(&mut self, now: Now, offset_ms: i64) -> bool {
-        let offsets_ms = MIN_CLOCK_OFFSET_MS..=gust_log::CLOCK_TOLERANCE_SECONDS * 1000;
+        let max_offset_ms = match offset_ms > 0 {
+            true => MAX_SLOW_CLOCK_MS,
+            false => gust_log::CLOCK_TOLERANCE_SECONDS * 1000,
+        };
+        let offsets_ms = MIN_CLOCK_OFFSET_MS..=max_offset_ms;
         let wall_ms = self.clock.get_unix_ms(now.instant);
         let previous_start = Some(self.get_session_start(now, wall_ms));
         self.corrected_start_ms = None;
@@ -314,7 +331,13 @@ impl Timeline {
         let start = get_broadcast_start(header);
         let sequence_count = header.position.sequence - start.sequence;
         let waited_seconds = (now.instant - self.started_at).as_secs();
+        let is_over = self.release_limit.is_some()
+            || (self.window.head()).is_some_and(|head| head.header.flags.is_end);
         let was_waiting = match self.playback {
+            // After an outage over a revocation, a pipe resumes at the live edge of a show that continues.
+            Playback::Streamed if self.has_released() && !is_over => {
+                sequence_count <= MAX_WAIT_SEQUENCES
+            }
             Playback::Lossless | Playback::Streamed => sequence_count <= waited_seconds + 1,
             Playback::Paced | Playback::Reported => sequence_count <= waited_seconds.min(1),
         };

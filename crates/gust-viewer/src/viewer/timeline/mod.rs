@@ -84,6 +84,8 @@ pub(super) struct Timeline {
     paused_at: Option<Instant>,
     /// The reader has been too slow for the download, and has not caught up since.
     is_reader_behind: bool,
+    /// A pipe fetches the rest of a show that seems to be over.
+    has_ended_backlog: bool,
     /// Since it was last live, the viewer has been stopped or cut off, or has had a backlog.
     may_be_behind: bool,
     /// A revoked key was playing or offered, and no other key has been live since.
@@ -131,6 +133,7 @@ impl Timeline {
             media_released_at: now.instant,
             paused_at: None,
             is_reader_behind: false,
+            has_ended_backlog: false,
             may_be_behind: false,
             has_revoked_key: false,
             next: first,
@@ -801,6 +804,7 @@ impl Timeline {
     pub fn is_lossless(&self) -> bool {
         let is_streamed_whole = || {
             self.is_reader_behind
+                || self.has_ended_backlog
                 || self.last.is_none()
                 || self.release_limit.is_some()
                 || self

@@ -81,6 +81,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if !args.lossless && !output.is_regular_file() {
         config.playback = Playback::Streamed;
     }
+    config.follows_raids = !args.ignore_raids;
     config.rendition = match args.rendition.as_str().into() {
         // An HLS player chooses by itself.
         RenditionChoice::Auto if args.hls.is_some() => RenditionChoice::AutoWithLower,
