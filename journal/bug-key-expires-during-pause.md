@@ -9,5 +9,5 @@
   that a standby has continued. Signing the queued input into the key's remaining past sequences could conflict with an encoder
   in a partition.
 - **Cost:** None found. Queued input is discarded and reported, as before. A live viewer plays nothing of a key that expired
-  over 60 s ago, so after a pause of 80 s a pipe logged the end but stayed `stalled`. The file ended.
+  over 60 s ago, so after a pause of 80 s a pipe logged the end but stayed `stalled`. [That is fixed too](bug-pipe-misses-end-of-expired-key.md).
 - **Test:** `a_session_key_that_expires_during_a_pause_ends_the_broadcast_unless_another_encoder_took_over`.

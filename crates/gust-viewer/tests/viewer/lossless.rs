@@ -1273,6 +1273,11 @@ fn raid_of_an_expired_show_follows_its_saved_video_and_a_gap_for_the_rest() {
 
 #[test]
 fn pipe_gets_a_gap_up_to_a_raid_that_no_video_follows() {
+    let harness = return_to_expired_raid(Playback::Streamed, 28_000, 50);
+    assert_eq!(
+        (harness.list_plays().len(), harness.list_gaps().len()),
+        (50, 0)
+    );
     let harness = return_to_expired_raid(Playback::Streamed, 28_000, 40);
     assert_eq!(harness.list_plays().len(), 40);
     let gap = harness.list_gaps()[0];
