@@ -6,7 +6,8 @@ use fastrand::Rng;
 use gust_log::{Delegated, HOME_COUNT, RaidNotice, RelayId};
 use gust_wire::{
     Command, ConnectionId, Contact, Input, Instant, LiveMessage, Message, Network, Node, Now,
-    Outbox, SessionMessage, compute_search_width,
+    Outbox, ReferralReason, SessionMessage, Start, Subscription, SubscriptionMode,
+    compute_search_width,
 };
 
 use crate::discovery::{Discovery, REQUEST_TIMEOUT};
@@ -30,6 +31,7 @@ pub struct RaidSender {
     discovery: Discovery,
     targets: Vec<Target>,
     delivered_count: usize,
+    is_forwarded: bool,
     /// When the first notice was sent.
     started_at: Option<Instant>,
     next_tick_at: Instant,
@@ -45,6 +47,7 @@ impl RaidSender {
             notice,
             targets: Vec::new(),
             delivered_count: 0,
+            is_forwarded: false,
             started_at: None,
             next_tick_at: now.instant,
             outbox: Outbox::default(),
@@ -54,6 +57,12 @@ impl RaidSender {
     /// Returns how many relays have received the notice.
     pub fn delivered_count(&self) -> usize {
         self.delivered_count
+    }
+
+    /// Returns whether a relay has passed the notice on to its subscribers. One that does not carry the channel,
+    /// or whose head is far from the notice, receives it and drops it.
+    pub fn is_forwarded(&self) -> bool {
+        self.is_forwarded
     }
 
     /// Returns whether every home and substitute has received the notice or failed.
@@ -85,6 +94,16 @@ impl RaidSender {
             self.started_at.get_or_insert(now);
             if self.targets.iter().all(|target| target.relay != relay.id()) {
                 let connection = self.outbox.connect(Contact::from_relay(relay));
+                // The relay then forwards the notice to this connection too, or says that it blocks the channel.
+                let subscription = Subscription {
+                    channel: self.notice.channel,
+                    mode: SubscriptionMode::Control,
+                    start: Start::Keyframe,
+                    is_insisting: false,
+                    is_browser: false,
+                };
+                self.outbox
+                    .send_control(connection, LiveMessage::Subscribe(subscription));
                 self.outbox
                     .send_control(connection, LiveMessage::Raid(self.notice.clone()));
                 // Messages are processed in order, so the `Pong` acknowledges the notice.
@@ -117,6 +136,28 @@ impl Node for RaidSender {
                 ..
             } => {
                 self.delivered_count += 1;
+                self.outbox.close(connection);
+                target.connection = None;
+            }
+            Input::Message {
+                message: Message::Live(LiveMessage::Raid(notice) | LiveMessage::PastRaid(notice)),
+                ..
+            } => {
+                self.is_forwarded |= (notice.channel, notice.sequence, notice.target)
+                    == (
+                        self.notice.channel,
+                        self.notice.sequence,
+                        self.notice.target,
+                    );
+            }
+            Input::Message {
+                message:
+                    Message::Live(LiveMessage::Referral {
+                        reason: ReferralReason::NotAdmitted,
+                        ..
+                    }),
+                ..
+            } => {
                 self.outbox.close(connection);
                 target.connection = None;
             }

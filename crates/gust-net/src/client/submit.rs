@@ -38,6 +38,8 @@ pub enum DeliveryError {
     Unsynchronized,
     #[error("{} relays acknowledged the record, but fewer than two bootstrap relays did, so all of them may be colluding; repeat the command, or replace the unreachable entries of `bootstrap` in the network file", .0.relay_count)]
     Unconfirmed(SubmitProgress),
+    #[error("no relay confirmed that it passed the raid notice on; repeat the command")]
+    NotForwarded,
     #[error(transparent)]
     NotStored(#[from] SubmitError),
 }
@@ -144,6 +146,7 @@ pub async fn send_raid_notice(
     }
     match driver.node().delivered_count() {
         0 => Err(explain_unreachable(&driver)),
+        _ if !driver.node().is_forwarded() => Err(DeliveryError::NotForwarded),
         count => Ok(count),
     }
 }

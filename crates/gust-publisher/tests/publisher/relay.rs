@@ -242,6 +242,16 @@ impl TestNetwork {
                 self.relays[index].prefetcher = Some(connection);
                 return;
             }
+            Message::Live(LiveMessage::Subscribe(Subscription {
+                mode: gust_wire::SubscriptionMode::Control,
+                ..
+            })) if behaviour == Behaviour::NotAdmitting => LiveMessage::Referral {
+                channel,
+                reason: ReferralReason::NotAdmitted,
+                relays: Vec::new(),
+                retry_after_ms: 0,
+            }
+            .into(),
             Message::Live(request @ LiveMessage::Subscribe(Subscription { mode, .. })) => {
                 // The repeated answer stands for the subscription's headers.
                 self.schedule_event(

@@ -158,6 +158,14 @@ fn a_raid_notice_reaches_the_homes_that_answer() {
 }
 
 #[test]
+fn a_raid_notice_passes_the_relays_that_block_the_channel() {
+    let mut network = TestNetwork::new(14, 5);
+    network.set_behaviour(0..11, Behaviour::NotAdmitting);
+    let sender = run_raid_sender(&mut network, 5);
+    assert_eq!((sender.is_finished(), sender.delivered_count()), (true, 3));
+}
+
+#[test]
 fn a_raid_notice_and_a_revocation_reach_the_last_three_of_thirty_relays() {
     let sender = run_raid_sender(&mut TestNetwork::with_three_survivors(), 3);
     assert_eq!(sender.delivered_count(), 3);

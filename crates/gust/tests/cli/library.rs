@@ -98,3 +98,27 @@ async fn status_query_does_not_say_offline_while_three_domains_are_silent() {
         "{result:?}"
     );
 }
+
+#[test]
+fn a_raid_notice_that_every_relay_drops_is_an_error() {
+    use gust_log::fixtures::{create_session_key, derive_key};
+
+    let cluster = Cluster::start(3, 3);
+    let network = Network::read_file(&cluster.path("network.toml")).unwrap();
+    // No relay has a head of this channel.
+    let key = create_session_key(&derive_key("channel", 0), 1, 1..=1);
+    let notice = key.sign_record(gust_log::RaidNotice {
+        channel: key.delegation.channel,
+        delegation_hash: key.delegation.hash(),
+        sequence: 1,
+        target: cluster.channel.parse().unwrap(),
+    });
+    let delivery = gust_net::client::send_raid_notice(&network, notice, Default::default());
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(delivery);
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("passed the raid notice on")
+    );
+}
