@@ -140,3 +140,16 @@ fn known_issue_carriers_beyond_rank_64_are_not_found() {
     let refusal = Some(Err(PublishError::NotAdmitted));
     assert_ne!(encoder.get_result(), refusal, "known issue");
 }
+
+#[test]
+fn a_start_among_blocking_relays_waits_for_busy_carriers() {
+    let mut network = TestNetwork::new(15, 15);
+    network.set_behaviour(12..15, Behaviour::Busy);
+    network.set_behaviour(0..12, Behaviour::NotAdmitting);
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.stream_for(10);
+    assert_eq!(encoder.get_result(), None);
+    encoder.network.set_behaviour(12..15, Behaviour::Honest);
+    encoder.stream_for(20);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+}

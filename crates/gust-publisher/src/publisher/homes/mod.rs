@@ -121,12 +121,13 @@ impl Homes {
     }
 
     /// Returns whether refusals show more than that some operators block the channel: most relays that had
-    /// accepted it now refuse too, or none has and all were tried.
+    /// accepted it now refuse too, or none has, all were tried, and none is only busy.
     pub fn is_denial_conclusive(&self, is_order_truncated: bool) -> bool {
         let get_failure = |&relay: &RelayId| self.dialer.get_failure(relay);
         if self.acceptors.is_empty() {
-            return !is_order_truncated
-                && self.order.iter().all(|relay| get_failure(relay).is_some());
+            let is_excluded =
+                |relay| !matches!(get_failure(relay), None | Some(LinkFailure::Busy(_)));
+            return !is_order_truncated && self.order.iter().all(is_excluded);
         }
         let failures = self.acceptors.iter().filter_map(get_failure);
         let denial_count = failures
