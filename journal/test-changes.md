@@ -492,8 +492,8 @@ matches the unchanged text of P2. [The reason](checker-start-after-end.md).
 | `pipe_gets_a_gap_up_to_a_raid_that_no_video_follows` | Every saved part must play. The last two seconds are unsaved, and the same gap end is `unavailable` instead of `late` | The same |
 | `gap_of_a_pipe_ends_at_a_late_raid_and_continues_if_that_is_ignored` | The notice arrives after the pipe has chosen to skip. Same checks | The same |
 
-`known_issue_buffers_and_the_live_cache_can_exceed_the_memory_limit` became `buffers_and_the_live_cache_add_up_to_less_than_the_memory_limit`. It now takes
-the limits from the relay's configuration, and adds the program, the connections and the broadcasts. The proxy counts within the connections' buffers.
+`known_issue_buffers_and_the_live_cache_can_exceed_the_memory_limit` moved to `gust-net`, and is still an expected failure. It now takes the limits from the
+relay's configuration, and adds the program, the connections and the broadcasts. For a while it passed, by leaving out assembly's minimum.
 
 ## Review of the browser's catch-up gaps
 

@@ -177,6 +177,10 @@ impl Catalog {
         self.settings.max_buffered_bytes()
     }
 
+    pub fn max_read_bytes(&self) -> u64 {
+        self.settings.max_read_bytes()
+    }
+
     pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
         self.settings.memory_bytes = memory_bytes;
     }

@@ -23,8 +23,6 @@ const MAX_TUNNELS: usize = 256;
 const RESERVED_DIAL_COUNT: u64 = 8;
 /// More than an honest holder leaves unacknowledged: its window of 8 MiB and the largest segment.
 const MAX_TUNNEL_BYTES: u64 = 28 << 20;
-/// The lowest limit on all tunnels together: one segment of 20 Mbit/s from each of a client's five holders.
-const MIN_SHARED_BYTES: u64 = 16 << 20;
 /// A tunnel whose client sends nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A tunnel whose holder owes a listing and sends nothing for this long is closed, just before the
@@ -285,8 +283,7 @@ impl Proxy {
         environment.outbox.send(client, message, priority);
         if tunnel.unacknowledged_bytes() > MAX_TUNNEL_BYTES {
             self.close_tunnel(environment.outbox, key);
-        } else if self.unacknowledged_bytes
-            > MIN_SHARED_BYTES.max(environment.catalog.max_buffered_bytes() / 2)
+        } else if self.unacknowledged_bytes > environment.catalog.max_read_bytes() / 2
             && let Some((&key, _)) = self
                 .tunnels
                 .iter()

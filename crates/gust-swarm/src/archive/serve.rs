@@ -284,7 +284,7 @@ impl Readers {
             .collect();
         silent_readers.sort_unstable();
         let mut silent_bytes: u64 = silent_readers.iter().map(|&(.., length)| length).sum();
-        while silent_bytes > environment.catalog.max_buffered_bytes() / 4 * 3
+        while silent_bytes > environment.catalog.max_read_bytes() / 4 * 3
             && !self.starved.is_empty()
             && let Some((_, connection, length)) = silent_readers.pop()
         {
@@ -300,7 +300,7 @@ impl Readers {
     fn resume_starved(&mut self, environment: &mut Environment) {
         while let Some(connection) = self
             .starved
-            .pop_front_if(|_| self.unacknowledged_bytes < environment.catalog.max_buffered_bytes())
+            .pop_front_if(|_| self.unacknowledged_bytes < environment.catalog.max_read_bytes())
         {
             if let Some(reader) = self.connections.get_mut(&connection) {
                 reader.is_starved = false;
@@ -343,9 +343,9 @@ impl Readers {
         loop {
             // Above a quarter of the limit each reader gets one segment, so slow ones cannot exclude the others.
             let is_open = match reader.transfers.is_empty() {
-                true => self.unacknowledged_bytes < environment.catalog.max_buffered_bytes(),
+                true => self.unacknowledged_bytes < environment.catalog.max_read_bytes(),
                 false => {
-                    self.unacknowledged_bytes < environment.catalog.max_buffered_bytes() / 4
+                    self.unacknowledged_bytes < environment.catalog.max_read_bytes() / 4
                         && reader.measure_transfers() < reader.window_bytes
                 }
             };

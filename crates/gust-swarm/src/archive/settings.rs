@@ -8,6 +8,10 @@ use gust_log::SecretKey;
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Limit on each kind of buffered media: four seconds of 250 typical channels.
 const MAX_BUFFERED_BYTES: u64 = 256 << 20;
+/// The lowest limit on the segments that readers have yet to acknowledge.
+const MIN_READ_BYTES: u64 = 32 << 20;
+/// Added to half of `memory_bytes`, it gives a quarter of the whole relay's memory.
+const EXTRA_READ_BYTES: u64 = 8_000_000;
 /// The interval between repair rounds. It leaves time for two within the 30 s after which further holders may fail.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// A relay that has not answered an offer or a test in this time is passed over. A shorter timeout
@@ -47,10 +51,16 @@ impl ArchiveSettings {
         }
     }
 
-    /// Returns the limit on each kind of buffered media. A write, a read or an upload starts while its
+    /// Returns the limit on each kind of buffered media. A write or an upload starts while its
     /// kind is below it, so a larger segment still passes.
     pub fn max_buffered_bytes(&self) -> u64 {
         (self.memory_bytes / 4).min(MAX_BUFFERED_BYTES)
+    }
+
+    /// Returns the limit on the segments that readers have yet to acknowledge. It exceeds the other limits on
+    /// a small relay, because slow readers evict one another beyond it.
+    pub fn max_read_bytes(&self) -> u64 {
+        (self.memory_bytes / 2 + EXTRA_READ_BYTES).clamp(MIN_READ_BYTES, MAX_BUFFERED_BYTES)
     }
 
     /// Returns the bytes a second at which repair starts downloads. A segment arrives at once, so a tenth of
