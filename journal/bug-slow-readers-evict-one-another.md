@@ -6,3 +6,4 @@
 - **Cause, by reading:** once a reader waits for the shared limit, the newest of those whose segment has taken over 2 s are disconnected, although they still receive.
   They discard the partial segment and return.
 - **Not fixed:** the archive does not know whether a socket drains, and a longer timeout would let clients that read nothing block the others. No fix was tried.
+- **Test:** `known_issue_readers_that_need_seconds_for_a_segment_lose_it_at_the_limit_on_reads`.

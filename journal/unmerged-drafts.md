@@ -8,3 +8,4 @@ Each draft is in the history, and the next commit removes it.
 
 ## Leads of model testers, seen once or only read
 
+- Two pinned fetches exited 1 as busy after 21 and 30 s, possibly because a refused connection does not mark the holders behind it. An isolated attempt passed.

@@ -396,3 +396,26 @@ fn known_issue_link_of_a_publisher_that_proves_no_key_does_not_delay_a_standby()
     assert!(network.is_connected(primary.links[0]));
     assert_eq!(link_count.unwrap(), 1, "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_readers_that_need_seconds_for_a_segment_lose_it_at_the_limit_on_reads() {
+    let mut network = TestNetwork::new(3);
+    let mut encoder = network.add_encoder(0..3, 0);
+    encoder.payload = Payload::new(vec![0; 65_536]);
+    network.stream_for(&mut encoder, 3);
+    let readers = Vec::from_iter((0..900).map(|_| request_segment(&mut network, &encoder)));
+    network.stream_for(&mut encoder, 1);
+    let served = Vec::from_iter(
+        readers
+            .into_iter()
+            .filter(|&reader| has_segment(&network, reader)),
+    );
+    assert!(served.len() > 600);
+    // A link of 500 kbit/s needs over 5 s for the segment.
+    network.stream_for(&mut encoder, 4);
+    assert!(
+        served.iter().all(|&reader| has_segment(&network, reader)),
+        "known issue"
+    );
+}
