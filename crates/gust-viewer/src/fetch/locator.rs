@@ -140,6 +140,8 @@ impl Locator {
         if let Some(segment) = segment {
             self.highest_sequence = self.highest_sequence.max(sequence);
             let (header, is_predecessor) = (segment.last_header(), self.first_sequence.is_some());
+            // A broadcast whose first segment has no signed end saved nothing.
+            let is_saved = segment.is_sealed || header.broadcast.first_sequence < sequence;
             if is_predecessor && header.flags.is_end {
                 return None;
             } else if let Some(next) = self
@@ -154,7 +156,7 @@ impl Locator {
                     reason: MissingReason::EarlierRun,
                 });
                 return None;
-            } else if is_predecessor || !segment.is_revoked {
+            } else if is_predecessor || is_saved && !segment.is_revoked {
                 self.broadcast = Some(header.broadcast);
                 self.first_sequence = Some(header.broadcast.first_sequence);
                 return self.first_sequence;

@@ -835,8 +835,7 @@ fn one_explicit_vouch_decides_between_two_automatic_ones() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_broadcast_with_only_a_partial_segment_hides_the_last_show() {
+fn broadcast_with_only_a_partial_segment_does_not_hide_the_last_show() {
     for has_end in [true, false] {
         let parts = sign_broadcast(&[], 1, 0, 3, has_end);
         let fragment = &sign_broadcast(&parts, 2, 20, 1, false)[..1];
@@ -847,7 +846,7 @@ fn known_issue_broadcast_with_only_a_partial_segment_hides_the_last_show() {
             last_sequence: FIRST + 20,
             reason: MissingReason::Partial,
         })));
-        assert!(collect_output(items) == Some(parts), "known issue");
+        assert!(collect_output(items) == Some(parts));
     }
 }
 
