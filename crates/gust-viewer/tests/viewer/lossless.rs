@@ -1711,3 +1711,29 @@ fn pipe_gets_the_end_of_a_key_that_expired_while_its_publisher_was_paused() {
     (0..5).for_each(|index| show.harness.send_from(index, end.clone()));
     show.assert_complete(130_000);
 }
+
+#[test]
+fn silent_relays_do_not_delay_each_revoked_segment() {
+    for silent_count in [0, 1, 2] {
+        for start in [StartAt::Sequence(BASE), StartAt::Live] {
+            let first_second = if start == StartAt::Live { 22 } else { 0 };
+            let mut parts = Vec::new();
+            append_broadcast(&mut parts, &create_key(1), first_second..=39, false);
+            parts.extend(create_broadcast(&create_key(2), 42..=60));
+            let mut show = Show::start(parts, Playback::Lossless, start);
+            show.delay_vouches(0);
+            match start {
+                StartAt::Live => show.run_until(25_000),
+                _ => show.revoke_keys(2),
+            }
+            show.suspend_until(41_000);
+            show.revoke_keys(2);
+            for relay in &mut show.harness.relays[5 - silent_count..] {
+                relay.is_paused = true;
+            }
+            show.run_until(47_000);
+            assert_eq!(show.harness.viewer.state(), ViewerState::Live);
+            assert_eq!(show.harness.list_gaps()[0].reason, GapReason::Revoked);
+        }
+    }
+}

@@ -198,6 +198,9 @@ impl Search {
     /// Asks every relay again, the failed ones included, because listings age and relays return.
     pub fn restart(&mut self, now: Instant, outbox: &mut Outbox) {
         self.start = (now, *self.sequences.start());
+        let may_omit_failed = !self.config.retry_duration.is_zero()
+            || self.config.mode == FetchMode::Playback
+                && self.answers().is_conclusive(now, *self.sequences.start());
         for index in 0..self.holders.len() {
             let holder = &self.holders[index];
             let state = holder.state;
@@ -214,8 +217,8 @@ impl Search {
                 }
                 HolderState::Failed | HolderState::Banned => {}
             }
-            // A fetch that retries waits for a relay that has failed only if it has no quorum without it.
-            self.holders[index].is_polled = is_redial && !self.config.retry_duration.is_zero();
+            // A viewer, or a fetch that retries, waits for a relay that has failed only if it has no quorum without it.
+            self.holders[index].is_polled = is_redial && may_omit_failed;
         }
     }
 
