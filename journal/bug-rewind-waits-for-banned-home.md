@@ -8,5 +8,7 @@
   again, which was taken for a `slow_connection`.
 - **Open, with no fix:** in those two, a malicious relay is a third that is silent or says that it is catching up. The viewer then sees
   exactly what it sees if three honest relays restart that alone hold a standby's broadcast. Playing on would skip saved video there.
+- **Later:** after [the fix for silent relays](bug-silent-relay-stalls-revoked-range.md) and others, none of the 40 seeds stalled. Why was not
+  traced. Scripted relays still show the wait, so the expected failure uses those.
 - **Tests:** `rewind_passes_a_restart_with_two_silent_homes_and_a_banned_one`, `rewind_that_waits_after_a_fragment_does_not_blame_its_link`,
   and the expected failure `known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail`.

@@ -488,6 +488,8 @@ matches the unchanged text of P2. [The reason](checker-start-after-end.md).
 | `late_return_raid_continues_from_the_last_played_keyframe`, now `…_after_the_last_played_part` | The return starts one sequence later | It demanded the repeat that was the bug |
 | `audit::keys::an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation` | The live file may begin with the revoked key's parts, if they are vouched for and not from before its start. The rewind's must now be vouched for too | It failed since [such a file gets the vouched rest of a show](bug-waiting-file-misses-vouched-show.md), as docs/failover.md promises |
 | `rewind-waits-for-blocked-show.py` | Now a regression test, which also demands the gap | Fixed |
+| `known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail` | Moved from 40 simulated seeds to scripted relays | None of the seeds stalls any more, but the wait remains |
+| `pipe_gets_a_gap_up_to_a_raid_that_no_video_follows` | Also runs its original 50 stored parts: all play, with no gap | A reviewing model asked for it |
 | `late_raid_leaves_its_channel_where_a_live_viewer_did` | A pipe must play the same seconds as a file, where it had to skip the first channel | It demanded [a bug](bug-pipe-skips-backlog-before-raid.md) |
 | `pipe_gets_a_gap_up_to_a_raid_that_no_video_follows` | Every saved part must play. The last two seconds are unsaved, and the same gap end is `unavailable` instead of `late` | The same |
 | `gap_of_a_pipe_ends_at_a_late_raid_and_continues_if_that_is_ignored` | The notice arrives after the pipe has chosen to skip. Same checks | The same |

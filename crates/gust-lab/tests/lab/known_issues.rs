@@ -163,18 +163,6 @@ fn known_issue_colluders_delay_the_start_of_a_rewind() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail() {
-    let text = generate_scenario(510_371, true);
-    let reports = (510_371..510_411)
-        .map(|seed| simulate_text(&text.replace("seed = 510371\n", &format!("seed = {seed}\n"))));
-    assert_promise(reports, |report| {
-        let mut violations = report.violations.iter();
-        !violations.any(|violation| violation.message.contains("rewound but played nothing"))
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_publisher_saves_on_ranks_that_relays_beyond_a_partition_have_taken() {
     assert_promise(
         simulate_seeds("known-issues/join-beyond-partition", 2),

@@ -1737,3 +1737,27 @@ fn silent_relays_do_not_delay_each_revoked_segment() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 0..=4, false);
+    append_broadcast(&mut parts, &create_key(2), 12..=16, true);
+    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
+    for (index, relay) in show.harness.relays.iter_mut().enumerate() {
+        relay.parts = parts.clone();
+        relay.archive = (index < 3).then(|| parts.clone());
+    }
+    // Two homes are silent, and this one claims to be catching up.
+    show.harness.relays[2].filter = Some(Box::new(|mut message| {
+        if let Message::Archive(ArchiveMessage::Listing(listing)) = &mut message {
+            listing.is_synchronized = false;
+        }
+        vec![(0, message)]
+    }));
+    show.harness.run_for(20_000);
+    let play_count = show.harness.list_plays().len();
+    assert!(play_count >= 25);
+    assert_eq!(play_count, parts.len(), "known issue");
+}
