@@ -518,3 +518,11 @@ A model that had not written [the change](bug-loosened-browser-checks.md) compar
 | `unsealed_prefix_does_not_prevent_the_restoration_of_its_segment` | The prefix is on shard holders, not on the homes | Its first version passed without the fix |
 | `one_explicit_vouch_decides_between_two_automatic_ones` | If only the automatically vouched branch is stored, the fetch must return it | It demanded the refusal that made a standby's saved show unfetchable |
 | The modelled downlink of the fetch tests | Also counts proxied parts | Stricter |
+
+## The rewind at a restart
+
+The expected failure of the lab, `known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail`, stopped failing: none of its 40 seeds
+still stalled, although the cause remains. `known_issue_rewind_waits_at_a_publishers_restart_while_three_homes_are_silent` replaces it with
+scripted relays, and requires that its control with two silent homes plays everything. It has no malicious relay.
+
+After a review, P2 allows the start by another author after an end marker only if it has no backlink. That is stricter than the first change.

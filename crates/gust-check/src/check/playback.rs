@@ -5,8 +5,8 @@ use super::{Context, format_time};
 use crate::history::PlayRun;
 use crate::interval::IntervalSet;
 use crate::{
-    Author, Check, Entry, KeySerial, MILLISECOND, Position, Property, SessionLog, Sign, Slice,
-    Time, ViewerRecord, ViewerState,
+    Author, Check, Digest, Entry, KeySerial, MILLISECOND, Position, Property, SessionLog, Sign,
+    Slice, Time, ViewerRecord, ViewerState,
 };
 
 /// Records of one instant may differ by the rounding of play times and capture times.
@@ -239,7 +239,8 @@ impl<'a> Replay<'a> {
             .filter(|last| last.part.header != sign.part.previous)
         {
             // After an end marker, no viewer can tell the streamer's next broadcast from a thief's.
-            let is_restart = sign.is_discontinuity && (sign.author == last.author || last.is_end);
+            let follows_end = last.is_end && sign.part.previous == Digest::default();
+            let is_restart = sign.is_discontinuity && (sign.author == last.author || follows_end);
             if !(self.gap_end.is_some() || is_restart) {
                 self.report(
                     Property::P2,

@@ -178,7 +178,12 @@ fn splice_of_two_forks_violates_p2() {
 
 #[test]
 fn unlinked_start_by_another_author_violates_p2_unless_it_follows_an_end_marker() {
-    for (is_end, is_discontinuity) in [(true, true), (true, false), (false, true)] {
+    for (is_end, is_discontinuity, previous) in [
+        (true, true, 0),
+        (true, true, 7),
+        (true, false, 0),
+        (false, true, 0),
+    ] {
         let mut run = Run::new();
         for (_, record) in &mut run.records {
             if let Record::Sign(sign) = record {
@@ -186,10 +191,10 @@ fn unlinked_start_by_another_author_violates_p2_unless_it_follows_an_end_marker(
             }
         }
         let mut start = build_rival(PART_COUNT);
-        (start.part.previous, start.is_discontinuity) = (Digest::default(), is_discontinuity);
+        (start.part.previous, start.is_discontinuity) = (Digest(previous), is_discontinuity);
         run.add_viewer_record(get_play_time(PART_COUNT), ViewerRecord::Play(start.part));
         run.add_record(get_offer_time(PART_COUNT), Record::Sign(start));
-        if is_end && is_discontinuity {
+        if is_end && is_discontinuity && previous == 0 {
             run.assert_holds(P2);
         } else {
             run.assert_violates(P2, "played 60.0, which does not link");

@@ -5,10 +5,10 @@ use std::time::Duration;
 use gust_log::Signed;
 use gust_log::fixtures::derive_key;
 use gust_publisher::{PublishError, PublisherEvent};
-use gust_wire::ControlMessage;
+use gust_wire::{ControlMessage, IngestMessage, ReferralReason};
 
 use crate::encoder::Encoder;
-use crate::network::TestNetwork;
+use crate::network::{TestNetwork, get_channel};
 use crate::relay::Behaviour;
 
 #[test]
@@ -152,4 +152,28 @@ fn a_start_among_blocking_relays_waits_for_busy_carriers() {
     encoder.network.set_behaviour(12..15, Behaviour::Honest);
     encoder.stream_for(20);
     assert_eq!(encoder.finish_stream(), Some(Ok(())));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_live_publisher_that_its_relays_block_does_not_try_the_remaining_ranks() {
+    let mut network = TestNetwork::new(48, 48);
+    network.set_behaviour(0..30, Behaviour::NotAdmitting);
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.stream_for(30);
+    assert!(encoder.publisher.status().saved_through.is_some());
+    encoder
+        .network
+        .set_behaviour(0..44, Behaviour::NotAdmitting);
+    let refusal = IngestMessage::Refused {
+        channel: get_channel(),
+        reason: ReferralReason::NotAdmitted,
+        retry_after_ms: 0,
+    };
+    for index in 30..35 {
+        encoder.network.send_to_publisher(index, refusal.clone());
+    }
+    encoder.stream_for(30);
+    let refusal = Some(Err(PublishError::NotAdmitted));
+    assert_ne!(encoder.get_result(), refusal, "known issue");
 }

@@ -12,6 +12,7 @@ mod harness;
 mod integrity;
 mod introduction;
 mod join;
+mod known_issues;
 mod long_parts;
 mod lossless;
 mod outage;
