@@ -422,6 +422,37 @@ fn unvouched_segments_inside_a_broadcast_are_omitted_and_named() {
 }
 
 #[test]
+fn failure_for_vouched_segments_that_no_relay_has_names_the_remedy() {
+    let cluster = Cluster::start(3, 3);
+    let (sequence, identity) = (
+        UNIX_EPOCH.elapsed().unwrap().as_secs() - 100,
+        derive_key("channel", 0),
+    );
+    let sequences = sequence..=sequence + 6;
+    let parts = create_stream(
+        &create_session_key(&identity, 1, sequences.clone()),
+        sequences.clone(),
+        0,
+    );
+    store_parts(&cluster, 3, &parts[..5]);
+    let links = Vec::from_iter(parts.chunks(5).map(|parts| parts[4].header.link()));
+    let vouches = Statement::sign_vouches(&SessionKey::from_identity(&identity), &links);
+    send_messages(
+        &cluster,
+        3,
+        vouches.into_iter().map(ArchiveMessage::Statement),
+        1,
+    );
+    let output = run_fetch(
+        &cluster,
+        &parts[0].header.channel.to_string(),
+        &sequences,
+        &[],
+    );
+    assert_failure(output, 1, "`gust publish` with its state directory");
+}
+
+#[test]
 fn status_fails_while_three_domains_are_silent() {
     let cluster = Cluster::start(5, 5);
     let run_status = || cluster.run(&["status", &cluster.channel, "--network", "network.toml"]);

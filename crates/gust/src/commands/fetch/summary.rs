@@ -234,6 +234,11 @@ impl Summary {
             causes.push(format!(
                 "the channel is blocked on {count} of the relays that answered, by their operators or by the network's authority"
             ));
+        } else if !self.unavailable.is_empty()
+            && !fetch.is_busy()
+            && fetch.silent_relays().is_empty()
+        {
+            causes.push("if their publisher stopped before it uploaded them, `gust publish` with its state directory does that".into());
         }
         if let Some((sequences, last)) = fetch.sequences().zip(self.last_header.as_ref()) {
             causes.push(format!(
