@@ -1,5 +1,6 @@
 //! Detects the segments that leave a live playlist before its player requests them.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use gust_log::{ChannelId, Position};
@@ -60,6 +61,14 @@ impl PlayerCursor {
     /// Returns the variant index and the number of the latest requested segment.
     pub fn get_requested(&self) -> Option<(usize, u64)> {
         self.lock_state().requested
+    }
+
+    /// Records that the player misses `range`, if there is a player and the range is not empty.
+    pub fn record_gap(&self, range: Range<Position>, reason: GapReason) {
+        let mut state = self.lock_state();
+        if state.requested.is_some() && !range.is_empty() {
+            state.gaps.push(Gap::from_range(range, reason));
+        }
     }
 
     pub fn take_gaps(&self) -> Vec<Gap> {

@@ -4,14 +4,15 @@ mod cursor;
 mod playlist;
 mod split;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use axum::extract::{Extension, Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use gust_log::{ChannelId, Link, Rendition, RenditionSet};
-use gust_viewer::{Gap, Play, PlayedRendition};
+use gust_log::{ChannelId, Link, Position, Rendition, RenditionSet};
+use gust_viewer::{Gap, GapReason, Play, PlayedRendition};
 use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
@@ -40,6 +41,12 @@ pub struct HlsGateway {
     /// The served renditions that the publisher has omitted since their last media.
     omitted_names: Vec<String>,
     cursor: PlayerCursor,
+    /// The position after the last played part.
+    next_position: Position,
+    /// The parts that await a keyframe after a withdrawal are dropped.
+    is_resuming: bool,
+    /// Those that have media, and that no gap covers yet.
+    dropped_range: Option<Range<Position>>,
     is_rewind: bool,
     is_ended: bool,
 }
@@ -115,7 +122,8 @@ impl HlsGateway {
         self.is_ended && !self.is_replaying() && !self.is_full()
     }
 
-    /// Returns the ranges that a player has skipped because they had left the playlist.
+    /// Returns the ranges that a player has skipped because they had left the playlist, or that it
+    /// misses after a withdrawal.
     pub fn take_gaps(&mut self) -> Vec<Gap> {
         self.cursor.take_gaps()
     }
@@ -171,7 +179,7 @@ impl HlsGateway {
         let key = (play.part.header.channel, play.get_trusted_serial());
         let source = Some((key, play.part.header.link()));
         let offered = if played_index == 0 { renditions } else { &[] };
-        self.push_variants(offered, source, |variant_index, variant| {
+        let result = self.push_variants(offered, source, |variant_index, variant| {
             let (Some(manifest), Some(rendition)) = (manifest, &variant.rendition) else {
                 let mut part = PlayedPart::from(play);
                 part.init = description.map(|played| played.init.clone()).or(part.init);
@@ -194,7 +202,46 @@ impl HlsGateway {
                 init: renditions.get(index).map(|served| served.init.clone()),
                 ..PlayedPart::from_rendition(&play.part, index)
             }
-        })
+        });
+        self.track_resumption(play);
+        result
+    }
+
+    /// Records whether the player's variant has dropped `play` for lack of a keyframe after a withdrawal.
+    fn track_resumption(&mut self, play: &Play) {
+        let header = &play.part.header;
+        self.next_position = header.next_position();
+        let index = self.cursor.get_requested().map_or(0, |(index, _)| index);
+        self.is_resuming &= (self.variants.borrow().get(index))
+            .is_some_and(|variant| variant.assembler.needs_keyframe());
+        if !self.is_resuming {
+            self.report_dropped_range();
+        } else if header.length > 0 {
+            let range = (self.dropped_range).get_or_insert(header.position..header.position);
+            range.end = self.next_position;
+        }
+    }
+
+    fn report_dropped_range(&mut self) {
+        if let Some(range) = self.dropped_range.take() {
+            self.cursor.record_gap(range, GapReason::Revoked);
+        }
+    }
+
+    /// Applies `remove` to each playlist, and reports the oldest segments that the player loses by it.
+    fn withdraw_segments(&mut self, reason: GapReason, remove: impl Fn(&mut Playlist)) {
+        let find_next_position = || {
+            let (index, number) = self.cursor.get_requested()?;
+            self.variants.borrow()[index]
+                .playlist
+                .find_position_after(number)
+        };
+        let first = find_next_position();
+        self.update_variants(|variant| remove(&mut variant.playlist));
+        if let Some(first) = first {
+            let end = find_next_position().unwrap_or(self.next_position);
+            self.cursor.record_gap(first..end, reason);
+        }
     }
 
     /// Returns whether `play` ends the gap of a rendition below the played one, which the viewer does not report.
@@ -229,6 +276,7 @@ impl HlsGateway {
 
     /// Marks the next segment as a discontinuity, unless the next part links to the last one.
     pub fn handle_gap(&mut self) {
+        self.report_dropped_range();
         self.update_variants(|variant| variant.assembler.handle_gap());
     }
 
@@ -239,7 +287,8 @@ impl HlsGateway {
             return;
         }
         self.update_variants(|variant| variant.assembler.restart_at_keyframe());
-        self.update_variants(|variant| variant.playlist.discard_segments());
+        self.withdraw_segments(GapReason::Unavailable, Playlist::discard_segments);
+        self.is_resuming = true;
     }
 
     /// Returns whether video of `channel` is still served.
@@ -250,7 +299,9 @@ impl HlsGateway {
 
     /// Stops serving what depends on a key of `channel` below `floor`, and everything before that.
     pub fn remove_revoked(&mut self, channel: ChannelId, floor: u64) {
-        self.update_variants(|variant| variant.playlist.remove_revoked(channel, floor));
+        self.withdraw_segments(GapReason::Revoked, |playlist| {
+            playlist.remove_revoked(channel, floor)
+        });
     }
 
     /// If a rewind depends on a key of `channel` below `floor`, withholds the segments that no player has
@@ -277,6 +328,7 @@ impl HlsGateway {
     /// Ends the playlists, after the signed end of the stream.
     pub fn end_stream(&mut self) {
         self.is_ended = true;
+        self.report_dropped_range();
         self.update_variants(|variant| variant.playlist.end_stream());
     }
 

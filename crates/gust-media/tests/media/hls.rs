@@ -2,11 +2,12 @@ use std::net::SocketAddr;
 
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{
-    BroadcastId, ChannelVerifier, LogWriter, Manifest, PartDraft, PartFlags, Payload, RenditionSet,
+    BroadcastId, ChannelVerifier, LogWriter, Manifest, PartDraft, PartFlags, Payload, Position,
+    RenditionSet,
 };
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
 use gust_media::transmux::MediaChunk;
-use gust_viewer::{Gap, Play, PlayedRendition};
+use gust_viewer::{Gap, GapReason, Play, PlayedRendition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -458,4 +459,44 @@ async fn a_player_behind_on_another_variant_causes_no_gap() {
     assert!(next_number > 15);
     assert_eq!(gateway.take_gaps(), []);
     assert_eq!(gateway.count_unrequested(), 0);
+}
+
+#[tokio::test]
+async fn a_live_playlist_reports_what_a_revocation_withdraws_from_its_player() {
+    let plays = sign_clip(1, &encode_clip("-t 6 -g 60"));
+    let channel = plays[0].part.header.channel;
+    let get_sequence = |play: &Play| play.part.header.position.sequence;
+    let keyframes = plays
+        .iter()
+        .filter(|play| play.part.header.flags.is_keyframe);
+    let starts = Vec::from_iter(keyframes.map(get_sequence));
+    let revoked_sequence = starts[1] + 15;
+    // The stream resumes at a keyframe, or ends before it.
+    for end_sequence in [u64::MAX, starts[2] - 2] {
+        let (mut gateway, address) = start_gateway().await;
+        for play in plays
+            .iter()
+            .filter(|play| get_sequence(play) < end_sequence)
+        {
+            if play.part.header.position == Position::new(revoked_sequence, 0) {
+                fetch_segment(address, 0).await.unwrap();
+                gateway.remove_revoked(channel, 2);
+                gateway.discard_segments();
+            }
+            gateway.push_play(play).unwrap();
+        }
+        gateway.end_stream();
+        let gaps = gateway.take_gaps();
+        assert!(gaps.iter().all(|gap| gap.reason == GapReason::Revoked));
+        let missed = gaps
+            .iter()
+            .flat_map(|gap| gap.first.sequence..=gap.last.sequence);
+        // A segment starts with the part that completes its keyframe.
+        let missed = Vec::from_iter(missed.filter(|&sequence| sequence >= starts[1] + 5));
+        assert_eq!(
+            missed,
+            Vec::from_iter(starts[1] + 5..starts[2].min(end_sequence))
+        );
+        assert!(gaps[0].first.sequence >= starts[1]);
+    }
 }

@@ -52,6 +52,13 @@ impl Playlist {
             .find_map(|info| info.get_first_position(channel))
     }
 
+    /// Returns the start of the first retained segment after `number`, which may be the open one.
+    pub fn find_position_after(&self, number: u64) -> Option<Position> {
+        self.iter_infos()
+            .filter(|info| info.number > number)
+            .find_map(|info| Some(info.links.first()?.position))
+    }
+
     /// Withholds the segments of `channel` from `start` on, and drops its earlier ones.
     pub fn withhold_segments(&mut self, channel: ChannelId, start: Position) {
         self.remove_through(|info| {
