@@ -10,3 +10,4 @@
 - **A second trigger,** which a model tester (fetch fixes) repeated: `gust key revoke` or `gust key vouch` vouches for the spool of a killed primary. An explicit range
   across more than four such segments still exits 1, as `docs/storage.md` says: they are known to exist, and can still be uploaded. The error now names that remedy:
   `failure_for_vouched_segments_that_no_relay_has_names_the_remedy`. Vouching only for what relays list was rejected without a trial, since a silent holder's segments would get no vouch.
+- **Open:** that exit code, although the same range could be fetched before the vouch: `known_issue_vouch_for_unsent_segments_fails_a_range_across_a_takeover`.

@@ -872,3 +872,16 @@ fn known_issue_branch_that_outlasts_the_explicitly_vouched_one_breaks_the_record
     let output = collect_output(start_fetch(&relays, LAST_SHOW).finish_fetch());
     assert!(output == Some(winner), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_vouch_for_unsent_segments_fails_a_range_across_a_takeover() {
+    let signed = sign_broadcast(&[], 1, 0, 13, false);
+    let stored = &signed[..3 * PARTS_PER_SEGMENT];
+    let parts = [stored, &sign_broadcast(stored, 2, 70, 3, true)].concat();
+    let mut relays = store_on_homes(&parts, 0);
+    assert_output(&relays, create_bounds(0, 72), Some(&parts));
+    relays[0].statements = sign_identity_vouches(&signed);
+    let output = collect_output(start_fetch(&relays, create_bounds(0, 72)).finish_fetch());
+    assert!(output == Some(parts), "known issue");
+}
