@@ -1761,3 +1761,19 @@ fn known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail() {
     assert!(play_count >= 25);
     assert_eq!(play_count, parts.len(), "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_waiting_pipe_misses_a_show_whose_key_is_revoked_within_its_outage() {
+    for playback in [Playback::Lossless, Playback::Streamed] {
+        let parts = create_broadcast(&create_key(1), 25..=35);
+        let mut show = Show::start(parts, playback, StartAt::Live);
+        show.run_until(23_000);
+        show.suspend_until(45_000);
+        show.revoke_keys(2);
+        show.run_until(70_000);
+        let has_ended = show.harness.has_state(ViewerState::Ended);
+        assert!(has_ended || playback == Playback::Streamed);
+        assert!(has_ended, "known issue");
+    }
+}
