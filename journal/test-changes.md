@@ -526,3 +526,31 @@ still stalled, although the cause remains. `known_issue_rewind_waits_at_a_publis
 scripted relays, and requires that its control with two silent homes plays everything. It has no malicious relay.
 
 After a review, P2 allows the start by another author after an end marker only if it has no backlink. That is stricter than the first change.
+
+## Review of `bb7fd742..166879c5`
+
+An independent model read every change to an existing test, checker or script. It built and ran nothing.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| P2 in `gust-check` accepts another author's start after an end marker | Yes: P2 allows a start without a backlink | At first no: it also accepted a backlink to a rival's hash. **Corrected:** only a start without a backlink is allowed, with a test |
+| The audit's live file may begin with vouched video | Yes: docs/failover.md promises that video | Yes. The new show is still exact, and each earlier part must be the streamer's, vouched for and no older than the viewer |
+| Two expected failures search their seeds on ten threads | No, only slow | Yes: the same seeds, order and assertions |
+| A late return raid starts one sequence later | Yes: it demanded a repeat | Yes. It compares whole sequences, and two new tests compare positions |
+| A pipe plays the same seconds as a file before a late raid | Yes: it demanded a skip that docs/failover.md rules out | Stricter |
+| `pipe_gets_a_gap_up_to_a_raid_that_no_video_follows` stores 40 parts, not 50 | Yes, for the same reason | At first partly: the case with 50 parts was dropped. **Corrected:** both run, and the plays are counted |
+| `gap_of_a_pipe_ends_at_a_late_raid_and_continues_if_that_is_ignored` gets its notice later | Yes, for the same reason | Yes: the same assertions. The earlier timing is covered by the return raid's test |
+| The expected failure of the memory limit became a passing sum | No | At first no: it left out assembly's minimum of 32 MiB. **Corrected:** it counts that, and is an expected failure and a known issue again |
+| `rewind-waits-for-blocked-show.py` became a regression test | No, its bug is fixed | Stricter: it also demands the gap |
+| `rewinds_play_only_the_branch_that_a_vouch_decides_for` compares after the exit | Too weak | Stricter |
+| The two unit tests of `confirm_status` moved to `gust-net` | No | Yes: the same cases, now against the relays' time |
+| The prefix test puts its prefix on shard holders | Yes, if it passed without the fix, as its author reports | Yes, and it now checks its set-up |
+| `one_explicit_vouch_decides_between_two_automatic_ones` expects the only stored branch | Yes: it demanded a refusal of saved video | As exact, but the guarantee is smaller: the other branch can be returned while the chosen one is unreachable. docs/storage.md says so |
+| The modelled downlink counts proxied parts | Too weak | Stricter |
+| A catch-up gap in a browser test needs a stall just before it | Too weak | Stricter |
+| The expected failure of a partial segment before a default fetch became a regression test | No, its bug is fixed | Yes: the same assertions |
+| The lab's expected failure of a rewind at a restart gave way to two with scripted relays | It stopped failing, for an untraced reason | Yes for the wait, which is now deterministic. **Its 40 seeds are no longer run**, and could be kept as a regression test |
+| Not listed: `waiting_pipe_ignores_a_show_that_ended_before_its_start` gains a clock error and a restart of the relays | Too weak | Stricter, though the wait without a restart is now 50 s, not 100 s |
+| Not listed: the publisher's modelled relay refuses a control subscription to a channel that it blocks | Incomplete | No check changed |
+| Not listed: a modelled relay that blocks a channel refuses its segments | Yes: a real one does | Stricter |
+| Not listed: `gust-lab`'s `equivocate` uses `query_status_once`, the longest scripts start first, and test helpers gained parameters | No | No check changed |

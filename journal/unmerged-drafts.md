@@ -9,3 +9,16 @@ Each draft is in the history, and the next commit removes it.
 ## Leads of model testers, seen once or only read
 
 - Two pinned fetches exited 1 as busy after 21 and 30 s, possibly because a refused connection does not mark the holders behind it. An isolated attempt passed.
+- With four homes restored from a backup and the fifth down, a default fetch exits 0 and calls saved segments "not stored". `--from` says unreachable.
+- After a takeover or a lost spool, a rolling restart and two crashes make a range fetch exit 1 over an unsaved segment ([storage.md](../docs/storage.md)).
+- After an overload and a partition, five status queries said `offline` while the publisher was signing. Viewers were stalled too.
+- For seconds after a partition, `gust status --only-relay` gave a head below saved segments.
+- With two crashed relays, one complete fetch took 17.8 s.
+- If the standby wins an identity fork, a rewind drops part 0 of its first segment as `broken_link`. `gust verify --network` accepts the loser's recording.
+- A publisher remembers a lost tail only in memory, and a relay forgets a block that it could not write to a full disk.
+- Relays keep only a channel's newest raid notice, in memory. A viewer whose outage covers two raids may take another path than live viewers.
+- A revocation of an older key may cancel the pending raid of an HLS rewind. Its replay may drop a raid of the session's first 2 s.
+- A pipe or HLS viewer with `--from` skips later outages, with a gap, once it has caught up.
+- Some gaps after raids have the wrong reason or cover no video, and Chromium counted two gaps for one change of broadcast.
+- Deferred fragments of a late rendition have no age check when their track recovers.
+- `gust network reissue` against relays that all run 0.5.0 says that none is reachable.
