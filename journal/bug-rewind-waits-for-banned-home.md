@@ -11,4 +11,4 @@
 - **Later:** after [the fix for silent relays](bug-silent-relay-stalls-revoked-range.md) and others, none of the 40 seeds stalled. Why was not
   traced. Scripted relays still show the wait, so the expected failure uses those.
 - **Tests:** `rewind_passes_a_restart_with_two_silent_homes_and_a_banned_one`, `rewind_that_waits_after_a_fragment_does_not_blame_its_link`,
-  and the expected failure `known_issue_rewind_waits_at_a_publishers_restart_while_three_homes_are_silent`.
+  and the expected failures `known_issue_rewind_waits_at_a_publishers_restart_while_three_homes_are_silent` and `…_while_relays_fail`.

@@ -501,6 +501,22 @@ fn rendition_that_the_publisher_omits_is_a_gap() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_gap_of_an_omitted_rendition_excludes_the_stall_before_it() {
+    let mut harness = create_player(&[720, 360, 0], "360p".into());
+    set_sparse_keyframes(&mut harness, |chunk, index, time_ms| {
+        // The publisher sends empty slices for 3 s before it marks them as omitted.
+        if index == 1 && (22_000..32_000).contains(&time_ms) {
+            (chunk.data, chunk.is_keyframe) = (Default::default(), time_ms >= 25_000);
+        }
+    });
+    harness.watch_for(14_000);
+    let gaps = harness.list_gaps();
+    assert_eq!(gaps.last().unwrap().last.sequence, BASE + 31);
+    assert_eq!(gaps[0].first.sequence, BASE + 22, "known issue");
+}
+
+#[test]
 fn auto_leaves_an_omitted_rendition_and_returns_only_after_the_omission() {
     let mut harness = create_player(&[720, 360, 0], RenditionChoice::Auto);
     set_sparse_keyframes(&mut harness, |chunk, index, time_ms| {
