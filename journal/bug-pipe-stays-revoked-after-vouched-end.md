@@ -9,5 +9,7 @@
 - **Regression, found by a model tester of this fix:** the first version took the position back at the first `revoked`, before the
   new key's head arrived, and kept it. A player on that pipe stayed 30 s behind. Relays must now have shown no broadcast for 2 s, and a
   running one returns the pipe to the live edge. It enters the new key's broadcast at its start only within 5 s: `pipe_resumes_at_the_live_edge_of_the_next_key_after_an_outage`.
+- **Second regression, found by another:** a raid was reported within those 2 s, so the video before it was lost without a gap. A delayed raid
+  now takes the position back at once: `pipe_gets_the_video_before_a_raid_that_follows_a_revocation`.
 - **Tests:** `pipe_that_was_cut_off_ends_at_the_vouched_end_of_a_revoked_key`,
   `outage_over_a_revocation_and_the_end_of_the_next_key_ends_a_pipe_or_player`.

@@ -229,6 +229,9 @@ impl Session {
         context.events.now = now.instant;
         self.timeline.release_limit = (self.raids.find_release_limit(self.timeline.playback()))
             .filter(|_| context.pool.config.follows_raids);
+        if self.timeline.release_limit.is_some() && self.timeline.next_position().is_none() {
+            self.timeline.enter_revoked_backlog();
+        }
         if is_maintenance_due {
             let is_starved = self.judge_health(now) == Health::Starved
                 || self.authenticator.is_awaiting_quorum();

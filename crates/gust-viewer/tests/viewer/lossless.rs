@@ -1777,3 +1777,42 @@ fn known_issue_waiting_pipe_misses_a_show_whose_key_is_revoked_within_its_outage
         assert!(has_ended, "known issue");
     }
 }
+
+#[test]
+fn pipe_gets_the_video_before_a_raid_that_follows_a_revocation() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=33, false);
+    append_broadcast(&mut parts, &create_key(2), 35..=45, true);
+    let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
+    show.run_until(28_000);
+    show.suspend_until(60_000);
+    show.revoke_keys(2);
+    show.run_until(60_100);
+    let key = create_key(2);
+    let notice = key.sign_record(gust_log::RaidNotice {
+        channel: get_channel(),
+        delegation_hash: key.delegation.hash(),
+        sequence: BASE + 44,
+        target: gust_log::fixtures::derive_key("identity", 1)
+            .public_key()
+            .into(),
+    });
+    for relay in &mut show.harness.relays {
+        relay.notices = vec![LiveMessage::PastRaid(notice.clone())];
+    }
+    show.harness.run_for(15_000);
+    assert!(find_raid_sequence(&show.harness) >= Some(BASE + 44));
+    show.assert_complete(0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_vouch_that_an_outage_of_the_publisher_delays_is_missed() {
+    let is_complete = |seed| std::panic::catch_unwind(|| run_random_faults(seed, true)).is_ok();
+    assert!(
+        [2_000_085, 2_000_120, 2_000_400]
+            .into_iter()
+            .all(is_complete),
+        "known issue"
+    );
+}

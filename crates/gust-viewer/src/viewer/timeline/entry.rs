@@ -134,11 +134,14 @@ impl Timeline {
     }
 
     /// Returns a pipe from the backlog of a show that seemed over to the live edge, once a broadcast runs or
-    /// relays may not have shown one (`is_carried` is false).
+    /// relays may not have shown one (`is_carried` is false). A delayed raid keeps it in the backlog.
     pub fn leave_ended_backlog(&mut self, now: Now, is_carried: bool) {
         let is_running =
             |head: &Slot| !head.header.flags.is_end && self.is_fresh(now, &head.header);
-        if self.has_ended_backlog && (!is_carried || self.window.head().is_some_and(is_running)) {
+        if self.has_ended_backlog
+            && self.release_limit.is_none()
+            && (!is_carried || self.window.head().is_some_and(is_running))
+        {
             self.has_ended_backlog = false;
             if self.is_stopped_by_revocation() && !self.is_rewinding && !self.is_reader_behind {
                 (self.next, self.gap_reason) = (None, GapReason::Revoked);
