@@ -325,10 +325,11 @@ impl Publisher {
         let has_enough_relays =
             self.homes
                 .maintain_links(now, order, &mut self.retries, &mut self.output);
-        // While no known relay answers, more relays would not either.
+        // While no known relay answers, more relays would not either. At a start, one has just answered a lookup.
         let needs_relays = !has_enough_relays
             && !self.queue.is_saturated()
             && (order.len() < LONG_QUERY_LENGTH
+                || matches!(self.phase, Phase::Starting(_))
                 || self.homes.iter_responsive(now).next().is_some()
                 || (self.homes.iter_failures()).any(|failure| failure == LinkFailure::NotAdmitted));
         if needs_relays {

@@ -177,3 +177,19 @@ fn known_issue_live_publisher_that_its_relays_block_does_not_try_the_remaining_r
     let refusal = Some(Err(PublishError::NotAdmitted));
     assert_ne!(encoder.get_result(), refusal, "known issue");
 }
+
+#[test]
+fn a_start_asks_for_further_ranks_if_the_first_30_are_silent() {
+    // The bootstrap relays are the last five, so each answers a lookup of the first, narrow search.
+    let mut network = TestNetwork::new(36, 36);
+    network.set_behaviour(0..31, Behaviour::Silent);
+    let mut encoder = Encoder::start_with(network, |config| {
+        config.connect_timeout = Some(Duration::from_secs(10));
+    });
+    encoder.stream_for(12);
+    assert_eq!(encoder.get_result(), None);
+    assert!(!encoder.parts.is_empty());
+    encoder.network.set_behaviour(0..36, Behaviour::Honest);
+    encoder.stream_for(20);
+    encoder.assert_lossless_finish();
+}
