@@ -6,7 +6,7 @@ use gust_log::Statement;
 use gust_log::fixtures::create_session_key;
 use gust_publisher::*;
 
-use crate::encoder::Encoder;
+use crate::encoder::{Encoder, PART_DURATION};
 use crate::network::get_identity;
 use crate::relay::Behaviour;
 
@@ -194,4 +194,41 @@ fn known_issue_restart_reports_a_saved_segment_with_an_empty_file_as_unsaved() {
     encoder.stream_for(5);
     let result = encoder.finish_stream().unwrap();
     assert_eq!(result, Ok(()), "known issue");
+}
+
+/// Kills a publisher whose open segment is on the homes, and returns whether the restart seals it.
+/// If `is_append_lost`, the kill precedes the disk write of the last part that was sent.
+fn check_restart_seals_open_segment(is_append_lost: bool) -> bool {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    let (mut disk, last) = loop {
+        let disk = encoder.disk.clone();
+        let chunk = encoder.create_chunk(100);
+        encoder.push_chunk(chunk);
+        encoder.run_for(PART_DURATION);
+        let header = &encoder.parts.last().unwrap().header;
+        if header.position.part > 0 && !header.flags.is_last {
+            break (disk, header.link());
+        }
+    };
+    assert!(encoder.network.count_copies(last.position) >= 3);
+    let request = DiskRequest::ReadSegment(last.position.sequence);
+    let spooled_parts = disk.execute_request(request).unwrap().parts;
+    assert_eq!(spooled_parts.len(), usize::from(last.position.part));
+    if is_append_lost {
+        encoder.disk = disk;
+    }
+    encoder.restart_publisher();
+    encoder.stream_for(5);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    let serial = encoder.parts[0].header.serial();
+    let mut relays = encoder.network.relays.iter();
+    relays.any(|relay| relay.statements.find_seal(last, serial).is_some())
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_kill_between_sending_and_spooling_a_part_leaves_its_segment_partial() {
+    assert!(check_restart_seals_open_segment(false));
+    assert!(check_restart_seals_open_segment(true), "known issue");
 }
