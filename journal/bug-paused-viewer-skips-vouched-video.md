@@ -7,6 +7,5 @@
 - **Test:** `vouch_that_arrives_during_a_pause_of_the_reader_is_found`.
 - **A third failure,** seed 1001326 with delays, is the model's. It applies a revocation only when a suspend ends, there within an
   outage of the publisher, so that no notice announces the vouch. Such video is a `revoked` gap by design.
-- **Open:** 3 of 1,500 later runs failed, each with a `revoked` gap and an outage of the publisher between a revocation and its vouch, or
-  just after it. The vouch was stored before the gap was declared. They were not traced, and no fix was tried for lack of time:
-  `known_issue_vouch_that_an_outage_of_the_publisher_delays_is_missed`.
+- **Later:** 3 of 1,500 later runs failed, each with a `revoked` gap and an outage of the publisher between a revocation and its vouch, or
+  just after it. The vouch was stored before the gap was declared. See [their entry](bug-first-revoked-range-is-not-searched-again.md).

@@ -27,14 +27,10 @@ impl RevokedRange {
     pub fn record_skip(&mut self, now: Instant, position: Position) {
         let first = self.pass.map_or(position, |(first, _)| first);
         self.pass = Some((first, now));
-        if self
-            .origin
-            .take_if(|(origin, _)| *origin != first)
-            .is_some()
-        {
+        if self.origin.is_none_or(|(origin, _)| origin != first) {
+            self.origin = Some((first, now));
             (self.trigger, self.has_segment) = (None, false);
         }
-        self.origin.get_or_insert((first, now));
     }
 
     /// Takes an item after the range that ends at `sequence`, and returns where to search again first.

@@ -189,6 +189,11 @@ impl Show {
 
     /// Lets time pass while the viewer does not run, and its connections close.
     fn suspend_until(&mut self, end_ms: u64) {
+        // The publisher continues to store vouches and renew its notice.
+        while self.harness.elapsed_ms < end_ms {
+            self.announce_backlog();
+            self.harness.elapsed_ms += 100;
+        }
         self.harness.elapsed_ms = end_ms;
         self.restart_relays(0..5, end_ms);
     }
@@ -1806,11 +1811,18 @@ fn pipe_gets_the_video_before_a_raid_that_follows_a_revocation() {
 }
 
 #[test]
+fn vouch_that_an_outage_of_the_publisher_delays_is_found() {
+    for seed in [2_000_085, 2_000_120, 2_000_400] {
+        run_random_faults(seed, true);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_vouch_that_an_outage_of_the_publisher_delays_is_missed() {
-    let is_complete = |seed| std::panic::catch_unwind(|| run_random_faults(seed, true)).is_ok();
+fn known_issue_upload_that_no_notice_announces_is_missed() {
+    let is_complete = |seed| std::panic::catch_unwind(|| run_random_faults(seed, false)).is_ok();
     assert!(
-        [2_000_085, 2_000_120, 2_000_400]
+        [7_100_052, 7_100_122, 7_100_493, 7_100_534]
             .into_iter()
             .all(is_complete),
         "known issue"
