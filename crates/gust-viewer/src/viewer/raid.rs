@@ -298,6 +298,7 @@ impl Raids {
         timeline: &mut Timeline,
         backfill: &Backfill,
         control: &ChannelControl,
+        follows_raids: bool,
         events: &mut EventQueue,
     ) {
         let Some(raid) = &mut self.current else {
@@ -324,13 +325,19 @@ impl Raids {
             && !control.is_compromised()
             && !control.is_revoked(raid.notice.serial())
         {
+            let position = Position::new(raid.notice.sequence, 0);
             if timeline.get_release_limit().is_some() {
                 let reason = match timeline.is_lossless() {
                     true => GapReason::Unavailable,
                     false => GapReason::Late,
                 };
-                let position = Position::new(raid.notice.sequence, 0);
                 timeline.skip_to(position, reason);
+                timeline.declare_gap_before(position, events);
+            } else if follows_raids
+                && timeline.playback() == Playback::Streamed
+                && timeline.is_stopped_by_revocation()
+            {
+                // No later part of this channel will be played, which would declare the gap.
                 timeline.declare_gap_before(position, events);
             }
             let released_ms = timeline

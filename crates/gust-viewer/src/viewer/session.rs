@@ -342,6 +342,7 @@ impl Session {
                 &mut self.timeline,
                 &self.backfill,
                 self.authenticator.control(),
+                context.pool.config.follows_raids,
                 context.events,
             );
         }

@@ -1783,16 +1783,16 @@ fn known_issue_waiting_pipe_misses_a_show_whose_key_is_revoked_within_its_outage
     }
 }
 
-#[test]
-fn pipe_gets_the_video_before_a_raid_that_follows_a_revocation() {
+/// Runs a pipe whose outage covers a revocation and a raid at 44 s, and ends at `return_ms`.
+fn run_outage_across_revocation_and_raid(return_ms: u64) -> Show {
     let mut parts = Vec::new();
     append_broadcast(&mut parts, &create_key(1), 22..=33, false);
     append_broadcast(&mut parts, &create_key(2), 35..=45, true);
     let mut show = Show::start(parts, Playback::Streamed, StartAt::Live);
     show.run_until(28_000);
-    show.suspend_until(60_000);
+    show.suspend_until(return_ms);
     show.revoke_keys(2);
-    show.run_until(60_100);
+    show.run_until(return_ms + 100);
     let key = create_key(2);
     let notice = key.sign_record(gust_log::RaidNotice {
         channel: get_channel(),
@@ -1806,8 +1806,31 @@ fn pipe_gets_the_video_before_a_raid_that_follows_a_revocation() {
         relay.notices = vec![LiveMessage::PastRaid(notice.clone())];
     }
     show.harness.run_for(15_000);
+    show
+}
+
+#[test]
+fn pipe_gets_the_video_before_a_raid_that_follows_a_revocation() {
+    let mut show = run_outage_across_revocation_and_raid(60_000);
     assert!(find_raid_sequence(&show.harness) >= Some(BASE + 44));
     show.assert_complete(0);
+}
+
+#[test]
+fn pipe_declares_what_it_skips_before_a_recent_raid_that_follows_a_revocation() {
+    let show = run_outage_across_revocation_and_raid(47_000);
+    let played_sequence = find_raid_sequence(&show.harness).unwrap();
+    let gaps = show.harness.list_gaps();
+    let is_declared = gaps.iter().any(|gap| gap.last.sequence >= BASE + 43);
+    assert!(played_sequence >= BASE + 43 || is_declared, "{gaps:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_pipe_misses_its_backlog_before_a_recent_raid_that_follows_a_revocation() {
+    let show = run_outage_across_revocation_and_raid(47_000);
+    let played_sequence = find_raid_sequence(&show.harness).unwrap();
+    assert!(played_sequence >= BASE + 43, "known issue");
 }
 
 #[test]
