@@ -69,9 +69,6 @@ pub enum DiskRequest {
     ReadSegment(u64),
     /// Deletes the segment with this sequence.
     RemoveSegment(u64),
-    /// Every segment of this run up to this sequence is saved or abandoned. They stay readable, but a
-    /// restart must not find files of them that a failed write left incomplete.
-    MarkSavedThrough(u64),
     /// Appends to the record of signed segments. It need not survive power loss.
     AppendJournal(JournalEntry),
 }
@@ -136,7 +133,7 @@ impl MemoryDisk {
                 let sequence = part.header.position.sequence;
                 self.segments.entry(sequence).or_default().push(part);
             }
-            DiskRequest::SyncSegment(_) | DiskRequest::MarkSavedThrough(_) => {}
+            DiskRequest::SyncSegment(_) => {}
             DiskRequest::ReadSegment(sequence) => {
                 let parts = self.segments.get(&sequence).cloned().unwrap_or_default();
                 return Some(DiskResponse {

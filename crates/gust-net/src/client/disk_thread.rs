@@ -74,7 +74,7 @@ impl DiskThread {
                 self.unwritten_sequences.contains(sequence)
             }
             DiskRequest::RemoveSegment(sequence) => self.unwritten_sequences.remove(sequence),
-            DiskRequest::WriteState(_) | DiskRequest::MarkSavedThrough(_) => self.is_hanging(),
+            DiskRequest::WriteState(_) => self.is_hanging(),
             DiskRequest::AppendJournal(_) => false,
         };
         if (is_unwritten || self.pending_count >= WARNING_REQUEST_COUNT)

@@ -1,6 +1,6 @@
 //! A publisher's files: `CHANNEL/state.toml` and `CHANNEL/spool-NETWORK/SEQUENCE.segment`.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -72,8 +72,6 @@ pub(super) struct StateDirectory {
     unwritten_entries: VecDeque<JournalEntry>,
     /// The segment whose write failed. Its later parts must not follow a torn record.
     failed_sequence: Option<u64>,
-    /// The segments whose files lack the parts in `unwritten`.
-    incomplete_sequences: BTreeSet<u64>,
     has_reported_failure: bool,
     has_reported_read_failure: bool,
     _lock: File,
@@ -116,7 +114,6 @@ impl StateDirectory {
             unwritten: MemoryDisk::default(),
             unwritten_entries: VecDeque::new(),
             failed_sequence: None,
-            incomplete_sequences: BTreeSet::new(),
             has_reported_failure: false,
             has_reported_read_failure: false,
             _lock: lock,
@@ -157,12 +154,7 @@ impl StateDirectory {
                 Ok(Some(SyncRequest::SyncPaths(paths)))
             }
             DiskRequest::ReadSegment(sequence) => return self.create_response(sequence),
-            DiskRequest::MarkSavedThrough(sequence) => {
-                self.remove_incomplete_files(sequence);
-                Ok(None)
-            }
             DiskRequest::RemoveSegment(sequence) => {
-                self.incomplete_sequences.remove(&sequence);
                 self.unwritten.execute_request(request);
                 Ok(Some(SyncRequest::RemoveFile(
                     self.get_segment_path(sequence),
@@ -177,19 +169,6 @@ impl StateDirectory {
             tracing::warn!(%error, "cannot write {}; unsaved segments stay in memory and will not survive a restart", self.spool_directory.display());
         }
         None
-    }
-
-    /// Moves the incomplete files up to `saved_through` into memory, since a restart would report them as
-    /// lost. A later file stays even if it is saved: it may be the only evidence that its predecessor is torn.
-    fn remove_incomplete_files(&mut self, saved_through: u64) {
-        while let Some(&sequence) = self.incomplete_sequences.range(..=saved_through).next() {
-            let response = self.create_response(sequence);
-            self.execute_request(DiskRequest::RemoveSegment(sequence));
-            for part in response.into_iter().flat_map(|response| response.parts) {
-                self.unwritten
-                    .execute_request(DiskRequest::AppendPart(part));
-            }
-        }
     }
 
     fn write_journal(&mut self) -> io::Result<()> {
@@ -286,7 +265,6 @@ impl StateDirectory {
                 .inspect_err(|_| self.failed_sequence = Some(sequence));
         }
         if self.failed_sequence == Some(sequence) {
-            self.incomplete_sequences.insert(sequence);
             self.unwritten
                 .execute_request(DiskRequest::AppendPart(part));
         }

@@ -18,8 +18,6 @@ pub struct Encoder {
     pub disk: MemoryDisk,
     /// The next reads of `disk` that fail.
     pub read_failure_count: usize,
-    /// The highest sequence of a [`DiskRequest::MarkSavedThrough`].
-    pub marked_sequence: u64,
     pub clock_offset_ms: i64,
     /// Time that the monotonic clock has not counted.
     pub suspended_duration: Duration,
@@ -50,7 +48,6 @@ impl Encoder {
             config,
             disk: MemoryDisk::default(),
             read_failure_count: 0,
-            marked_sequence: 0,
             clock_offset_ms: 0,
             suspended_duration: Duration::ZERO,
             events: Vec::new(),
@@ -184,9 +181,6 @@ impl Encoder {
 
     fn drain_output(&mut self) {
         while let Some(request) = self.publisher.poll_disk_request() {
-            if let DiskRequest::MarkSavedThrough(sequence) = request {
-                self.marked_sequence = self.marked_sequence.max(sequence);
-            }
             if let Some(mut response) = self.disk.execute_request(request) {
                 if self.read_failure_count > 0 {
                     self.read_failure_count -= 1;

@@ -1,6 +1,5 @@
 //! What a restart does with the spool of an earlier run.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gust_log::Statement;
@@ -180,57 +179,21 @@ fn an_open_segment_is_saved_although_a_second_kill_preceded_its_check() {
     assert_eq!(encoder.finish_stream(), Some(Ok(())));
 }
 
-/// Restarts as after a kill with a full disk, which leaves an empty file of each segment that is not marked
-/// as saved. Returns the saved sequences that the restart reports as abandoned, and checks that it reports all others.
-fn restart_with_empty_files(encoder: &mut Encoder) -> BTreeSet<u64> {
-    let signed: BTreeSet<_> = (encoder.parts.iter())
-        .map(|part| part.header.position.sequence)
-        .collect();
-    let stored = StoredState {
-        unreadable_sequences: Vec::from_iter(signed.range(encoder.marked_sequence + 1..).copied()),
-        ..StoredState::default()
-    };
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_restart_reports_a_saved_segment_with_an_empty_file_as_unsaved() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(5);
+    let saved_sequence = encoder.publisher.status().saved_through.unwrap();
+    // A full disk leaves an empty file, which is kept until its segment is spread.
+    let mut stored = encoder.disk.load_state();
+    stored.unreadable_sequences.push(saved_sequence);
     encoder.network.disconnect_client();
     let (now, config) = (encoder.read_clocks(), encoder.config.clone());
     encoder.publisher = Publisher::new(now, config, stored, [1; 32]);
-    encoder.run_for(Duration::from_millis(100));
-    let (mut saved, mut abandoned) = (BTreeSet::new(), BTreeSet::new());
-    for event in &encoder.events {
-        match event {
-            PublisherEvent::Saved { last, .. } => saved.insert(last.position.sequence),
-            PublisherEvent::Abandoned { sequence, .. } => abandoned.insert(*sequence),
-            _ => false,
-        };
-    }
-    assert!(!saved.is_empty());
-    assert_eq!(&saved | &abandoned, signed);
-    &saved & &abandoned
-}
-
-#[test]
-fn a_restart_after_a_full_disk_reports_only_the_unsaved_segments() {
-    for outage_seconds in [0, 6] {
-        let mut encoder = Encoder::start();
-        encoder.stream_for(5);
-        encoder.network.set_behaviour(0..20, Behaviour::Silent);
-        encoder.stream_for(outage_seconds);
-        assert_eq!(restart_with_empty_files(&mut encoder), BTreeSet::new());
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_restart_after_a_full_disk_reports_saved_segments_that_follow_a_lost_one() {
-    let mut encoder = Encoder::start();
-    encoder.stream_for(3);
-    encoder.network.set_behaviour(0..20, Behaviour::Silent);
-    encoder.stream_for(8);
-    // Failed reads keep the backlog unsaved while later segments are saved live.
-    encoder.read_failure_count = usize::MAX;
-    encoder.network.set_behaviour(0..20, Behaviour::Honest);
-    encoder.stream_for(10);
-    let misreported = restart_with_empty_files(&mut encoder);
-    assert_eq!(misreported, BTreeSet::new(), "known issue");
+    encoder.stream_for(5);
+    let result = encoder.finish_stream().unwrap();
+    assert_eq!(result, Ok(()), "known issue");
 }
 
 /// Kills a publisher whose open segment is on the homes, and returns whether the restart seals it.

@@ -170,30 +170,3 @@ fn a_journal_entry_that_cannot_be_written_is_repeated_by_the_next_one_or_at_the_
         assert_eq!(journal.segments().len(), 1);
     }
 }
-
-#[test]
-fn only_an_incomplete_file_that_is_marked_as_saved_is_removed_and_it_stays_readable() {
-    let parts = create_parts();
-    for (written_count, saved_through, expected_file_count) in [
-        (0, 5, 0),
-        (1, 5, 0),
-        (0, 4, 1),
-        (1, 4, 1),
-        (parts.len(), 5, 1),
-    ] {
-        let root = tempfile::tempdir().unwrap();
-        let (mut directory, _) = open_directory(root.path(), 0);
-        File::create(directory.get_segment_path(5)).unwrap();
-        for (index, part) in parts.iter().enumerate() {
-            directory.failed_sequence = (index >= written_count).then_some(5);
-            directory.execute_request(DiskRequest::AppendPart(part.clone()));
-        }
-        directory.execute_request(DiskRequest::MarkSavedThrough(saved_through));
-        let sync_thread = SyncThread::spawn(directory.state_path.clone());
-        std::mem::replace(&mut directory.sync_thread, sync_thread).finish_requests();
-        let files = fs::read_dir(&directory.spool_directory).unwrap();
-        assert_eq!(files.count(), expected_file_count);
-        let response = directory.execute_request(DiskRequest::ReadSegment(5));
-        assert!(response.unwrap().parts == parts);
-    }
-}

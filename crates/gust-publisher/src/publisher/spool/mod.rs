@@ -321,8 +321,7 @@ impl Spool {
         if !segment.is_saved && segment.has_enough_domains() {
             segment.remove_expired_receipts(now);
         }
-        let is_newly_saved = !segment.is_saved && segment.has_enough_domains();
-        if is_newly_saved {
+        if !segment.is_saved && segment.has_enough_domains() {
             segment.is_saved = true;
             self.highest_saved = self.highest_saved.max(Some(sequence));
             if let Some(spreading) = spreading {
@@ -337,9 +336,6 @@ impl Spool {
         }
         if segment.is_saved && segment.receipts.len() >= copy_count && segment.trusted_count > 0 {
             self.remove_segment(sequence, output);
-        }
-        if is_newly_saved && let Some(saved_through) = self.saved_through() {
-            output.request_disk(DiskRequest::MarkSavedThrough(saved_through));
         }
         Ok(())
     }
