@@ -7,3 +7,4 @@
 - **Not tried:** Deleting an incomplete file at the save, which needs a new disk request, or asking the homes at the restart, whose
   listings are unsigned. Ignoring empty files would hide [real losses](bug-damaged-spool-exits-zero.md).
 - **Test:** `known_issue_restart_reports_a_saved_segment_with_an_empty_file_as_unsaved`.
+- **Later attempt:** [draft 1dd85ac](unmerged-drafts.md) deletes the incomplete files at the save, and is not merged.

@@ -57,5 +57,26 @@ them panics, and no target checks the properties that they broke.
 | `tls_record` | 1,312,007 | 4,534 |
 | `scenario` | 4,671,625 | 4,566 |
 
+**At dd16687.** All 16 targets ran for 600 s each on a loaded machine, with no finding. So did they at f58ca2e.
+
+| Target | Executions |
+|---|---:|
+| `clip` | 28,346,602 |
+| `control_store` | 145,147 |
+| `flv_tag` | 2,509,245 |
+| `mp4_fragment` | 1,327,743 |
+| `proof_file` | 23,739,146 |
+| `recording` | 5,266,714 |
+| `rtmp_session` | 3,088,646 |
+| `scenario` | 4,945,646 |
+| `segment_store` | 504,458 |
+| `share_link` | 3,893,782 |
+| `spool_file` | 831,149 |
+| `state_machines` | 15,413 |
+| `tls_record` | 1,045,487 |
+| `toml_file` | 7,839,627 |
+| `websocket` | 13,310,083 |
+| `wire_frame` | 12,037,386 |
+
 **Not covered.** The key file types private to the `gust`
 binary (they use the parser of `toml_file`), and the lab's host lists, fault files and trace filters.

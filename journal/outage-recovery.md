@@ -135,3 +135,4 @@ In the failed run all viewers were live after 4 s, and 5% stalled again after 38
 builds, backlogs, repair and spreading together can saturate the relays again after the recovery. That may be the cause; it is not shown.
 
 The same comparison against f58ca2e, three runs each: 0.5.0 recovered after 3, 4 and 4 s, and f58ca2e after 4, 4 and 4 s. None stalled again.
+Against dd16687: 0.5.0 after 4, 3 and 4 s, and dd16687 after 4, 4 and 3 s.

@@ -555,4 +555,4 @@ An independent model read every change to an existing test, checker or script. I
 | Not listed: a modelled relay that blocks a channel refuses its segments | Yes: a real one does | Stricter |
 | Not listed: `gust-lab`'s `equivocate` uses `query_status_once`, the longest scripts start first, and test helpers gained parameters | No | No check changed |
 
-The lossless tests' `suspend_until` now lets the modelled publisher store vouches and renew its notice. It had stopped those, but not its headers, which [failed seed 2000085](bug-first-revoked-range-is-not-searched-again.md). No check changed. Only its author has read this change.
+The lossless tests' `suspend_until` now lets the modelled publisher store vouches and renew its notice. It had stopped those, but not its headers, which [failed seed 2000085](bug-first-revoked-range-is-not-searched-again.md). No check changed. An independent model read it, and judged the old harness wrong and the new one as strict.
