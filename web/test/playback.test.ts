@@ -184,11 +184,10 @@ describeSuite("playback", () => {
         JSON.stringify(notices),
       );
       // A busy browser may fall behind and skip again, but no further gap repeats the pause.
-      for (const other of others)
-        assert.ok(
-          other.seconds < 4 && (await player.hasStallBefore(other.unixMs, resumeMs)),
-          JSON.stringify(notices),
-        );
+      for (const other of others) {
+        assert.ok(other.seconds < 4, JSON.stringify(notices));
+        await player.assertSkipHasCause(other.unixMs, resumeMs);
+      }
       await waitUntil("one notice for each counted gap", () =>
         player.page.evaluate(
           () =>
