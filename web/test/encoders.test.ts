@@ -81,7 +81,10 @@ async function playStream({ cluster, player, openLink }: Fixture, options: strin
   assert.deepEqual(holeTimes, []);
   for (const { text, unixMs } of notices) {
     assert.match(text, CATCH_UP_NOTICE);
-    await player.assertSkipHasCause(unixMs, startMs, MIN_STILL_MS);
+    assert.ok(
+      await player.hasStallBefore(unixMs, startMs, MIN_STILL_MS),
+      `no stall before "${text}"`,
+    );
   }
   assert.deepEqual(player.warnings, []);
   await player.assertFramesInOrder();

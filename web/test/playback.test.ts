@@ -184,10 +184,11 @@ describeSuite("playback", () => {
         JSON.stringify(notices),
       );
       // A busy browser may fall behind and skip again, but no further gap repeats the pause.
-      for (const other of others) {
-        assert.ok(other.seconds < 4, JSON.stringify(notices));
-        await player.assertSkipHasCause(other.unixMs, resumeMs);
-      }
+      for (const other of others)
+        assert.ok(
+          other.seconds < 4 && (await player.hasStallBefore(other.unixMs, resumeMs)),
+          JSON.stringify(notices),
+        );
       await waitUntil("one notice for each counted gap", () =>
         player.page.evaluate(
           () =>

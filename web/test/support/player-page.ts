@@ -182,17 +182,6 @@ export class PlayerPage {
   }
 
   /**
-   * Fails unless a stall explains the skip to live at `skipMs`. In Firefox such a skip is a known issue
-   * that shows only in some runs, so it is printed instead.
-   */
-  async assertSkipHasCause(skipMs: number, startMs: number, stillMs?: number): Promise<void> {
-    if (await this.hasStallBefore(skipMs, startMs, stillMs)) return;
-    const message = `no stall precedes the skip to live at ${skipMs - startMs} ms`;
-    assert.ok(await this.page.evaluate(() => navigator.userAgent.includes("Firefox")), message);
-    console.warn(`known issue: ${message}`);
-  }
-
-  /**
    * Returns whether the page froze or the media paused after `startMs` and shortly before `skipMs`, which
    * justifies a skip to live. A pause of at least `stillMs` is the stream's own, and justifies none.
    */
