@@ -556,3 +556,7 @@ An independent model read every change to an existing test, checker or script. I
 | Not listed: `gust-lab`'s `equivocate` uses `query_status_once`, the longest scripts start first, and test helpers gained parameters | No | No check changed |
 
 The lossless tests' `suspend_until` now lets the modelled publisher store vouches and renew its notice. It had stopped those, but not its headers, which [failed seed 2000085](bug-first-revoked-range-is-not-searched-again.md). No check changed. An independent model read it, and judged the old harness wrong and the new one as strict.
+
+## A stalled decoder before a skip to live
+
+The check for a stall before each skip also counts [a stall of the decoder](bug-browser-check-misses-decoder-stalls.md), which it could not see.
