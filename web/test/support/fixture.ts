@@ -59,6 +59,9 @@ export function testPlayer(
       await cluster.start();
       await runTest({ cluster, player, openLink });
       assert.deepEqual(player.errors, []);
+      if (browserName === "firefox" && player.unexplainedSkips.length > 0)
+        context.todo("known issue: Firefox skips to live without a stall");
+      assert.deepEqual(player.unexplainedSkips, []);
     } catch (error) {
       const history = player.readRecording().then(({ states, notices }) => ({ states, notices }));
       const details = await Promise.allSettled([

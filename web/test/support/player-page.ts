@@ -46,8 +46,6 @@ declare global {
       holeTimes: number[];
       /** When the page ran again after a freeze. */
       freezeEndTimes: number[];
-      /** When the browser had lost 200 ms of playback within a second, although it had media to play. */
-      decoderStallTimes: number[];
       /** When each message that is large enough to hold media arrived. */
       mediaTimes: number[];
     };
@@ -73,6 +71,8 @@ export class PlayerPage {
   readonly errors: Error[] = [];
   /** What the player logged, such as decode errors. */
   readonly warnings: string[] = [];
+  /** The skips to live that no stall explains. The fixture fails on them after a test's other checks. */
+  readonly unexplainedSkips: string[] = [];
 
   private constructor(readonly page: Page) {
     page.on("console", (message) => {
@@ -184,23 +184,18 @@ export class PlayerPage {
   }
 
   /**
-   * Returns whether the page or its decoder froze, or the media paused, after `startMs` and shortly before `skipMs`, which
+   * Returns whether the page froze or the media paused after `startMs` and shortly before `skipMs`, which
    * justifies a skip to live. A pause of at least `stillMs` is the stream's own, and justifies none.
    */
   async hasStallBefore(skipMs: number, startMs: number, stillMs = Infinity): Promise<boolean> {
-    const { freezeEndTimes, decoderStallTimes, mediaTimes } = await this.readRecording();
-    // The seek of the skip itself stalls the decoder, so only an earlier stall counts.
-    const browserTimes = [
-      ...freezeEndTimes,
-      ...decoderStallTimes.filter((unixMs) => unixMs <= skipMs),
-    ];
+    const { freezeEndTimes, mediaTimes } = await this.readRecording();
     const pauseEndTimes = mediaTimes
       .filter((unixMs) => unixMs > startMs)
       .filter((unixMs, index, times) => {
         const intervalMs = unixMs - (times[index - 1] ?? unixMs);
         return intervalMs > MAX_MEDIA_INTERVAL_MS && intervalMs < stillMs;
       });
-    return [...browserTimes.filter((unixMs) => unixMs > startMs), ...pauseEndTimes].some(
+    return [...freezeEndTimes.filter((unixMs) => unixMs > startMs), ...pauseEndTimes].some(
       (unixMs) => skipMs - unixMs >= SKIP_DELAY_MS.min && skipMs - unixMs <= SKIP_DELAY_MS.max,
     );
   }
@@ -233,7 +228,6 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
     underrunTimes: [],
     holeTimes: [],
     freezeEndTimes: [],
-    decoderStallTimes: [],
     mediaTimes: [],
   };
   window.WebSocket = new Proxy(WebSocket, {
@@ -262,22 +256,7 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
     );
     // The player's own interval is shorter, so it has run between two calls.
     let previousMs = 0;
-    let anchor: { unixMs: number; seconds: number; rate: number } | undefined;
     setInterval(() => {
-      const { currentTime, playbackRate, paused, buffered: ranges } = video;
-      const hasMedia = ranges.length > 0 && ranges.end(ranges.length - 1) - currentTime > 0.3;
-      if (paused || !hasMedia || currentTime < Math.max(ranges.start(0), anchor?.seconds ?? 0))
-        anchor = undefined;
-      else {
-        if (anchor) {
-          const elapsedMs = Date.now() - anchor.unixMs;
-          anchor.rate = Math.min(anchor.rate, playbackRate);
-          const isStalled = elapsedMs - ((currentTime - anchor.seconds) * 1000) / anchor.rate > 200;
-          if (isStalled) window.recording.decoderStallTimes.push(Date.now());
-          if (isStalled || elapsedMs >= 1000) anchor = undefined;
-        }
-        anchor ??= { unixMs: Date.now(), seconds: currentTime, rate: playbackRate };
-      }
       if (states.length > 0) states.at(-1)!.confirmedMs = previousMs;
       if (previousMs && Date.now() - previousMs > 200)
         window.recording.freezeEndTimes.push(Date.now());
