@@ -6,10 +6,6 @@
 mod files;
 
 #[allow(dead_code, reason = "the target uses part of the module")]
-#[path = "../../crates/gust-net/src/random.rs"]
-mod random;
-
-#[allow(dead_code, reason = "the target uses part of the module")]
 #[path = "../../crates/gust-net/src/client/state_directory.rs"]
 mod state_directory;
 

@@ -4,27 +4,15 @@
 //! after its length byte, which a client encrypts after a real handshake.
 #![no_main]
 
-#[allow(dead_code, reason = "the target uses part of the module")]
-#[path = "../../crates/gust-net/src/clock.rs"]
-mod clock;
-
-#[allow(
-    dead_code,
-    unused_imports,
-    reason = "the target uses part of the module"
-)]
-#[path = "../../crates/gust-net/src/transport/mod.rs"]
-mod transport;
-
 use std::io::Read;
 use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use gust_fuzz::FIXTURE;
+use gust_transport::{Buffers, Connection, OutgoingFrame, TransportError, tls};
 use gust_wire::{Message, Priority, SessionMessage, encode_frame};
 use rustls::crypto::cipher;
 use rustls::{ClientConfig, ClientConnection, ConnectionTrafficSecrets, ServerConfig};
-use transport::{Buffers, Connection, OutgoingFrame, TransportError, tls};
 
 /// A prime, so that reads end at varying offsets within record headers.
 const READ_LENGTH: usize = 29;
@@ -62,7 +50,7 @@ impl Server {
         let connection = Connection::accept(Some(SERVER_CONFIG.clone()), false).unwrap();
         Self {
             connection,
-            buffers: Buffers::new(),
+            buffers: Buffers::default(),
             messages: Vec::new(),
         }
     }

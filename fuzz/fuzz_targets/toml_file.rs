@@ -4,8 +4,8 @@
 use gust_fuzz::FIXTURE;
 use gust_log::{RelayCertificate, SessionKey, Signed};
 use gust_net::files::{RelayKeyFile, TomlFile};
-use gust_net::relay::RelayConfig;
 use gust_publisher::PublisherState;
+use gust_relay::RelayConfig;
 use gust_wire::Network;
 
 gust_fuzz::define_target!(create_seeds(), check_input);

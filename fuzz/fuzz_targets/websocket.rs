@@ -1,7 +1,7 @@
 //! A WebSocket client's bytes. The payload must not depend on how reads split them.
 #![no_main]
 
-use gust_net::WebSocketDecoder;
+use gust_transport::WebSocketDecoder;
 
 const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\n\
     Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: gust.3\r\n\

@@ -3,18 +3,16 @@
 //! Each file starts with its `format` and `version`, so a file of the wrong kind is reported by
 //! name. Writes are atomic and durable. Errors never quote a line, which could hold a key.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use gust_log::{RelayCertificate, SecretKey, Signed};
-use gust_store::{FileSystem, OsFileSystem};
 use gust_wire::{NETWORK_FILE_VERSION, Network};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::random::generate_seed;
+use gust_platform::generate_seed;
 
 /// A type that is stored as a versioned TOML file.
 pub trait TomlFile: Serialize + DeserializeOwned {
@@ -139,9 +137,9 @@ pub fn write_atomically(
 ) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    OsFileSystem.create_directory(directory, 0o777)?;
+    gust_platform::create_directory(directory, 0o777)?;
     let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(mode))
+        .permissions(gust_platform::convert_mode(mode))
         .tempfile_in(directory)?;
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
@@ -149,7 +147,7 @@ pub fn write_atomically(
         Overwrite::Allow => file.persist(&path)?,
         Overwrite::Refuse => file.persist_noclobber(&path)?,
     };
-    File::open(directory)?.sync_all()
+    gust_platform::sync_path(directory)
 }
 
 fn read_text(path: &Path, max_length: u64) -> Result<String, FileErrorKind> {

@@ -2,9 +2,8 @@
 //! Reads use the operating system directly.
 
 use std::fmt::Debug;
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 /// Free space that segments leave on their file system, or an eighth of a smaller one.
@@ -34,19 +33,7 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Creates the directory at `path` and its missing ancestors durably, with permissions `mode`.
     fn create_directory(&self, path: &Path, mode: u32) -> io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let missing_count = path
-            .ancestors()
-            .take_while(|ancestor| !ancestor.exists())
-            .count();
-        DirBuilder::new().recursive(true).mode(mode).create(&path)?;
-        for parent in path.ancestors().skip(1).take(missing_count) {
-            match self.sync_path(parent) {
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-                result => result?,
-            }
-        }
-        Ok(())
+        gust_platform::create_directory_with(path, mode, |parent| self.sync_path(parent))
     }
 }
 
@@ -72,7 +59,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_path(&self, path: &Path) -> io::Result<()> {
-        File::open(path)?.sync_all()
+        gust_platform::sync_path(path)
     }
 }
 

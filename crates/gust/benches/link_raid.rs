@@ -113,7 +113,7 @@ fn count_connections(cluster: &Cluster, index: usize) -> anyhow::Result<u64> {
 /// Prints each viewer's milliseconds from its scheduled join to `live`, and a word for each later stall.
 #[tokio::main(flavor = "current_thread")]
 async fn run_viewers(link: ShareLink) -> anyhow::Result<()> {
-    gust_net::relay::raise_connection_limit();
+    gust_relay::raise_connection_limit();
     let start = Instant::now();
     for index in 0..VIEWERS_PER_PROCESS {
         let join_at = start + JOIN_PERIOD * index / VIEWERS_PER_PROCESS;

@@ -33,7 +33,7 @@ pub async fn spawn_http_server(
 ) -> anyhow::Result<String> {
     let listener = bind_listener(option, address).await?;
     let url = format!("http://{}", get_local_address(&listener)?);
-    tokio::spawn(gust_net::serve_http(listener, router));
+    tokio::spawn(gust_relay::serve_http(listener, router));
     Ok(url)
 }
 

@@ -10,8 +10,8 @@ use gust_log::{ChannelId, SecretKey, fixtures};
 use gust_net::DriverOptions;
 use gust_net::client::{Publication, Watcher};
 use gust_net::files::{RelayKeyFile, TomlFile, generate_secret_key};
-use gust_net::relay::{BrowserConfig, RelayConfig};
 use gust_publisher::{Chunk, Credentials, PublisherConfig, PublisherEvent};
+use gust_relay::{BrowserConfig, RelayConfig};
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent};
 use gust_wire::{Admission, Contact, Network, SubscriptionMode};
 

@@ -81,7 +81,7 @@ impl Harness {
         set_count: usize,
         core_count: usize,
     ) -> anyhow::Result<Self> {
-        gust_net::relay::raise_connection_limit();
+        gust_relay::raise_connection_limit();
         let allowed = sched_getaffinity(None)?;
         let (mut server_cores, mut client_cores) = (vec![CpuSet::new(); set_count], allowed);
         for (index, core) in (0..CpuSet::MAX_CPU)

@@ -12,7 +12,7 @@ use anyhow::bail;
 use gust_check::{CrashMode, FaultKind, Record, RelayIndex, SECOND, Time};
 use gust_net::Clock;
 use gust_net::files::{RelayKeyFile, TomlFile};
-use gust_net::relay::{RelayConfig, RelayEnvironment, RunningRelay};
+use gust_relay::{RelayConfig, RelayEnvironment, RunningRelay};
 use gust_swarm::Relay;
 use gust_wire::{Command, Input, Instant, Node, Now};
 
@@ -272,7 +272,7 @@ async fn sample_usage(
     relay: RelayIndex,
     clock: HarnessClock,
     load_end_time: Time,
-    sent_bytes: gust_net::server::Counter,
+    sent_bytes: gust_relay::server::Counter,
     sender: Sender<HostMessage>,
 ) {
     let read_usage = || (sent_bytes.get(), read_cpu_time());

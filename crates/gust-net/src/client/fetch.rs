@@ -9,8 +9,8 @@ use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher, StatementExchange};
 use gust_wire::{ArchiveMessage, Command, ConnectionId, Input, Instant, Message, Node, Now};
 use tokio::task::JoinHandle;
 
-use crate::random::generate_short_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
+use gust_platform::generate_short_seed;
 
 /// Batches of input being verified at once. Reading pauses at this limit.
 const MAX_PENDING_BATCHES: usize = 8;

@@ -6,7 +6,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use gust_log::{ChannelId, Hash, NetworkId};
@@ -117,10 +116,7 @@ impl JournalWriter {
     }
 
     fn create_file(&self) -> io::Result<(File, PathBuf)> {
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&self.directory)?;
+        gust_platform::create_directory(&self.directory, 0o700)?;
         let files = list_files(&self.directory)?;
         let mut byte_count = 0;
         for (_, path) in files.iter().rev() {

@@ -18,7 +18,7 @@ use ureq::tls::TlsConfig;
 
 use super::records::wait_for_running_relay;
 use crate::files::{Overwrite, write_atomically};
-use crate::random::generate_short_seed;
+use gust_platform::generate_short_seed;
 
 /// Longest wait for a seed if no other relay answers.
 const SEED_TIMEOUT: Duration = Duration::from_secs(10);

@@ -10,8 +10,8 @@ use gust_wire::Now;
 
 use super::disk_thread::DiskThread;
 use super::state_directory::{OpenError, StateDirectory};
-use crate::random::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
+use gust_platform::generate_seed;
 
 /// Signs chunks, delivers them to relays and keeps them until they are saved.
 ///

@@ -9,8 +9,8 @@ use gust_wire::{
 
 use super::DeliveryError;
 use super::submit::explain_unreachable;
-use crate::random::generate_short_seed;
 use crate::{Driver, DriverOptions};
+use gust_platform::generate_short_seed;
 
 /// Lookups for each transport. They find about 3% of 6,000 relays.
 const LOOKUP_COUNT: usize = 3;

@@ -10,7 +10,6 @@ use gust_publisher::{
     DiskRequest, DiskResponse, Journal, JournalEntry, MemoryDisk, PublisherState, SpooledSegment,
     StoredState,
 };
-use gust_store::{FileSystem, OsFileSystem};
 use gust_wire::Network;
 
 use super::journal_files::{JournalWriter, read_journal};
@@ -86,9 +85,7 @@ impl StateDirectory {
         let create_error = |error| OpenError::StateDirectory(root.to_owned(), error);
         let channel_directory = get_channel_directory(root, channel);
         let spool_directory = get_spool_directory(root, channel, network.id());
-        OsFileSystem
-            .create_directory(&channel_directory, 0o700)
-            .map_err(create_error)?;
+        gust_platform::create_directory(&channel_directory, 0o700).map_err(create_error)?;
         let lock = File::open(&channel_directory).map_err(create_error)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::Locked(root.to_owned()),
@@ -101,9 +98,7 @@ impl StateDirectory {
             }
             result => result.map_err(create_error)?,
         };
-        OsFileSystem
-            .create_directory(&spool_directory, 0o700)
-            .map_err(create_error)?;
+        gust_platform::create_directory(&spool_directory, 0o700).map_err(create_error)?;
         let state_path = channel_directory.join("state.toml");
         let directory = Self {
             channel,

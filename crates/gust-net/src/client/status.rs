@@ -14,8 +14,8 @@ use gust_viewer::{
 use gust_wire::{KnownPeers, Network};
 
 use super::{DeliveryError, exchange_statements, query_records};
-use crate::random::{generate_seed, generate_short_seed};
 use crate::{Clock, Driver, DriverOptions, SystemClock};
+use gust_platform::{generate_seed, generate_short_seed};
 
 /// Each query that says offline takes 2 s, and relays resume a stream within 5 s.
 const MAX_QUERY_COUNT: usize = 3;

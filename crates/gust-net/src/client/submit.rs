@@ -9,8 +9,8 @@ use gust_log::{ChannelId, ControlRecord, Delegated, RaidNotice};
 use gust_publisher::{ClockQuery, RaidSender, SubmitError, SubmitProgress, Submitter};
 use gust_wire::{Network, Node};
 
-use crate::random::generate_short_seed;
 use crate::{Driver, DriverOptions};
+use gust_platform::generate_short_seed;
 
 /// Time in which some relay must answer.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);

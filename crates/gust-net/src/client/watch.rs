@@ -16,9 +16,9 @@ use gust_wire::Network;
 
 use super::PeerCache;
 use super::peers::SeedRefresh;
-use crate::clock::BootClock;
-use crate::random::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
+use gust_platform::generate_seed;
+use gust_transport::BootClock;
 
 /// Queued events are returned for at most this long before the connections are read again.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
-use gust_net::relay::{
+use gust_relay::{
     RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay, Verdict, diagnose_relay,
     initialize_relay,
 };

@@ -1,8 +1,8 @@
 //! One end of a TCP connection: pacing, slow start, loss and retransmission backoff.
 
 use gust_check::{MILLISECOND, SECOND, Time};
-use gust_net::SendQueue;
-use gust_net::schedule::CpuClass;
+use gust_relay::schedule::CpuClass;
+use gust_transport::SendQueue;
 use gust_wire::ConnectionId;
 
 use super::Frame;

@@ -2,7 +2,7 @@
 
 use gust_check::{MILLISECOND, Time};
 use gust_log::fixtures::tag_serialized_records;
-use gust_net::{PushOutcome, SendQueue};
+use gust_transport::{PushOutcome, SendQueue};
 use gust_wire::{
     CloseReason, ConnectionId, LiveMessage, MAX_FRAME_LENGTH, Message, PartRange, Priority,
     measure_frame,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::Hash;
 use gust_log::fixtures::{receive_record_copies, tag_serialized_records};
-use gust_net::schedule::{CpuClass, CpuScheduler, InputQueue, QueuedInput};
+use gust_relay::schedule::{CpuClass, CpuScheduler, InputQueue, QueuedInput};
 use gust_wire::{ConnectionId, Input, measure_frame};
 use rustc_hash::{FxHashMap, FxHashSet};
 

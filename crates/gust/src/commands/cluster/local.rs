@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use gust_log::RelayId;
 use gust_net::files::{Overwrite, TomlFile, write_atomically};
-use gust_net::relay::{RelayConfig, initialize_relay, raise_connection_limit};
+use gust_relay::{RelayConfig, initialize_relay, raise_connection_limit};
 use gust_wire::{Admission, Contact, Network};
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Stdio};
 
 use gust_log::{AttributeValue, ChannelAttribute, ControlRecord};
-use gust_net::relay::{RelayConfig, RelayEnvironment, RunningRelay};
+use gust_relay::{RelayConfig, RelayEnvironment, RunningRelay};
 use gust_swarm::Relay;
 use gust_wire::{Command, FRAME_PREFIX_LENGTH, Input, Instant, Message, Node, Now, encode_frame};
 use serde::{Deserialize, Serialize};

@@ -1,9 +1,0 @@
-//! Tests of `gust-net` on real loopback sockets.
-
-mod archive;
-mod operator;
-mod overload;
-mod probe;
-mod shared_limits;
-mod transport;
-mod websocket;

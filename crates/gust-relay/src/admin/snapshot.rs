@@ -1,0 +1,82 @@
+//! A relay's state at one instant.
+
+use std::time::Duration;
+
+use gust_log::Advertisement;
+use gust_swarm::RelayStats;
+use gust_swarm::archive::ArchiveStats;
+use gust_wire::Now;
+
+use crate::health::{HealthFacts, Problem, is_quota_exhausted};
+use crate::limits::Limits;
+use crate::server::TransportMetrics;
+use crate::{RelayHost, RelayNode};
+
+pub(super) struct Snapshot {
+    pub advertisement: Advertisement,
+    pub uptime: Duration,
+    /// `None` once the certificate has expired.
+    pub certificate_lifetime: Option<Duration>,
+    pub problems: Vec<Problem>,
+    pub limits: Limits,
+    pub stats: RelayStats,
+    pub archive: ArchiveStats,
+    pub transport: TransportMetrics,
+}
+
+impl Snapshot {
+    pub fn capture<N: RelayNode>(
+        host: &RelayHost<N>,
+        now: Now,
+        transport: TransportMetrics,
+    ) -> Self {
+        let (relay, status) = (host.relay(), host.status());
+        let advertisement = relay.advertisement().clone();
+        let (id, certificate) = (advertisement.id(), &advertisement.certificate);
+        let (stats, archive, limits) = (relay.stats(), relay.archive_stats(), status.limits);
+        let expiry = Duration::from_secs(certificate.expires_at_seconds);
+        let mut roster = relay.records().roster().relays().iter();
+        let facts = HealthFacts {
+            uptime: now.instant - status.started_at,
+            is_denied: relay.records().is_denied(id),
+            certificate_lifetime: (!certificate.is_expired(now.unix_ms))
+                .then(|| expiry.saturating_sub(Duration::from_millis(now.unix_ms))),
+            browser_certificate_lifetime: status.browser_expiry.get_lifetime(now.unix_ms),
+            is_draining: status.is_draining,
+            is_serving: relay.is_ready(now),
+            has_neighbour: stats.neighbour_count > 0,
+            has_duplicate_key: relay.has_duplicate_key(now),
+            is_certificate_superseded: relay.is_certificate_superseded(),
+            knows_other_relay: roster.any(|relay| relay.id() != id),
+            // Expiry has made room since a failure at a higher usage.
+            write_error: (status.write_failure)
+                .filter(|&(_, stored_bytes)| archive.stored_bytes >= stored_bytes)
+                .map(|(error, _)| error),
+            is_store_blocked: status.has_control_write_failed || archive.has_stalled_write,
+            is_quota_exhausted: is_quota_exhausted(
+                archive.stored_bytes - archive.evictable_bytes,
+                limits.disk_bytes,
+            ),
+            has_space_shortage: archive.has_space_shortage,
+            missing_segment_count: archive.missing_count,
+            is_at_connection_limit: transport.connections.get() >= limits.connection_count as u64,
+            cpu_percent: transport.cpu_load_percent.get(),
+            bandwidth_percent: stats.committed_bytes_per_second * 100
+                / limits.get_bytes_per_second(),
+        };
+        Self {
+            advertisement,
+            uptime: facts.uptime,
+            certificate_lifetime: facts.certificate_lifetime,
+            problems: facts.list_problems(),
+            limits,
+            stats,
+            archive,
+            transport,
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !(self.problems.iter()).any(|problem| problem.prevents_readiness())
+    }
+}

@@ -1,0 +1,154 @@
+//! The connections that the checks make.
+
+use std::error::Error;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use axum::http::Uri;
+use gust_log::RelayId;
+use gust_wire::{
+    Command, Contact, Input, Instant, Message, Network, Node, Now, Outbox, SessionMessage, Welcome,
+};
+use rustls::{ClientConnection, StreamOwned};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::browser_tls::build_web_client_config;
+use gust_transport::{Driver, DriverOptions, connect_stream};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_STATUS_LINE_LENGTH: u64 = 200;
+const MAX_READINESS_LENGTH: u64 = 4096;
+
+/// Dials a relay of `network`, and returns its ID and the local wall clock minus its own, in
+/// milliseconds. The offset includes one network delay.
+pub(super) async fn measure_clock_offset(
+    contact: Contact,
+    network: &Network,
+) -> Result<(RelayId, i64), String> {
+    let address = contact.address.clone();
+    let mut driver = Driver::new(WelcomeProbe::default(), DriverOptions::default());
+    driver.node_mut().outbox.connect(contact);
+    let receive_welcome = async {
+        while driver.node().welcome.is_none() && driver.last_failure().is_none() {
+            driver.step().await;
+        }
+    };
+    timeout(PROBE_TIMEOUT, receive_welcome)
+        .await
+        .map_err(|_| format!("{address}: no answer in {PROBE_TIMEOUT:?}"))?;
+    let WelcomeProbe {
+        welcome: Some(welcome),
+        peer,
+        ..
+    } = driver.node()
+    else {
+        return Err(driver
+            .last_failure()
+            .map(ToString::to_string)
+            .unwrap_or_default());
+    };
+    welcome
+        .verify(&network.authorities, *peer)
+        .map_err(|rejection| format!("{address}: {rejection}"))?;
+    let offset_ms = (driver.now().unix_ms as i64).saturating_sub_unsigned(welcome.unix_ms);
+    Ok((welcome.advertisement.id(), offset_ms))
+}
+
+/// Performs a WebSocket upgrade at `url`, verifying its certificate as a browser would.
+pub(super) async fn upgrade_websocket(
+    url: &str,
+    extra_roots: Option<&Path>,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let uri: Uri = url.parse()?;
+    let authority = uri.authority().ok_or("the URL has no host")?;
+    let is_encrypted = uri.scheme_str() == Some("wss");
+    let port = authority
+        .port_u16()
+        .unwrap_or(if is_encrypted { 443 } else { 80 });
+    let stream = timeout(
+        PROBE_TIMEOUT,
+        connect_stream(format!("{}:{port}", authority.host())),
+    )
+    .await??
+    .into_std()?;
+    stream.set_nonblocking(false)?;
+    stream.set_read_timeout(Some(PROBE_TIMEOUT))?;
+    let request = format!(
+        "GET {} HTTP/1.1\r\nHost: {authority}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+         Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n",
+        uri.path()
+    );
+    let exchange = if is_encrypted {
+        let name = authority
+            .host()
+            .trim_matches(['[', ']'])
+            .to_owned()
+            .try_into()?;
+        let connection = ClientConnection::new(build_web_client_config(extra_roots)?, name)?;
+        tokio::task::spawn_blocking(move || {
+            fetch_status_line(StreamOwned::new(connection, stream), &request)
+        })
+    } else {
+        tokio::task::spawn_blocking(move || fetch_status_line(stream, &request))
+    };
+    match exchange.await?? {
+        line if line.starts_with("HTTP/1.1 101") => Ok(()),
+        line => Err(format!("the upgrade was answered with {:?}", line.trim()).into()),
+    }
+}
+
+/// Returns the body of the admin server's `/readyz`.
+pub(super) async fn fetch_readiness(address: SocketAddr) -> io::Result<String> {
+    let exchange = async {
+        let (mut stream, mut response) =
+            (connect_stream(address.to_string()).await?, String::new());
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").await?;
+        stream
+            .take(MAX_READINESS_LENGTH)
+            .read_to_string(&mut response)
+            .await?;
+        Ok(response.split_once("\r\n\r\n").unwrap_or_default().1.into())
+    };
+    // Longer than the admin server waits for the relay.
+    timeout(2 * PROBE_TIMEOUT, exchange).await?
+}
+
+fn fetch_status_line(mut stream: impl Read + Write, request: &str) -> io::Result<String> {
+    stream.write_all(request.as_bytes())?;
+    let mut line = String::new();
+    BufReader::new(stream.take(MAX_STATUS_LINE_LENGTH)).read_line(&mut line)?;
+    Ok(line)
+}
+
+#[derive(Default)]
+struct WelcomeProbe {
+    outbox: Outbox,
+    peer: Option<RelayId>,
+    welcome: Option<Welcome>,
+}
+
+impl Node for WelcomeProbe {
+    fn handle_input(&mut self, _: Now, input: Input) {
+        match input {
+            Input::Connected { peer, .. } => self.peer = peer,
+            Input::Message {
+                message: Message::Session(SessionMessage::Welcome(welcome)),
+                ..
+            } => self.welcome = Some(welcome),
+            _ => {}
+        }
+    }
+
+    fn handle_timeout(&mut self, _: Now) {}
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+
+    fn poll_command(&mut self) -> Option<Command> {
+        self.outbox.poll_command()
+    }
+}

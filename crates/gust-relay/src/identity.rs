@@ -1,0 +1,195 @@
+//! A relay's key, certificate and network, and the addresses that it advertises.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use gust_log::{RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed};
+use gust_swarm::RelaySettings;
+use gust_wire::{Contact, Network, Transport};
+
+use super::limits::Limits;
+use super::policy_history::{ChannelLists, record_lists};
+use super::{BrowserConfig, RelayAddresses, RelayConfig, RelayError};
+use gust_net::client::discover_peers;
+use gust_net::files::{RelayKeyFile, TomlFile};
+use gust_platform::generate_short_seed;
+
+/// The files that make a relay a member of its network, checked against each other.
+#[derive(Clone, Debug)]
+pub struct RelayIdentity {
+    /// The relay's private key.
+    pub key: SecretKey,
+    /// The authority's certificate for that key.
+    pub certificate: Signed<RelayCertificate>,
+    /// The network.
+    pub network: Network,
+}
+
+impl RelayIdentity {
+    /// Reads the files that `config` names. An expired certificate is accepted, because the relay
+    /// must still serve what it stored.
+    pub fn load(config: &RelayConfig) -> Result<Self, RelayError> {
+        let key = RelayKeyFile::read_file(&config.key)?.secret_key;
+        let network = Network::read_file(&config.network)?;
+        let id = RelayId::from(key.public_key());
+        let create_error = |problem| RelayError::Certificate {
+            path: config.certificate.clone(),
+            problem,
+            id,
+        };
+        let certificate = match Signed::<RelayCertificate>::read_file(&config.certificate) {
+            Err(error) if error.is_not_found() => {
+                return Err(create_error("does not exist".into()));
+            }
+            result => result?,
+        };
+        if certificate.relay != id {
+            return Err(create_error(format!(
+                "belongs to relay {}",
+                certificate.relay
+            )));
+        }
+        certificate
+            .verify(&network.authorities)
+            .map_err(|rejection| {
+                create_error(format!("is not valid in this network ({rejection})"))
+            })?;
+        Ok(Self {
+            key,
+            certificate,
+            network,
+        })
+    }
+
+    /// Returns a sample of the relays that the network's seeds name.
+    pub async fn resolve_seeds(&self) -> Vec<Contact> {
+        let peers = discover_peers(&self.network, None).await;
+        let mut rng = fastrand::Rng::with_seed(generate_short_seed().unwrap_or_default());
+        peers.order_contacts(&[], Transport::Tls, &mut rng)
+    }
+
+    /// Returns the state machine's settings and the host's limits. `serial` orders advertisements, and is the
+    /// time in Unix milliseconds.
+    pub(super) fn build_settings(
+        &self,
+        config: &RelayConfig,
+        addresses: &RelayAddresses,
+        serial: u64,
+    ) -> Result<(RelaySettings, Limits), RelayError> {
+        let advertisement = RelayAdvertisement {
+            certificate: self.certificate.clone(),
+            serial,
+            address: addresses.address.clone(),
+            browser_url: addresses.browser_url.clone(),
+        };
+        let advertisement =
+            Signed::sign_with_fields(advertisement, gust_wire::describe_build(), &self.key);
+        let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
+        let limits = Limits::compute(&config.limits, self.certificate.weight_mbit);
+        let lists = ChannelLists {
+            allow: config.channels.allow.clone(),
+            block: config.channels.block.clone(),
+        };
+        let settings = RelaySettings {
+            bandwidth_mbit: limits.bandwidth_mbit,
+            cache_bytes: limits.cache_bytes,
+            memory_bytes: limits.memory_bytes,
+            channel_policy: record_lists(&config.data_directory, lists, serial / 1000),
+            ..RelaySettings::new(self.key.clone(), advertisement, self.network.clone(), seed)
+        };
+        Ok((settings, limits))
+    }
+}
+
+impl RelayConfig {
+    /// Checks the constraints between keys.
+    pub fn validate(&self) -> Result<(), RelayError> {
+        self.resolve_public_address(self.listen)?;
+        let browser = &self.browser;
+        let has_acme_option = browser.acme_email.is_some()
+            || browser.acme_directory.is_some()
+            || browser.acme_root_certificate.is_some();
+        let problem = match browser.listen {
+            None if *browser == BrowserConfig::default() => return Ok(()),
+            None => "the [browser] table needs `listen`",
+            _ if browser.certificate_chain.is_some() != browser.private_key.is_some() => {
+                "browser.certificate_chain and browser.private_key must be set together"
+            }
+            _ if browser.certificate_chain.is_some() && browser.acme_domain.is_some() => {
+                "set browser.certificate_chain or browser.acme_domain, not both"
+            }
+            _ if has_acme_option && browser.acme_domain.is_none() => {
+                "the ACME keys need browser.acme_domain"
+            }
+            Some(listen) => return browser.resolve_url(listen).map(drop),
+        };
+        Err(RelayError::Config(problem.into()))
+    }
+
+    /// Returns the advertised `host:port` of a TLS listener bound to `bound`.
+    pub fn resolve_public_address(&self, bound: SocketAddr) -> Result<Arc<str>, RelayError> {
+        let address = self
+            .public_address
+            .clone()
+            .or_else(|| format_specific(bound));
+        parse_address(
+            address,
+            Transport::Tls,
+            "public_address",
+            "relay.example.org:4100",
+        )
+    }
+}
+
+impl BrowserConfig {
+    /// Returns the advertised URL of a WebSocket listener bound to `bound`.
+    pub fn resolve_url(&self, bound: SocketAddr) -> Result<Arc<str>, RelayError> {
+        let default_url = match (&self.acme_domain, &self.certificate_chain) {
+            (Some(domain), _) => Some(format!("wss://{}", domain.trim())),
+            (None, Some(_)) => None,
+            (None, None) => format_specific(bound).map(|address| format!("ws://{address}")),
+        };
+        parse_address(
+            self.url.clone().or(default_url),
+            Transport::WebSocket,
+            "browser.url",
+            "wss://relay.example.org",
+        )
+    }
+}
+
+/// Formats `address` unless it is a wildcard, which nobody can dial.
+fn format_specific(address: SocketAddr) -> Option<String> {
+    (!address.ip().is_unspecified()).then(|| address.to_string())
+}
+
+fn parse_address(
+    text: Option<String>,
+    transport: Transport,
+    key: &str,
+    example: &str,
+) -> Result<Arc<str>, RelayError> {
+    let Some(text) = text else {
+        return Err(RelayError::Config(format!(
+            "{key} is required, for example {example:?}"
+        )));
+    };
+    let uri = text.trim().parse::<axum::http::Uri>().unwrap_or_default();
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    if host
+        .parse()
+        .is_ok_and(|host: std::net::IpAddr| host.is_unspecified())
+    {
+        return Err(RelayError::Config(format!(
+            "{key} is {text:?}, a wildcard that nobody can dial; expected the form {example:?}"
+        )));
+    }
+    match text.parse::<Contact>() {
+        Ok(contact) if contact.id.is_none() && contact.transport() == transport => {
+            Ok(contact.address)
+        }
+        _ => Err(RelayError::Config(format!(
+            "{key} is {text:?}, expected the form {example:?}"
+        ))),
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of `gust-relay` on real loopback sockets.
+
+mod archive;
+mod operator;
+mod overload;
+mod probe;
+mod shared_limits;
+mod transport;
+mod websocket;
