@@ -8,6 +8,7 @@ mod clock;
 mod connection;
 mod driver;
 mod frame;
+mod resolver;
 mod send_queue;
 pub mod socket;
 pub mod tls;
@@ -62,6 +63,9 @@ pub enum TransportError {
     /// The handshake, or the delivery of queued messages after a close, did not finish in time.
     #[error("connection timed out")]
     Timeout,
+    /// The node gave up the dial before the name server had answered.
+    #[error("the DNS lookup was not answered in time")]
+    UnresolvedName,
     /// The TLS handshake or a record's authentication failed.
     #[error("TLS error: {0}")]
     Tls(#[source] rustls::Error),
@@ -118,6 +122,7 @@ impl TransportError {
             | Self::Abandoned
             | Self::Io(_)
             | Self::Timeout
+            | Self::UnresolvedName
             | Self::Busy { .. }
             | Self::ConnectionLimit
             | Self::HandshakeBacklog => {
@@ -144,7 +149,7 @@ impl TransportError {
             Self::ClosedByPeer => "closed_by_peer",
             Self::Abandoned => "abandoned",
             Self::Io(_) => "io",
-            Self::Timeout => "timeout",
+            Self::Timeout | Self::UnresolvedName => "timeout",
             Self::Tls(_) | Self::InvalidRecord(_) => "tls",
             Self::IncompatibleProtocol => "incompatible_protocol",
             Self::WrongRelay { .. } => "wrong_relay",

@@ -10,6 +10,8 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
 
+use crate::resolver::SYSTEM_RESOLVER;
+
 /// The kernel clamps this to `net.core.somaxconn`. A raid delivers thousands of SYNs at once.
 pub const LISTEN_BACKLOG: i32 = 65_535;
 /// Idle time before keepalive probes, below the mapping timeout of common NATs.
@@ -43,8 +45,11 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Connects to `address`, a `host:port` whose host is an IP address or a DNS name.
 pub async fn connect_stream(address: String) -> io::Result<TcpStream> {
-    let attempts: Vec<_> = tokio::net::lookup_host(&address)
+    let attempts: Vec<_> = SYSTEM_RESOLVER
+        .resolve_address(&address)
         .await?
+        .iter()
+        .copied()
         .zip(0..MAX_ATTEMPTS)
         .map(|(address, index)| Box::pin(connect_after(ATTEMPT_DELAY * index, address)))
         .collect();

@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Priority};
 use tokio::time::{Sleep, sleep};
 
+use crate::resolver::SYSTEM_RESOLVER;
 use crate::{ByteStream, Clock, Dialer, SystemClock};
 use crate::{OutgoingFrame, PushOutcome, TransportError, socket};
 use link::Link;
@@ -291,6 +292,12 @@ impl<N: Node> Driver<N> {
                         && !link.begin_close()
                     {
                         link.error = Some(io::Error::from(io::ErrorKind::ConnectionAborted).into());
+                        if SYSTEM_RESOLVER.is_resolving(&link.address) {
+                            self.last_failure = Some(ConnectionFailure {
+                                address: link.address.clone(),
+                                error: TransportError::UnresolvedName,
+                            });
+                        }
                     }
                 }
             }
