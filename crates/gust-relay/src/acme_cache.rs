@@ -10,7 +10,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls_acme::caches::DirCache;
 use rustls_acme::{AccountCache, CertCache};
 
-use super::browser_tls::CertificateExpiry;
+use super::certificate_expiry::CertificateExpiry;
 
 /// Replaces a damaged account key, and records the expiry of each certificate that passes through.
 pub(super) struct AcmeCache {

@@ -59,7 +59,7 @@ pub(super) enum Problem {
     #[error("the certificate expires within {CERTIFICATE_WARNING_DAYS} days; have it renewed")]
     CertificateExpiring,
     #[error(
-        "the browser certificate has expired, or will within {BROWSER_CERTIFICATE_WARNING_DAYS} days; check its renewal"
+        "the browser certificate is missing, has expired, or will within {BROWSER_CERTIFICATE_WARNING_DAYS} days; check its order or renewal in the log"
     )]
     BrowserCertificateExpiring,
 }

@@ -13,7 +13,7 @@ use gust_swarm::archive::{DiskError, DiskResponse, Recovered};
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
-use super::browser_tls::CertificateExpiry;
+use super::certificate_expiry::CertificateExpiry;
 use super::limits::Limits;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
 

@@ -2,9 +2,11 @@
 //!
 //! [`server::Server`] runs the state machine of `gust-swarm` on all cores.
 
+mod acme;
 mod acme_cache;
 mod admin;
 mod browser_tls;
+mod certificate_expiry;
 mod config;
 mod doctor;
 mod health;
@@ -285,7 +287,7 @@ impl<N: RelayNode> RunningRelay<N> {
 /// A relay's bound listeners.
 struct Sockets {
     listeners: Vec<Listener>,
-    browser_expiry: browser_tls::CertificateExpiry,
+    browser_expiry: certificate_expiry::CertificateExpiry,
     admin: tokio::net::TcpListener,
     addresses: RelayAddresses,
 }
@@ -308,7 +310,7 @@ impl Sockets {
             browser_url: None,
         };
         let mut listeners = vec![native];
-        let browser_expiry = browser_tls::CertificateExpiry::default();
+        let browser_expiry = certificate_expiry::CertificateExpiry::default();
         if let Some(listen) = config.browser.listen {
             let tls = browser_tls::start_browser_tls(config, browser_expiry.clone(), tasks)?;
             let listener = Listener::bind(listen, tls, true)

@@ -9,7 +9,8 @@ use std::path::Path;
 use gust_log::ControlRecord;
 use gust_wire::{Contact, Transport};
 
-use super::browser_tls::{CertificateFiles, parse_expiry};
+use super::browser_tls::CertificateFiles;
+use super::certificate_expiry::parse_validity;
 use super::config::BYTES_PER_MB;
 use super::health::{
     BROWSER_CERTIFICATE_WARNING_DAYS, CERTIFICATE_WARNING_DAYS, Problem, SECONDS_PER_DAY,
@@ -128,7 +129,7 @@ fn check_certificate_files(files: CertificateFiles) -> Outcome {
         Ok(certificate) => certificate,
         Err(error) => return (Verdict::Failed, error.to_string()),
     };
-    match parse_expiry(&certificate.cert) {
+    match parse_validity(&certificate.cert).map(|validity| validity.end) {
         Some(expiry) => check_expiry(expiry, BROWSER_CERTIFICATE_WARNING_DAYS),
         _ => (
             Verdict::Failed,
