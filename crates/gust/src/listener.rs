@@ -31,7 +31,11 @@ pub async fn spawn_http_server(
     address: &str,
     router: axum::Router,
 ) -> anyhow::Result<String> {
-    let listener = bind_listener(option, address).await?;
+    Ok(spawn_router(bind_listener(option, address).await?, router)?)
+}
+
+/// Like [`spawn_http_server`], on a listener that is already bound.
+pub fn spawn_router(listener: TcpListener, router: axum::Router) -> std::io::Result<String> {
     let url = format!("http://{}", get_local_address(&listener)?);
     tokio::spawn(gust_relay::serve_http(listener, router));
     Ok(url)

@@ -27,4 +27,5 @@ mod upgrade;
 mod video;
 mod watch;
 mod watch_output;
+mod watch_web;
 mod wide_storage;

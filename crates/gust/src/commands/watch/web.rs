@@ -1,15 +1,21 @@
 //! `--web`: serves the browser player, which connects to relays and verifies by itself.
 
+use std::net::IpAddr;
+
 use anyhow::ensure;
 use axum::Router;
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, HOST};
+use axum::http::uri::Authority;
+use axum::middleware::map_request;
 use axum::response::Redirect;
 use axum::routing::get;
 use gust_net::client::sample_roster;
 use gust_wire::{Contact, ShareLink, Transport, format_seed_list};
 use tower_http::compression::CompressionLayer;
 
-use crate::listener::spawn_http_server;
+use crate::listener::{bind_listener, spawn_router};
 use crate::options::add_known_peers;
 
 macro_rules! embed_asset {
@@ -64,8 +70,10 @@ pub async fn spawn_player_server(
         .extend_pairs(only_relay.map(|relay| ("only-relay", relay.to_string())))
         .finish();
     let redirect = Redirect::temporary(&format!("/index.html?{query}#{link}"));
+    // Other users of this machine, and any web page, can scan its ports.
+    let secret_path = format!("/{:016x}", getrandom::u64()?);
     let seed_list = format_seed_list(link.network.id(), &roster);
-    let mut router = Router::new().route("/", get(redirect)).route(
+    let mut router = Router::new().route(&secret_path, get(redirect)).route(
         &format!("/{SEED_LIST_NAME}"),
         get(([(CACHE_CONTROL, "no-cache")], seed_list)),
     );
@@ -73,6 +81,28 @@ pub async fn spawn_player_server(
         let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-cache")];
         router = router.route(&format!("/{name}"), get((headers, content)));
     }
-    let router = router.layer(CompressionLayer::new());
-    Ok(spawn_http_server("--web", address, router).await? + "/")
+    let listener = bind_listener("--web", address).await?;
+    let mut router = router
+        .route("/", get(Redirect::temporary("/index.html")))
+        .layer(CompressionLayer::new());
+    if listener.local_addr()?.ip().is_loopback() {
+        router = router.layer(map_request(require_local_host));
+    }
+    Ok(spawn_router(listener, router)? + &secret_path)
+}
+
+/// Refuses a web page that has pointed its own DNS name at the loopback address.
+async fn require_local_host(request: Request) -> Result<Request, (StatusCode, &'static str)> {
+    let header = request.headers().get(HOST);
+    let authority = header.and_then(|value| Authority::try_from(value.as_bytes()).ok());
+    let is_local = authority.is_some_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok()
+    });
+    if is_local {
+        Ok(request)
+    } else {
+        let message = "the Host header must be localhost or an IP address";
+        Err((StatusCode::FORBIDDEN, message))
+    }
 }
