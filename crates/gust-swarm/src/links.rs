@@ -13,6 +13,11 @@ use crate::dial_budget::DialBudget;
 
 /// Silence after which a link is probed.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A link that carries channels sends a `Ping` at least this often, from which the peer knows that
+/// its subscriber still runs.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// The peer's view: a relay that has sent nothing for this long is paused or cut off.
+pub(crate) const SUBSCRIBER_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_add(REPLY_TIMEOUT);
 /// Time for a `Pong`: several round trips on the longest path.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Two round trips on the longest path. The link stays open, but is not counted on.
@@ -47,6 +52,7 @@ struct Link {
     timed_ping_at: Option<Instant>,
     heard_at: Instant,
     used_at: Instant,
+    pinged_at: Instant,
     /// When the outstanding dial or probe was sent.
     probed_at: Option<Instant>,
     /// Applies to the handshake and to each `Pong`.
@@ -164,6 +170,7 @@ impl Links {
                 timed_ping_at: None,
                 heard_at: now,
                 used_at: now,
+                pinged_at: now,
                 probed_at: Some(now),
                 reply_timeout: self.dial_budget.start_dial(now, relay.id()),
             };
@@ -325,6 +332,10 @@ impl Links {
                 None if !link.channels.is_empty() && now - link.heard_at >= PING_INTERVAL => {
                     link.send_ping(now, outbox, connection)
                 }
+                None if !link.channels.is_empty() && now - link.pinged_at >= KEEPALIVE_INTERVAL => {
+                    link.pinged_at = now;
+                    outbox.send_control(connection, SessionMessage::Ping);
+                }
                 _ => {}
             }
             true
@@ -336,6 +347,7 @@ impl Links {
 impl Link {
     fn send_ping(&mut self, now: Instant, outbox: &mut Outbox, connection: ConnectionId) {
         self.probed_at.get_or_insert(now);
+        self.pinged_at = now;
         outbox.send_control(connection, SessionMessage::Ping);
     }
 }

@@ -21,7 +21,7 @@ pub struct RelayStats {
     pub channel_entry_count: usize,
     /// Viewer subscriptions that receive payloads.
     pub viewer_count: usize,
-    /// Relay subscriptions that receive payloads.
+    /// Subscriptions to payloads of relays that answer.
     pub child_count: usize,
     /// Payload bytes held in memory.
     pub cache_bytes: u64,
@@ -68,7 +68,7 @@ pub struct ChannelStats {
     pub bytes_per_second: u64,
     /// Viewer subscriptions that receive payloads.
     pub viewer_count: usize,
-    /// Relay subscriptions that receive payloads.
+    /// Subscriptions to payloads of relays that answer.
     pub child_count: usize,
     /// Relays that this one subscribes to, and that answer.
     pub upstream_count: usize,

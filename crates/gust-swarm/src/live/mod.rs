@@ -26,7 +26,9 @@ use std::time::Duration;
 use gust_log::{ChannelId, ControlRecord, Delegated, RaidNotice, Rejection, RelayId, SignedHeader};
 use gust_wire::{
     ConnectionId, IngestMessage, Instant, LiveMessage, Message, Priority, ReferralReason,
+    SubscriptionMode,
 };
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::links::LinkFailure;
@@ -122,20 +124,51 @@ impl Live {
     }
 
     /// Returns `stats` with the gauges of live delivery.
-    pub fn add_gauges(&self, stats: RelayStats) -> RelayStats {
+    pub fn add_gauges(
+        &self,
+        silent_relays: impl Iterator<Item = ConnectionId>,
+        stats: RelayStats,
+    ) -> RelayStats {
         let total = self.table.load.total();
         RelayStats {
             channel_count: total.feed_count,
             channel_entry_count: self.table.len(),
             viewer_count: total.viewer_count,
-            child_count: total.child_count,
+            child_count: total
+                .child_count
+                .saturating_sub(self.iter_pushed_channels(silent_relays).count()),
             cache_bytes: total.cache_bytes,
             committed_bytes_per_second: total.bytes_per_second,
             ..stats
         }
     }
 
-    pub fn channel_stats(&self, context: &Context) -> Vec<ChannelStats> {
+    /// Returns a channel for each subscription to payloads on `connections`.
+    fn iter_pushed_channels(
+        &self,
+        connections: impl Iterator<Item = ConnectionId>,
+    ) -> impl Iterator<Item = ChannelId> {
+        connections.flat_map(move |connection| {
+            let ids = self.memberships.get_channels(connection).iter().copied();
+            ids.filter(move |&id| {
+                let subscriber = self
+                    .table
+                    .get(id)
+                    .and_then(|entry| entry.subscribers.get(connection));
+                subscriber.is_some_and(|subscriber| subscriber.mode == SubscriptionMode::Push)
+            })
+        })
+    }
+
+    pub fn channel_stats(
+        &self,
+        silent_relays: impl Iterator<Item = ConnectionId>,
+        context: &Context,
+    ) -> Vec<ChannelStats> {
+        let mut silent_counts = FxHashMap::<ChannelId, usize>::default();
+        for channel in self.iter_pushed_channels(silent_relays) {
+            *silent_counts.entry(channel).or_default() += 1;
+        }
         let attached = self
             .table
             .iter_carried()
@@ -147,7 +180,8 @@ impl Live {
             head: feed.head().map(|head| head.position),
             bytes_per_second: feed.get_current_rate(context.now.instant),
             viewer_count: entry.usage.viewer_count,
-            child_count: entry.usage.child_count,
+            child_count: (entry.usage.child_count)
+                .saturating_sub(silent_counts.get(&channel).copied().unwrap_or(0)),
             upstream_count: feed.count_working_upstreams(context.now.instant, &context.links),
         });
         let mut stats: Vec<_> = stats.collect();

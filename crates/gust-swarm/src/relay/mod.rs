@@ -204,19 +204,24 @@ impl Relay {
 
     /// Returns the counters and gauges.
     pub fn stats(&self) -> RelayStats {
-        self.live.add_gauges(RelayStats {
-            roster_size: self.records().roster().len(),
-            neighbour_count: self.context.control.neighbour_count(),
-            record_count: self.records().record_count(),
-            connection_count: self.sessions.len(),
-            retries_total: self.context.budgets.retry_count(),
-            ..self.context.stats.clone()
-        })
+        let silent_relays = self.sessions.iter_silent_relays(self.context.now.instant);
+        self.live.add_gauges(
+            silent_relays,
+            RelayStats {
+                roster_size: self.records().roster().len(),
+                neighbour_count: self.context.control.neighbour_count(),
+                record_count: self.records().record_count(),
+                connection_count: self.sessions.len(),
+                retries_total: self.context.budgets.retry_count(),
+                ..self.context.stats.clone()
+            },
+        )
     }
 
     /// Returns the carried channels, sorted by ID.
     pub fn channel_stats(&self) -> Vec<ChannelStats> {
-        self.live.channel_stats(&self.context)
+        let silent_relays = self.sessions.iter_silent_relays(self.context.now.instant);
+        self.live.channel_stats(silent_relays, &self.context)
     }
 
     /// Passes every header to fork detection, since no other handler has to accept it.

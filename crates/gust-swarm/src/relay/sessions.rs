@@ -10,6 +10,7 @@ use gust_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::links::SUBSCRIBER_TIMEOUT;
 use crate::live::Peer;
 
 /// A connection with no subscription is closed after one to two such periods without a message.
@@ -43,7 +44,7 @@ struct Session {
     key: Option<Box<RelayId>>,
     is_relay: bool,
     is_surplus: bool,
-    is_active: bool,
+    heard_at: Option<Instant>,
     has_overflowed: bool,
     budget: TokenBucket,
 }
@@ -65,12 +66,23 @@ impl Sessions {
         self.relay_connections.iter().copied()
     }
 
+    /// Returns the connections of relays that have missed their keepalive.
+    pub fn iter_silent_relays(&self, now: Instant) -> impl Iterator<Item = ConnectionId> {
+        self.relay_connections().filter(move |connection| {
+            let heard_at = self
+                .sessions
+                .get(connection)
+                .and_then(|session| session.heard_at);
+            heard_at.is_none_or(|heard_at| now - heard_at > SUBSCRIBER_TIMEOUT)
+        })
+    }
+
     pub fn insert(&mut self, now: Instant, connection: ConnectionId, key: Option<RelayId>) {
         let session = Session {
             key: key.map(Box::new),
             is_relay: false,
             is_surplus: false,
-            is_active: false,
+            heard_at: None,
             has_overflowed: false,
             budget: create_budget(CLIENT_TOKEN_RATE),
         };
@@ -121,7 +133,7 @@ impl Sessions {
                 is_surplus: false,
             });
         };
-        session.is_active = true;
+        session.heard_at = Some(now);
         let relay = session.key.as_deref().copied().filter(|_| session.is_relay);
         session
             .budget
@@ -139,14 +151,14 @@ impl Sessions {
         now: Instant,
         is_in_use: impl Fn(ConnectionId) -> bool,
     ) -> Option<ConnectionId> {
-        while let Some((_, connection)) = self
+        while let Some((deadline, connection)) = self
             .idle_checks
             .pop_front_if(|(deadline, _)| *deadline <= now)
         {
-            let Some(session) = self.sessions.get_mut(&connection) else {
+            let Some(session) = self.sessions.get(&connection) else {
                 continue;
             };
-            if !std::mem::take(&mut session.is_active) && !is_in_use(connection) {
+            if session.heard_at < Some(deadline - IDLE_TIMEOUT) && !is_in_use(connection) {
                 return Some(connection);
             }
             self.idle_checks.push_back((now + IDLE_TIMEOUT, connection));
