@@ -76,6 +76,8 @@ export class ChannelPlayer implements Player {
     if (!session.isSeeking || hasEnded) playback.updatePosition();
     const [state, reason] = this.#deriveState(session);
     if (state === "ended") this.#reportFinalGap();
+    const isDenied = reason === "not_admitted";
+    if (isDenied && playback.hasMedia) playback.interruptMedia("unavailable");
     // The next broadcast starts live.
     if (state === "ended" && session.range?.hasEnded) this.#setIntent(undefined);
     return {
@@ -84,8 +86,8 @@ export class ChannelPlayer implements Player {
       reason,
       warning: reason === "unsupported_codec" ? this.#unsupportedType : undefined,
       channel: session.channel,
-      name: session.name,
-      title: session.title,
+      name: isDenied ? undefined : session.name,
+      title: isDenied ? undefined : session.title,
       renditions: session.renditions.filter((name) => !this.#undecodableRenditions.includes(name)),
       rendition: playback.rendition,
       selectedRendition: this.#getAvailableSelection(),
@@ -164,6 +166,7 @@ export class ChannelPlayer implements Player {
     if (hasVerdict("revoked") && !isBehind) return ["revoked"];
     if (this.#unsupportedType) return ["error", "unsupported_codec"];
     if (reason === "not_video") return ["error", reason];
+    if (reason === "not_admitted") return ["stalled", reason];
     if (this.#playback.isPaused) return ["paused"];
     if (isReplay && this.#playback.isAdvancing) return ["rewind"];
     if (!isReplay && state === "live") return ["live"];

@@ -38,7 +38,7 @@ const REASON_TEXTS: Record<Reason, Text> = {
   retired: ["Channel retired", "The streamer closed this channel permanently."],
   not_admitted: [
     "Channel not admitted",
-    "This network does not carry the channel. Check the link.",
+    "This network has removed the channel, or has never admitted it.",
   ],
   unconfirmed: ["Checking the key", "Too few relays have answered to rule out a revocation."],
   relays_busy: ["Relays busy", "The relays are full. The player keeps trying."],

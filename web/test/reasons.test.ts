@@ -98,6 +98,23 @@ describeSuite("reasons for no video", () => {
     await player.waitForReason("not_admitted", "Channel not admitted");
   });
 
+  testPlayer("removes the picture and title at a denial", async ({ cluster, player, openLink }) => {
+    const channel = await cluster.generateIdentity();
+    const { link, rtmpUrl } = await cluster.startPublisher("--identity identity.key --title Show");
+    cluster.startEncoder(await cluster.encodeClip(), rtmpUrl);
+    await openLink(link);
+    await player.waitForFrames();
+    await player.page.getByText("Show", { exact: true }).waitFor();
+    const deny = `gust network deny ${channel} --authority cluster-authority.key --network network.toml`;
+    await cluster.runCommand(deny);
+    await player.waitForReason("not_admitted", "Channel not admitted");
+    assert.equal(await player.page.textContent("#title"), "");
+    const hasPicture = (video: HTMLVideoElement) => video.readyState >= video.HAVE_CURRENT_DATA;
+    assert.equal(await player.page.locator("video").evaluate(hasPicture), false);
+    await cluster.runCommand(`${deny} --undo`);
+    await player.waitForFrames();
+  });
+
   testPlayer("names a wrong clock", async ({ cluster, player, openLink }) => {
     await player.page.addInitScript(
       `{ const { now } = Date; Date.now = () => now() + 86_400_000; }`,
