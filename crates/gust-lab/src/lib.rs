@@ -5,7 +5,6 @@ pub mod bench;
 pub mod compare;
 pub mod director;
 pub mod explore;
-mod inspect;
 pub mod malicious;
 mod prefetch;
 pub mod process;

@@ -2,6 +2,9 @@
 //!
 //! The relay runs only on Linux, and makes its further calls itself.
 
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
+
 use std::fs::{DirBuilder, File, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -23,6 +26,10 @@ pub fn read_boot_time() -> Duration {
 
 /// Generates a seed from which keys and nonces can be derived.
 pub fn generate_seed() -> io::Result<[u8; 32]> {
+    #[cfg(feature = "fixtures")]
+    if let Some(seed) = fixtures::take_seed() {
+        return Ok(seed);
+    }
     let mut seed = [0; 32];
     getrandom::fill(&mut seed)?;
     Ok(seed)
@@ -30,7 +37,7 @@ pub fn generate_seed() -> io::Result<[u8; 32]> {
 
 /// Generates a seed for choices that need not be secret.
 pub fn generate_short_seed() -> io::Result<u64> {
-    Ok(getrandom::u64()?)
+    Ok(u64::from_le_bytes(generate_seed()?.as_chunks().0[0]))
 }
 
 /// Converts the Unix permission bits `mode`.

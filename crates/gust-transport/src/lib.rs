@@ -12,6 +12,7 @@ mod resolver;
 mod send_queue;
 pub mod socket;
 pub mod tls;
+pub mod virtual_host;
 mod websocket;
 
 use std::io;
@@ -21,7 +22,7 @@ use gust_log::RelayId;
 use gust_wire::{CloseReason, MAX_FRAME_LENGTH, PROTOCOL_NAME};
 
 pub use busy::BUSY_RESPONSE;
-pub use clock::{BootClock, Clock, SystemClock, read_boot_clock, read_monotonic_clock};
+pub use clock::{BootClock, Clock, SystemClock, read_boot_clock, read_monotonic_clock, sleep};
 pub use connection::{Buffers, Connection};
 pub use driver::{ConnectionFailure, Driver, DriverOptions};
 pub use frame::OutgoingFrame;

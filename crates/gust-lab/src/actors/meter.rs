@@ -2,9 +2,8 @@
 
 use gust_check::{MessageCount, NodeRole, Record, SECOND, Time, WorkLog, WorkSample};
 use gust_log::fixtures::count_signature_work;
+use gust_malicious::inspect::is_background_protocol;
 use gust_wire::{Command, Input, MessageType, Priority};
-
-use crate::inspect::is_background_protocol;
 
 pub(super) struct WorkMeter {
     role: NodeRole,

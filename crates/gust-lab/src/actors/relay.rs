@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use gust_check::{ChannelRank, Digest, NodeRole, Record, RelayIndex, SECOND, Time};
 use gust_log::{ChannelId, ControlRecord, RecordKey, RecordKind, SignedHeader};
+use gust_malicious::inspect::{get_part, get_records, iter_headers};
+use gust_malicious::{AttackSettings, MaliciousRelay};
 use gust_swarm::Relay;
 use gust_wire::{ArchiveMessage, Command, Input, Instant, LiveMessage, Message, Node, Now};
 use rustc_hash::FxHashSet;
@@ -17,8 +19,6 @@ use super::{
     digest_proof,
 };
 use crate::director::{Flow, Observation, RelayAction};
-use crate::inspect::{get_part, get_records, iter_headers};
-use crate::malicious::{AttackSettings, MaliciousRelay};
 use crate::scenario::EventKind;
 use crate::workload::Party;
 

@@ -6,13 +6,13 @@ use gust_log::{
     BroadcastId, Hash, Link, LogWriter, Part, PartDraft, PartFlags, PartHeader, Payload, Position,
     SessionKey,
 };
+use gust_malicious::IngestLinks;
 use gust_wire::{Node, Now};
 use rand::prelude::*;
 
 use super::client::Role;
 use super::{Environment, Recorder, convert_to_time};
 use crate::director::{ClientAction, EventIndex, KeyExport};
-use crate::malicious::IngestLinks;
 use crate::scenario::{EquivocateMode, EventKind, LeakMode, convert_seconds};
 use crate::workload::{Party, SeededRng};
 

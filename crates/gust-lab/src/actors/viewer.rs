@@ -6,6 +6,7 @@ use gust_check::{
     Digest, Record, RelayIndex, SECOND, SessionIndex, SessionLog, Time, ViewerRecord,
 };
 use gust_log::{ChannelId, RecordKey, RecordKind, RelayId};
+use gust_malicious::inspect::{get_records, iter_headers};
 use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{Command, ConnectionId, Input, Message, Node, Now};
 
@@ -15,7 +16,6 @@ use super::{
     Environment, Output, Recorder, convert_position, convert_to_time, digest_hash, digest_proof,
 };
 use crate::director::ClientAction;
-use crate::inspect::{get_records, iter_headers};
 use crate::workload::Party;
 
 /// How long a rewind session waits for the director to name its segment before it starts live.

@@ -1,6 +1,7 @@
 //! The entries of a scenario's `events` list.
 
 use gust_check::{ChannelRank, CrashMode};
+pub use gust_malicious::Behaviour;
 use serde::{Deserialize, Serialize};
 
 /// One scheduled event.
@@ -168,48 +169,6 @@ pub enum Pick {
     Busiest,
     Ingest,
     Holders,
-}
-
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize,
-    clap::ValueEnum,
-)]
-#[serde(rename_all = "snake_case")]
-#[value(rename_all = "snake_case")]
-pub enum Behaviour {
-    Forge,
-    Alter,
-    Replay,
-    CrossStream,
-    Reorder,
-    Withhold,
-    Drip,
-    Delay,
-    StaleHead,
-    DropControl,
-    ForgeControl,
-    AckAndDrop,
-    LieDomain,
-    Lure,
-    Malformed,
-    Flood,
-    SplitView,
-    BackdateFreshness,
-    WithholdLater,
-    ForceLowQuality,
-    SwapRenditions,
-    Throttle,
-    HideSegments,
-    IgnoreControl,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::collections::BinaryHeap;
 use std::sync::Mutex;
 
 use gust_check::{History, Time};
+use gust_malicious::inspect::get_header;
 use rustc_hash::FxHashMap;
 
 use super::World;
@@ -16,7 +17,6 @@ use super::event::{Event, EventKey, EventKind, Scheduler};
 use super::host::Host;
 use super::topology::HostId;
 use crate::director::Observation;
-use crate::inspect::get_header;
 use crate::prefetch::prefetch_value;
 
 /// The events that other shards have sent to one shard.

@@ -4,13 +4,13 @@ use std::str::FromStr;
 
 use gust_check::{ChannelRank, SessionIndex};
 use gust_log::{Advertisement, ChannelId};
+use gust_malicious::inspect::get_header;
 use gust_wire::{
     Command, ConnectionId, ControlMessage, Input, LiveMessage, Message, SessionMessage,
     encode_frame,
 };
 
 use crate::actors::Environment;
-use crate::inspect::get_header;
 use crate::workload::{Party, Plan};
 
 /// Longest description of a message that has no short form.

@@ -45,6 +45,8 @@ pub struct Fetch {
 struct DeferredInput {
     fetcher: Fetcher,
     inputs: Vec<Input>,
+    /// Without a runtime, as on a virtual host, there are no other threads.
+    has_runtime: bool,
 }
 
 /// Runs a [`StatementExchange`] until it finishes or `is_enough` holds. Fails if no relay answers.
@@ -89,6 +91,7 @@ impl Fetch {
                 DeferredInput {
                     fetcher: Fetcher::new(options.clock.now(), config, seed),
                     inputs: Vec::new(),
+                    has_runtime: tokio::runtime::Handle::try_current().is_ok(),
                 },
                 options,
             ),
@@ -198,8 +201,11 @@ impl Fetch {
 }
 
 impl Node for DeferredInput {
-    fn handle_input(&mut self, _now: Now, input: Input) {
-        self.inputs.push(input);
+    fn handle_input(&mut self, now: Now, input: Input) {
+        match self.has_runtime {
+            true => self.inputs.push(input),
+            false => self.fetcher.handle_input(now, input),
+        }
     }
 
     fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {

@@ -1,7 +1,7 @@
 //! Queries a channel's verified state.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use gust_log::{
     Advertisement, ChannelId, ConflictProof, ControlRecord, MAX_SEQUENCE, RecordKind,
@@ -87,7 +87,7 @@ pub async fn query_status_once(
 ) -> Result<ChannelStatus, StatusError> {
     let timed_status = async {
         let status = query_carriers(config.clone(), channel, &[], options.clone()).await?;
-        Ok((status, tokio::time::Instant::now()))
+        Ok((status, SystemClock.now().instant))
     };
     let ((status, answered_at), records) =
         tokio::try_join!(timed_status, query_channel_records(&config, channel))?;
@@ -98,7 +98,8 @@ pub async fn query_status_once(
         }
         _ => false,
     };
-    let is_stale = status.state == ChannelState::Live && answered_at.elapsed() > MAX_STATUS_AGE;
+    let is_stale = status.state == ChannelState::Live
+        && SystemClock.now().instant - answered_at > MAX_STATUS_AGE;
     match is_stale || records.iter().any(is_missed) {
         true => query_carriers(config, channel, &records, options).await,
         false => Ok(status),
@@ -215,8 +216,9 @@ where
             return Ok(status);
         }
         let next_sequence = (status.head.as_ref()).map_or(0, |head| head.position.sequence + 1);
-        let searched_at = Instant::now();
+        let searched_at = SystemClock.now().instant;
         let (recent_sequence, domain_count) = search(next_sequence).await?;
+        let search_duration = SystemClock.now().instant - searched_at;
         let has_flowing_headers = matches!(
             status.reason,
             Some(StallReason::Delayed | StallReason::EncoderStopped)
@@ -228,7 +230,7 @@ where
         }
         // Claims are unsigned, so those of a minority only cost time.
         if has_flowing_headers
-            || domain_count == 0 && (query_count > 1 || searched_at.elapsed() < MAX_SEARCH_DURATION)
+            || domain_count == 0 && (query_count > 1 || search_duration < MAX_SEARCH_DURATION)
             || domain_count < SAVED_DOMAIN_COUNT && query_count == MAX_QUERY_COUNT
         {
             return Ok(status);

@@ -68,7 +68,7 @@ pub async fn submit_batch(
     let batches = records.chunks(BATCH_LENGTH).filter_map(<[_]>::split_last);
     let mut submissions: FuturesUnordered<_> = (batches.zip(0..))
         .map(async |((record, preceding), index)| {
-            tokio::time::sleep(BATCH_INTERVAL * index).await;
+            gust_transport::sleep(BATCH_INTERVAL * index).await;
             let (now, seed) = (options.clock.now(), generate_short_seed()?);
             let submitter =
                 Submitter::with_batch(now, network, preceding.to_vec(), record.clone(), seed);

@@ -5,6 +5,7 @@ mod link;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -12,6 +13,7 @@ use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Priority};
 use tokio::time::{Sleep, sleep};
 
 use crate::resolver::SYSTEM_RESOLVER;
+use crate::virtual_host::{VirtualHost, VirtualPort, get_current_host};
 use crate::{ByteStream, Clock, Dialer, SystemClock};
 use crate::{OutgoingFrame, PushOutcome, TransportError, socket};
 use link::Link;
@@ -59,6 +61,8 @@ pub struct Driver<N> {
     /// The node's deadline, and the timer set for it.
     timer: Option<(Instant, Pin<Box<Sleep>>)>,
     last_failure: Option<ConnectionFailure>,
+    /// Replaces `links` and `timer` on a virtual host.
+    virtual_port: Option<VirtualPort>,
 }
 
 /// Why a connection that the node had not closed ended.
@@ -82,6 +86,7 @@ impl<N: Node> Driver<N> {
             links: Vec::new(),
             timer: None,
             last_failure: None,
+            virtual_port: get_current_host().map(|host| VirtualPort(host.open_port())),
         }
     }
 
@@ -125,6 +130,9 @@ impl<N: Node> Driver<N> {
     /// Delivers everything that the node has sent, for at most 5 s, and closes all connections.
     /// Dropping the driver instead may discard queued messages.
     pub async fn close(mut self) -> N {
+        if let Some((host, port)) = self.get_virtual_port() {
+            self.execute_virtual_commands(&*host, port);
+        }
         self.execute_commands();
         self.links.retain_mut(Link::begin_close);
         poll_fn(|context| {
@@ -144,6 +152,9 @@ impl<N: Node> Driver<N> {
     }
 
     fn poll_step(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if let Some((host, port)) = self.get_virtual_port() {
+            return self.poll_virtual_step(&*host, port);
+        }
         let mut has_progress = self.execute_commands();
         has_progress |= self.read_links(context);
         has_progress |= self.poll_timer(context);
@@ -323,6 +334,44 @@ impl<N: Node> Driver<N> {
             Err(error) => link.error = Some(error),
         }
         None
+    }
+
+    fn get_virtual_port(&self) -> Option<(Rc<dyn VirtualHost>, u64)> {
+        let port = self.virtual_port.as_ref()?.0;
+        Some((get_current_host()?, port))
+    }
+
+    fn poll_virtual_step(&mut self, host: &dyn VirtualHost, port: u64) -> Poll<()> {
+        let mut result = Poll::Pending;
+        self.execute_virtual_commands(host, port);
+        while let Some(input) = host.poll_input(port) {
+            if let Input::Closed { reason, .. } = input {
+                self.last_failure = Some(ConnectionFailure {
+                    address: "a virtual host".into(),
+                    error: io::Error::other(reason).into(),
+                });
+            }
+            self.node.handle_input(self.clock.now(), input);
+            self.execute_virtual_commands(host, port);
+            result = Poll::Ready(());
+        }
+        let now = self.clock.now();
+        match self.node.poll_timeout() {
+            Some(deadline) if deadline <= now.instant => {
+                self.node.handle_timeout(now);
+                self.execute_virtual_commands(host, port);
+                result = Poll::Ready(());
+            }
+            Some(deadline) => host.set_timer(deadline),
+            None => {}
+        }
+        result
+    }
+
+    fn execute_virtual_commands(&mut self, host: &dyn VirtualHost, port: u64) {
+        while let Some(command) = self.node.poll_command() {
+            host.execute_command(port, command);
+        }
     }
 
     fn find_link(&mut self, id: ConnectionId) -> Option<&mut Link> {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use gust_check::{Digest, Record, SECOND, Time};
 use gust_log::Part;
+use gust_malicious::inspect::get_part;
 use gust_wire::{Command, Input};
 use rustc_hash::FxHashMap;
 
@@ -20,7 +21,6 @@ pub(super) use self::summary::{RelaySample, Summary};
 use super::World;
 use super::topology::HostId;
 use crate::actors::Output;
-use crate::inspect::get_part;
 use crate::workload::{Party, Plan};
 
 /// A sender remembers how a part reached it for at least this long.

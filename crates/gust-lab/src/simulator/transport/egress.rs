@@ -2,6 +2,7 @@
 
 use gust_check::{MILLISECOND, Time};
 use gust_log::fixtures::tag_serialized_records;
+use gust_malicious::encode_invalid_frame;
 use gust_transport::{PushOutcome, SendQueue};
 use gust_wire::{
     CloseReason, ConnectionId, LiveMessage, MAX_FRAME_LENGTH, Message, PartRange, Priority,
@@ -13,7 +14,6 @@ use super::connection::{Connection, PACKET_LENGTH, Readiness};
 
 use super::{Frame, Packet, Transport, TransportEvent};
 use crate::actors::convert_to_instant;
-use crate::malicious::encode_invalid_frame;
 use crate::simulator::diagnosis::Hop;
 use crate::simulator::event::{EventKind, Scheduler};
 use crate::simulator::topology::{Path, Reachability};

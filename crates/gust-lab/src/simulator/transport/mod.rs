@@ -14,6 +14,7 @@ use std::time::Duration;
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::RelayId;
 use gust_log::fixtures::{RecordTags, receive_record_copies};
+use gust_malicious::encode_invalid_frame;
 use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message, decode_frame};
 
 use self::connection::{Connection, Remote};
@@ -26,7 +27,6 @@ use super::diagnosis::Hop;
 use super::event::{EventKind, Scheduler};
 use super::topology::{HostId, Reachability};
 use crate::actors::Environment;
-use crate::malicious::encode_invalid_frame;
 use crate::workload::SeededRng;
 
 /// The real driver's limit on connecting.

@@ -8,8 +8,8 @@ use gust_wire::{Command, ConnectionId, Instant, Message, Now, Priority};
 use rand::prelude::*;
 
 use super::forgery::Forger;
-use crate::scenario::Behaviour;
-use crate::workload::SeededRng;
+use crate::Behaviour;
+use crate::SeededRng;
 
 /// The behaviours that apply throughout instead of being drawn per message.
 const STANDING_BEHAVIOURS: [Behaviour; 10] = [

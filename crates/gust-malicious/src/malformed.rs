@@ -5,8 +5,8 @@ use gust_log::{Part, Payload};
 use gust_wire::{FRAME_PREFIX_LENGTH, MAX_FRAME_LENGTH, Message, encode_frame};
 use rand::prelude::*;
 
+use crate::SeededRng;
 use crate::inspect::get_part;
-use crate::workload::SeededRng;
 
 /// The payloads that mark a part.
 const TRUNCATED: &[u8] = b"gust-lab: truncate this frame";
@@ -20,7 +20,7 @@ pub(super) fn mark_part(rng: &mut SeededRng, part: &mut Part) {
 }
 
 /// Returns the invalid frame that stands for `message`, if it holds a marked part.
-pub(crate) fn encode_invalid_frame(message: &Message) -> Option<Vec<u8>> {
+pub fn encode_invalid_frame(message: &Message) -> Option<Vec<u8>> {
     let payload = &get_part(message)?.payload[..];
     let marker = MARKERS.into_iter().find(|marker| *marker == payload)?;
     let mut frame = encode_frame(message);
@@ -38,6 +38,6 @@ pub(crate) fn encode_invalid_frame(message: &Message) -> Option<Vec<u8>> {
 }
 
 /// The encoder for the server of a [`super::MaliciousRelay`].
-pub(crate) fn encode_tampered_frame(message: &Message) -> Vec<u8> {
+pub fn encode_tampered_frame(message: &Message) -> Vec<u8> {
     encode_invalid_frame(message).unwrap_or_else(|| encode_frame(message))
 }

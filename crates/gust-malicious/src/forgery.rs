@@ -7,7 +7,7 @@ use gust_log::{
 };
 use rand::prelude::*;
 
-use crate::workload::SeededRng;
+use crate::SeededRng;
 
 pub(super) struct Forger {
     key: SecretKey,

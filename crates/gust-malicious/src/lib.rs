@@ -1,10 +1,11 @@
 //! A test double: the real relay, with its traffic tampered with on the way in and out.
 
 mod attack;
-mod commands;
+mod behaviour;
 mod denial;
 mod forgery;
 mod ingest;
+pub mod inspect;
 mod malformed;
 mod split_view;
 mod standing;
@@ -17,9 +18,12 @@ use gust_wire::{Command, Input, Instant, Node, Now};
 
 use self::attack::Attack;
 pub use self::attack::AttackSettings;
-pub use self::commands::{EquivocateOptions, RelayOptions, run_equivocate, run_relay};
-pub(crate) use self::ingest::IngestLinks;
-pub(crate) use self::malformed::{encode_invalid_frame, encode_tampered_frame};
+pub use self::behaviour::Behaviour;
+pub use self::ingest::IngestLinks;
+pub use self::malformed::{encode_invalid_frame, encode_tampered_frame};
+
+/// The generator of every draw. Its output is the same in every version.
+type SeededRng = rand_xoshiro::Xoshiro256PlusPlus;
 
 /// A relay that is honest until [`MaliciousRelay::start_attack`].
 pub struct MaliciousRelay {

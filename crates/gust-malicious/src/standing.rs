@@ -15,8 +15,8 @@ use rand::prelude::*;
 
 use super::attack::Attack;
 use super::denial::{hide_segments, remove_channel_records};
+use crate::Behaviour;
 use crate::inspect::{get_header, get_part};
-use crate::scenario::Behaviour;
 
 /// A replayed part is this many parts old: 6 s at the default length.
 const REPLAY_DEPTH: usize = 30;

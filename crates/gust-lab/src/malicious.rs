@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use gust_log::{ChannelId, Part, PartHeader, Payload, SessionKey, SignedHeader};
+use gust_malicious::{AttackSettings, IngestLinks, MaliciousRelay};
 use gust_net::client::query_status_once;
 use gust_net::files::TomlFile;
 use gust_net::{Driver, DriverOptions};
@@ -13,7 +14,6 @@ use gust_viewer::{ChannelState, ViewerConfig};
 use gust_wire::{Contact, Network};
 use rand::prelude::*;
 
-use super::{AttackSettings, IngestLinks, MaliciousRelay};
 use crate::scenario::Behaviour;
 use crate::workload::SeededRng;
 
@@ -72,7 +72,7 @@ pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
         "backdate_freshness needs --session-key"
     );
     let mut environment = RelayEnvironment::open(&config)?;
-    environment.server_options.broadcast_encoder = super::encode_tampered_frame;
+    environment.server_options.broadcast_encoder = gust_malicious::encode_tampered_frame;
     let mut relay = RunningRelay::start_with(&config, environment, |relay| {
         let colluders = vec![relay.advertisement().clone()];
         let mut relay = MaliciousRelay::new(relay);

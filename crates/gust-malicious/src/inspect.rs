@@ -39,7 +39,8 @@ macro_rules! match_header {
     };
 }
 
-pub(crate) fn get_part(message: &Message) -> Option<&Part> {
+/// Returns the live or stored part in `message`.
+pub fn get_part(message: &Message) -> Option<&Part> {
     match_part!(message, part => Some(part), _other => None)
 }
 
@@ -47,12 +48,13 @@ pub(crate) fn get_part_mut(message: &mut Message) -> Option<&mut Part> {
     match_part!(message, part => Some(part), _other => None)
 }
 
-pub(crate) fn get_header(message: &Message) -> Option<&SignedHeader> {
+/// Returns the header in `message`, or that of its part.
+pub fn get_header(message: &Message) -> Option<&SignedHeader> {
     match_part!(message, part => Some(&part.header), other => match_header!(other))
 }
 
 /// Returns the header of `message`, or the whole headers of an offer or a batch.
-pub(crate) fn iter_headers(message: &Message) -> impl Iterator<Item = &SignedHeader> {
+pub fn iter_headers(message: &Message) -> impl Iterator<Item = &SignedHeader> {
     let entries = match message {
         Message::Checkpoint(CheckpointMessage::Offer(entries)) => entries.as_slice(),
         _ => &[],
@@ -73,7 +75,7 @@ pub(crate) fn get_header_mut(message: &mut Message) -> Option<&mut SignedHeader>
 }
 
 /// Returns whether `message` belongs to storage or to fork comparison.
-pub(crate) fn is_background_protocol(message: &Message) -> bool {
+pub fn is_background_protocol(message: &Message) -> bool {
     !matches!(
         message,
         Message::Session(_) | Message::Control(_) | Message::Live(_) | Message::Ingest(_)
@@ -81,7 +83,7 @@ pub(crate) fn is_background_protocol(message: &Message) -> bool {
 }
 
 /// Returns the control records that `message` pushes, or gives for one channel.
-pub(crate) fn get_records(message: &Message) -> &[ControlRecord] {
+pub fn get_records(message: &Message) -> &[ControlRecord] {
     match message {
         Message::Control(
             ControlMessage::Records(records) | ControlMessage::Channel { records, .. },

@@ -4,8 +4,8 @@ use gust_wire::{Command, ConnectionId, IngestMessage, Input, Message};
 
 use super::attack::Attack;
 use super::standing::ConnectionList;
+use crate::Behaviour;
 use crate::inspect::get_header;
-use crate::scenario::Behaviour;
 
 impl Attack {
     /// Returns whether `input` belongs to the true branch, which the wrapped relay must not see.

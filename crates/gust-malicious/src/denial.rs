@@ -6,7 +6,7 @@ use gust_wire::{
 };
 
 use super::attack::Attack;
-use crate::scenario::Behaviour;
+use crate::Behaviour;
 
 impl Attack {
     /// Removes the channel records from `input`, and confirms a submitted one without storing it.

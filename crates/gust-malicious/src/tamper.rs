@@ -10,8 +10,8 @@ use rand::prelude::*;
 use super::attack::Attack;
 use super::forgery::{alter_header, alter_part, resize_part};
 use super::malformed::mark_part;
+use crate::Behaviour;
 use crate::inspect::{get_header, get_header_mut, get_part, get_part_mut};
-use crate::scenario::Behaviour;
 
 /// A reordered part follows the next one of the default length.
 const REORDER_DELAY: Duration = Duration::from_millis(300);

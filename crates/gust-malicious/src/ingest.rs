@@ -9,7 +9,7 @@ use gust_wire::{
 };
 
 /// Sends each part to every relay, and redials closed connections before it does.
-pub(crate) struct IngestLinks {
+pub struct IngestLinks {
     outbox: Outbox,
     open: BTreeMap<ConnectionId, Contact>,
     closed: Vec<Contact>,
@@ -17,6 +17,7 @@ pub(crate) struct IngestLinks {
 }
 
 impl IngestLinks {
+    /// Creates the links to `relays`. The first part dials them.
     pub fn new(relays: Vec<Contact>) -> Self {
         Self {
             outbox: Outbox::default(),
@@ -26,6 +27,7 @@ impl IngestLinks {
         }
     }
 
+    /// Sends `part` to every relay.
     pub fn publish_part(&mut self, part: Part) {
         for contact in self.closed.drain(..) {
             let connection = self.outbox.connect(contact.clone());
@@ -45,6 +47,7 @@ impl IngestLinks {
         self.is_accepted
     }
 
+    /// Returns whether a connection is open or being opened.
     pub fn has_connections(&self) -> bool {
         !self.open.is_empty()
     }
