@@ -162,7 +162,11 @@ impl<'a> Planner<'a> {
             } else {
                 RAID_FRONT..1.0
             });
-            let follows_notice = announced && !movable_slots.is_empty();
+            // A rewinding viewer is told of a raid when its playback gets there, so it moves by hand.
+            let follows_notice = announced
+                && movable_slots
+                    .last()
+                    .is_some_and(|&slot| !self.sessions[self.slots[slot] as usize].is_rewind);
             let delay_s = if follows_notice {
                 0.0
             } else {

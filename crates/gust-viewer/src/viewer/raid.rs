@@ -34,6 +34,8 @@ const MAX_RAID_DELAY: Duration = Duration::from_millis(2500);
 #[derive(Debug, Default)]
 pub(super) struct Raids {
     current: Option<Box<Raid>>,
+    /// A notice from the seconds in which the session started. It is followed if the show ends with it.
+    concurrent_notice: Option<Box<Delegated<RaidNotice>>>,
     /// The records of targets that a later notice replaced.
     superseded: Vec<ChannelControl>,
     /// Stands for the session's start: the sequence of the late raid that started it, or the start of the
@@ -237,6 +239,45 @@ impl Raids {
     pub fn get_start_sequence(&self, now: Now, timeline: &Timeline) -> u64 {
         let start = timeline.get_session_start(now, timeline.estimate_head_time_ms(now));
         (self.followed_sequence).unwrap_or(start.sequence + MIN_CLOCK_OFFSET_MS / 1000)
+    }
+
+    /// Handles the notice that a relay repeats to each new subscriber.
+    pub fn handle_past_notice(
+        &mut self,
+        now: Now,
+        notice: Delegated<RaidNotice>,
+        timeline: &Timeline,
+        control: &ChannelControl,
+        pool: &mut Pool,
+    ) -> Result<(), Rejection> {
+        let start_sequence = self.get_start_sequence(now, timeline);
+        if notice.sequence > start_sequence {
+            return self.handle_notice(now, notice, timeline, control, pool);
+        }
+        let known = self.concurrent_notice.as_ref();
+        if !timeline.is_rewinding()
+            && start_sequence - notice.sequence <= MAX_RAID_DISTANCE
+            && known.is_none_or(|known| known.sequence < notice.sequence)
+        {
+            notice.verify(control.channel())?;
+            self.concurrent_notice = Some(Box::new(notice));
+        }
+        Ok(())
+    }
+
+    /// Returns the notice of a raid during which the session started, once the show has ended with it.
+    pub fn take_closing_notice(
+        &mut self,
+        now: Now,
+        timeline: &Timeline,
+    ) -> Option<Delegated<RaidNotice>> {
+        let head = &timeline.window.head()?.header;
+        let notice = self.concurrent_notice.take_if(|_| head.flags.is_end)?;
+        let start = timeline.get_session_start(now, timeline.estimate_head_time_ms(now));
+        let end_sequence = head.position.sequence;
+        (start.sequence..=notice.sequence + MAX_RAID_DISTANCE)
+            .contains(&end_sequence)
+            .then_some(*notice)
     }
 
     pub fn handle_notice(

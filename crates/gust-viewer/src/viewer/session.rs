@@ -337,6 +337,16 @@ impl Session {
 
     fn update_state(&mut self, context: &mut Context) -> Option<Instant> {
         if self.has_records() {
+            if let Some(notice) = self.raids.take_closing_notice(context.now, &self.timeline) {
+                // Its key may have been revoked since it arrived.
+                let _ = self.raids.handle_notice(
+                    context.now,
+                    notice,
+                    &self.timeline,
+                    self.authenticator.control(),
+                    context.pool,
+                );
+            }
             self.raids.report_raid(
                 context.now,
                 &mut self.timeline,
@@ -576,9 +586,14 @@ impl Session {
                 statement,
             } => self.handle_freshness(context, nonce, &path, &statement)?,
             LiveMessage::Backlog(notice) => self.handle_backlog(context, notice)?,
-            LiveMessage::PastRaid(notice)
-                if notice.sequence <= self.raids.get_start_sequence(now, &self.timeline) => {}
-            LiveMessage::Raid(notice) | LiveMessage::PastRaid(notice) => self.raids.handle_notice(
+            LiveMessage::PastRaid(notice) => self.raids.handle_past_notice(
+                now,
+                notice,
+                &self.timeline,
+                self.authenticator.control(),
+                context.pool,
+            )?,
+            LiveMessage::Raid(notice) => self.raids.handle_notice(
                 now,
                 notice,
                 &self.timeline,

@@ -129,6 +129,28 @@ fn raid_is_reported_before_the_end_of_the_broadcast() {
 }
 
 #[test]
+fn viewer_that_joins_during_a_raid_follows_it_only_if_the_show_ends() {
+    for (last_second, is_followed) in [(23, true), (32, false)] {
+        let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+        let target = derive_key("identity", 1).public_key().into();
+        let LiveMessage::Raid(notice) = create_notice(BASE + 19, target) else {
+            unreachable!();
+        };
+        for relay in &mut harness.relays {
+            relay.parts = append_end(create_parts(1, 0..=last_second, 0));
+            relay.notices = vec![LiveMessage::PastRaid(notice.clone())];
+        }
+        harness.watch_for(2500);
+        assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
+        harness.run_for(15_000);
+        let ended_at = harness.find_event(&ViewerEvent::State(ViewerState::Ended));
+        let raided_at = harness.find_event(&ViewerEvent::Raid { target });
+        assert_eq!(raided_at.is_some(), is_followed);
+        assert!(ended_at.is_some() && raided_at <= ended_at);
+    }
+}
+
+#[test]
 fn notice_that_is_read_before_newer_headers_is_followed() {
     let (mut harness, target) = start_with_target();
     harness.send_from(0, create_notice(BASE + 23, target));
