@@ -10,12 +10,14 @@ import re
 import subprocess
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent.parent / "tests"
 CORES_PER_SCRIPT = 4
+DEFAULT_EXPECTED_SECONDS = 60
 ISOLATION_COMMAND = [
     *("timeout", "--signal=KILL", "15m"),
     *("unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
@@ -23,8 +25,17 @@ ISOLATION_COMMAND = [
 ]
 
 
+def read_expected_seconds(script: Path) -> int:
+    """Returns the duration that `script` states as "Takes about N s" or "N minutes"."""
+    match = re.search(r"Takes about (\d+) (s|minutes)", script.read_text())
+    if match is None:
+        return DEFAULT_EXPECTED_SECONDS
+    return int(match[1]) * (60 if match[2] == "minutes" else 1)
+
+
 def check_script(binary_directory: Path, script: Path) -> bool:
     """Prints the outcome of `script`, and returns whether it was the expected one."""
+    start_time = time.monotonic()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
         variables = {
             "GUST": str(binary_directory / "gust"),
@@ -40,12 +51,13 @@ def check_script(binary_directory: Path, script: Path) -> bool:
             stderr=subprocess.STDOUT,
             errors="replace",
         )
+    label = f"{script.stem} ({time.monotonic() - start_time:.0f} s)"
     expected_code = int(script.parent.name == "known_issues")
     if process.returncode == expected_code and "Traceback (most" not in process.stdout:
-        print(f"{'expected failure' if expected_code else 'passed'}: {script.stem}", flush=True)
+        print(f"{'expected failure' if expected_code else 'passed'}: {label}", flush=True)
         return True
     problem = f"exited {process.returncode}, expected {expected_code} without a traceback"
-    print(f"error: {script.stem} {problem}:\n{process.stdout}", flush=True)
+    print(f"error: {label} {problem}:\n{process.stdout}", flush=True)
     return False
 
 
@@ -58,11 +70,12 @@ def main() -> int:
     candidates = sorted(SCRIPT_DIRECTORY.rglob("*-*.py"))
     scripts = [script for script in candidates if arguments.pattern in script.stem]
     # The longest scripts start first, since they bound the total time.
-    scripts.sort(key=lambda script: not re.search(r"Takes about \d+ minutes", script.read_text()))
+    scripts.sort(key=read_expected_seconds, reverse=True)
     job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)
     with ThreadPoolExecutor(job_count) as executor:
         check = partial(check_script, arguments.binary_directory.resolve())
         results = list(executor.map(check, scripts))
+    print(f"{results.count(True)} passed, {results.count(False)} failed")
     return 0 if all(results) else 1
 
 
