@@ -4,7 +4,7 @@
 use gust_transport::WebSocketDecoder;
 
 const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nHost: relay\r\nUpgrade: websocket\r\n\
-    Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: gust.3\r\n\
+    Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: gust.4\r\n\
     Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nHost: relay\r\nX-Forwarded-For: ::1\r\n\r\n";
 
 gust_fuzz::define_target!(create_seeds(), check_input);

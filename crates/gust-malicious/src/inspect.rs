@@ -2,7 +2,7 @@
 
 use gust_log::{ControlRecord, Part, SignedHeader};
 use gust_wire::{
-    ArchiveMessage, CheckpointMessage, ControlMessage, IngestMessage, LiveMessage, Message,
+    ArchiveMessage, CheckpointMessage, ControlMessage, Head, IngestMessage, LiveMessage, Message,
     OfferedHeader,
 };
 
@@ -28,11 +28,13 @@ macro_rules! match_header {
                 | LiveMessage::Show(header)
                 | LiveMessage::Compare(header)
                 | LiveMessage::Subscribed {
-                    head: Some(header), ..
+                    head: Head::Known(header),
+                    ..
                 },
             )
             | Message::Ingest(IngestMessage::Accepted {
-                head: Some(header), ..
+                head: Head::Known(header),
+                ..
             }) => Some(header),
             _ => None,
         }

@@ -8,7 +8,7 @@ use gust_log::{
     SignedHeader, StorageReceipt,
 };
 use gust_wire::{
-    ArchiveMessage, Command, ConnectionId, ControlMessage, IngestMessage, Input, LiveMessage,
+    ArchiveMessage, Command, ConnectionId, ControlMessage, Head, IngestMessage, Input, LiveMessage,
     Message, SessionMessage, ShardMessage, SubscriptionMode,
 };
 use rand::prelude::*;
@@ -149,7 +149,7 @@ impl Attack {
                     LiveMessage::Subscribed {
                         channel,
                         mode,
-                        head: None,
+                        head: Head::NoBroadcast,
                         oldest_sequence: None,
                     }
                     .into(),

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gust_log::{MAX_RENDITION_COUNT, PartFlags, Payload, RenditionSet, SignedHeader};
-use gust_wire::{Command, ConnectionId, ControlMessage, Instant, LiveMessage, Message, Priority};
+use gust_wire::{
+    Command, ConnectionId, ControlMessage, Head, Instant, LiveMessage, Message, Priority,
+};
 use rand::prelude::*;
 
 use super::attack::Attack;
@@ -185,7 +187,7 @@ impl Attack {
             // A current head would reveal the delay.
             Behaviour::Delay => {
                 if let Message::Live(LiveMessage::Subscribed { head, .. }) = message {
-                    *head = None;
+                    *head = Head::NoBroadcast;
                 }
                 return Some(());
             }

@@ -52,6 +52,6 @@ pub use shard::{
 pub use time::{Instant, Now};
 
 /// The wire protocol and its version, negotiated by TLS ALPN or as the WebSocket subprotocol.
-pub const PROTOCOL_NAME: &str = "gust.3";
+pub const PROTOCOL_NAME: &str = "gust.4";
 /// The ALPN name of that protocol for relays, publishers and submitters, whom a busy relay serves first.
-pub const PRIORITY_PROTOCOL_NAME: &str = "gust.3-priority";
+pub const PRIORITY_PROTOCOL_NAME: &str = "gust.4-priority";

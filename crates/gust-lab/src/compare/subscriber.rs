@@ -106,6 +106,7 @@ impl Node for Subscriber {
             LiveMessage::Subscribed { mode, head, .. } => {
                 self.is_subscribed = true;
                 self.head = head
+                    .header()
                     .filter(|_| mode == SubscriptionMode::Push)
                     .map(|head| head.position);
             }

@@ -126,7 +126,8 @@ impl Publisher {
                 self.homes
                     .handle_accepted(now.instant, connection, &mut self.output.outbox);
                 self.request_tick(now.instant);
-                head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
+                head.into_header()
+                    .map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }
             Message::Ingest(IngestMessage::Refused {
                 reason,
@@ -146,7 +147,7 @@ impl Publisher {
                 ..
             }) => {
                 if let Phase::Starting(startup) = &mut self.phase {
-                    let has_other_link = other_link_count > Some(0);
+                    let has_other_link = other_link_count > 0;
                     (startup.claims).handle_answer(now.instant, connection, index, has_other_link);
                 }
             }
@@ -280,7 +281,7 @@ impl Publisher {
         let header = match message {
             LiveMessage::Subscribed { head, .. } => {
                 self.prober.handle_subscribed();
-                head
+                head.into_header()
             }
             LiveMessage::Header(header) | LiveMessage::Compare(header) => Some(header),
             _ => None,

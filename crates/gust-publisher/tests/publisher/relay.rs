@@ -227,14 +227,16 @@ impl TestNetwork {
             Message::Ingest(IngestMessage::Claim(_)) => IngestMessage::Claimed {
                 channel,
                 index: self.relays[index].older_claim_count,
-                other_link_count: Some(self.relays[index].other_link_count),
+                other_link_count: self.relays[index].other_link_count,
             }
             .into(),
             Message::Ingest(IngestMessage::Publish(_)) => {
                 self.relays[index].publisher = Some(connection);
                 IngestMessage::Accepted {
                     channel,
-                    head: self.relays[index].get_head(),
+                    head: self.relays[index]
+                        .get_head()
+                        .map_or(Head::NoBroadcast, Head::Known),
                 }
                 .into()
             }
@@ -272,7 +274,7 @@ impl TestNetwork {
                 LiveMessage::Subscribed {
                     channel,
                     mode,
-                    head,
+                    head: head.map_or(Head::NoBroadcast, Head::Known),
                     oldest_sequence: None,
                 }
                 .into()
@@ -325,8 +327,8 @@ impl TestNetwork {
                     rebuilding_through_sequence: Default::default(),
                     save_ages_seconds: Default::default(),
                     started_at_sequence: Default::default(),
-                    is_blocked: None,
-                    was_blocked: None,
+                    is_blocked: false,
+                    was_blocked: false,
                 }))
                 .into()
             }

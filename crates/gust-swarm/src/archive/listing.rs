@@ -36,11 +36,7 @@ impl Listings {
         is_repair: bool,
         status: &RebuildStatus,
     ) {
-        let listing = Listing {
-            rebuilding_through_sequence: status.find_last_incomplete(channel),
-            started_at_sequence: Some(status.started_at_sequence()),
-            ..create_listing(environment, channel, sequences.clone(), is_repair)
-        };
+        let listing = create_listing(environment, channel, sequences.clone(), is_repair, status);
         environment
             .outbox
             .send_control(connection, ArchiveMessage::Listing(Box::new(listing)));
@@ -89,6 +85,7 @@ fn create_listing(
     channel: ChannelId,
     sequences: RangeInclusive<u64>,
     is_repair: bool,
+    status: &RebuildStatus,
 ) -> Listing {
     let (now, control, catalog) = (environment.now, environment.control, &*environment.catalog);
     let mut listing = Listing {
@@ -106,18 +103,18 @@ fn create_listing(
         ),
         retained_from_sequence: catalog.compute_retained_from(now),
         is_synchronized: control.is_channel_synchronized(now, channel),
-        rebuilding_through_sequence: None,
-        save_ages_seconds: None,
-        started_at_sequence: None,
-        is_blocked: Some(environment.placement.is_blocked(control, channel)),
-        was_blocked: Some(environment.placement.policy().was_blocked_after(
+        rebuilding_through_sequence: status.find_last_incomplete(channel),
+        save_ages_seconds: Vec::new(),
+        started_at_sequence: status.started_at_sequence(),
+        is_blocked: environment.placement.is_blocked(control, channel),
+        was_blocked: environment.placement.policy().was_blocked_after(
             channel,
             (catalog.compute_retained_from(now)).saturating_sub(UNBLOCK_MARGIN_SECONDS),
-        )),
+        ),
     };
     (listing.pointers).extend(control.records().list_former_holders(channel));
     listing.pointers.truncate(MAX_LISTING_POINTERS);
-    let is_blocked = listing.is_blocked == Some(true);
+    let is_blocked = listing.is_blocked;
     let (first_sequence, mut last_sequence) = sequences.into_inner();
     let entries = catalog.index().get_entries(channel);
     let (earlier, entries) =
@@ -159,12 +156,11 @@ fn create_listing(
             break;
         }
     }
-    listing.save_ages_seconds = is_repair.then(|| {
+    if is_repair {
         let listed = entries.iter().take(listing.segments.len());
-        listed
-            .map(|entry| entry.measure_age(now).as_secs())
-            .collect()
-    });
+        listing.save_ages_seconds =
+            Vec::from_iter(listed.map(|entry| entry.measure_age(now).as_secs()));
+    }
     let max_bytes = MAX_LISTING_STATEMENT_BYTES
         + SEGMENT_ID_BYTES * (MAX_LISTING_LENGTH - listing.segments.len());
     let floor = control.records().floor(channel);

@@ -297,7 +297,7 @@ impl Repairs {
                 true => environment.shards.list_segments(listing.channel),
                 false => Vec::new(),
             };
-            let mut ages = listing.save_ages_seconds.into_iter().flatten();
+            let mut ages = listing.save_ages_seconds.into_iter();
             let listed = listing.segments.into_iter().map(|id| {
                 let saved_at_seconds = ages.next().map_or(0, |age| now_seconds.saturating_sub(age));
                 ListedSegment {

@@ -2,8 +2,8 @@
 
 use gust_log::{ControlRecord, HOME_COUNT, Position, RenditionSet};
 use gust_wire::{
-    ConnectionId, ControlMessage, IngestMessage, LiveMessage, Priority, ReferralReason, Start,
-    Subscription, SubscriptionMode,
+    ConnectionId, ControlMessage, Head, IngestMessage, LiveMessage, Priority, ReferralReason,
+    Start, Subscription, SubscriptionMode,
 };
 
 use super::admission::{check_selection, check_subscription, get_rates, has_room_for_failover};
@@ -371,7 +371,7 @@ impl Channel {
             LiveMessage::Subscribed {
                 channel,
                 mode,
-                head,
+                head: head.map_or(Head::Unknown, Head::Known),
                 oldest_sequence,
             },
         );

@@ -193,7 +193,7 @@ mod tests {
     #[test]
     fn both_sides_report_another_protocol_version() {
         let mut config = Arc::unwrap_or_clone(build_client_config(None, true));
-        config.alpn_protocols = vec![b"gust.2".to_vec(), b"gust-priority".to_vec()];
+        config.alpn_protocols = vec![b"gust.3".to_vec(), b"gust.3-priority".to_vec()];
         let mut hello = Vec::new();
         let mut client = Handshake::connect(config.into(), &mut hello).unwrap();
         let key = gust_log::fixtures::derive_key("relay", 0);

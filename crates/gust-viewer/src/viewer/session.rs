@@ -527,6 +527,7 @@ impl Session {
                 oldest_sequence,
                 ..
             } => {
+                let head = head.into_header();
                 if let Some(sequence) = oldest_sequence.filter(|_| !link.subscription.is_carrier())
                 {
                     self.diagnosis.record_oldest_sequence(sequence);

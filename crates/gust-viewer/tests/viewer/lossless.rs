@@ -1383,9 +1383,7 @@ fn block_segments(show: &mut Show, seconds: RangeInclusive<u64>) {
         let seconds = seconds.clone();
         relay.filter = Some(Box::new(move |mut message| {
             match &mut message {
-                Message::Archive(ArchiveMessage::Listing(listing)) => {
-                    listing.is_blocked = Some(true)
-                }
+                Message::Archive(ArchiveMessage::Listing(listing)) => listing.is_blocked = true,
                 Message::Archive(ArchiveMessage::Data { request, part })
                     if seconds.contains(&(part.header.position.sequence - BASE)) =>
                 {

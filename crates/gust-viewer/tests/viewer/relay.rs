@@ -7,7 +7,7 @@ use gust_log::{
     Position, RenditionSet, SessionKey,
 };
 use gust_wire::{
-    ArchiveMessage, ControlMessage, Listing, LiveMessage, Message, ReferralReason, SegmentId,
+    ArchiveMessage, ControlMessage, Head, Listing, LiveMessage, Message, ReferralReason, SegmentId,
     SessionMessage, Start, Subscription, SubscriptionMode,
 };
 
@@ -186,10 +186,10 @@ impl Relay {
                     pointers: Vec::new(),
                     retained_from_sequence: 0,
                     rebuilding_through_sequence: None,
-                    save_ages_seconds: None,
-                    started_at_sequence: None,
-                    is_blocked: None,
-                    was_blocked: None,
+                    save_ages_seconds: Vec::new(),
+                    started_at_sequence: 0,
+                    is_blocked: false,
+                    was_blocked: false,
                     is_synchronized: true,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]
@@ -252,7 +252,7 @@ impl Relay {
                 LiveMessage::Subscribed {
                     channel,
                     mode,
-                    head,
+                    head: head.map_or(Head::NoBroadcast, Head::Known),
                     oldest_sequence: self.parts.first().map(|part| part.header.position.sequence),
                 }
                 .into(),

@@ -65,7 +65,6 @@ define_messages! {
             channel: ChannelId,
             status: ReplicaStatus,
             /// With `Refused`: what a relay that has no room for the rest holds of the offer.
-            #[serde(default, deserialize_with = "crate::decode_appended")]
             partial: Option<Box<PartialReplica>>,
         } = 11,
         /// From a client: a request to forward to `relay`. From the proxy: an answer of `relay`.
@@ -120,20 +119,15 @@ pub struct Listing {
     pub is_synchronized: bool,
     /// The relay has just started, or repair is still refilling it. Up to this sequence it may lack
     /// segments that it acknowledged.
-    #[serde(default, deserialize_with = "crate::decode_appended")]
     pub rebuilding_through_sequence: Option<u64>,
-    /// For a relay that repairs: how long ago each of `segments` was saved.
-    #[serde(default, deserialize_with = "crate::decode_appended")]
-    pub save_ages_seconds: Option<Vec<u64>>,
+    /// For a relay that repairs: how long ago each of `segments` was saved. Otherwise empty.
+    pub save_ages_seconds: Vec<u64>,
     /// The Unix time at which the relay's process started.
-    #[serde(default, deserialize_with = "crate::decode_appended")]
-    pub started_at_sequence: Option<u64>,
+    pub started_at_sequence: u64,
     /// The relay does not carry the channel, so a further rank is searched in its place.
-    #[serde(default, deserialize_with = "crate::decode_appended")]
-    pub is_blocked: Option<bool>,
+    pub is_blocked: bool,
     /// It blocked the channel while a retained segment may have been saved, so a further rank is searched too.
-    #[serde(default, deserialize_with = "crate::decode_appended")]
-    pub was_blocked: Option<bool>,
+    pub was_blocked: bool,
 }
 
 impl Listing {

@@ -4,9 +4,9 @@
 //! (`Part` or `Header` out; `GetParts`, `Challenge` and `Compare` in), the channel's control
 //! records, and [`crate::ArchiveMessage::Receipt`]s.
 
-use gust_log::{ChannelId, Delegated, Position, PublisherProof, SignedHeader};
+use gust_log::{ChannelId, Delegated, Position, PublisherProof};
 
-use crate::ReferralReason;
+use crate::{Head, ReferralReason};
 
 /// A home forgets an [`IngestMessage::Claim`] that is not repeated within this time.
 pub const CLAIM_LIFETIME: std::time::Duration = std::time::Duration::from_secs(2);
@@ -21,7 +21,7 @@ define_messages! {
         /// the relay holds in memory or on disk.
         Accepted {
             channel: ChannelId,
-            head: Option<SignedHeader>,
+            head: Head,
         } = 1,
         /// Declines `Publish`. The publisher walks on in the storage order, and does not ask this
         /// relay again within `retry_after_ms`.
@@ -46,8 +46,7 @@ define_messages! {
             channel: ChannelId,
             index: u8,
             /// The number of other authenticated links without a claim, such as those of a running encoder.
-            #[serde(default, deserialize_with = "crate::decode_appended")]
-            other_link_count: Option<u8>,
+            other_link_count: u8,
         } = 6,
     }
 }

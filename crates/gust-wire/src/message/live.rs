@@ -6,7 +6,7 @@ use gust_log::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Message;
+use super::{Head, Message};
 
 define_messages! {
     pub enum LiveMessage {
@@ -20,7 +20,7 @@ define_messages! {
         Subscribed {
             channel: ChannelId,
             mode: SubscriptionMode,
-            head: Option<SignedHeader>,
+            head: Head,
             oldest_sequence: Option<u64>,
         } = 2,
         /// Declines or ends media delivery, and names other relays. The subscription stays in

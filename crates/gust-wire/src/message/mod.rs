@@ -8,6 +8,7 @@ mod archive;
 mod capabilities;
 mod checkpoint;
 mod control;
+mod head;
 mod ingest;
 mod live;
 mod message_type;
@@ -19,6 +20,7 @@ pub use capabilities::{Capabilities, describe_build};
 pub use checkpoint::*;
 pub use control::*;
 pub use definition::decode_appended;
+pub use head::Head;
 pub use ingest::*;
 pub use live::*;
 pub use message_type::{MessageCounts, MessageType};
@@ -63,7 +65,7 @@ impl Message {
                 | LiveMessage::Compare(header),
             ) => Some(header),
             Self::Live(LiveMessage::Subscribed { head, .. })
-            | Self::Ingest(IngestMessage::Accepted { head, .. }) => head.as_ref(),
+            | Self::Ingest(IngestMessage::Accepted { head, .. }) => head.header(),
             Self::Archive(ArchiveMessage::Proxied { message, .. }) => match &**message {
                 FetchMessage::Data { part, .. } => Some(&part.header),
                 _ => None,

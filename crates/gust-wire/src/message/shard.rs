@@ -28,9 +28,7 @@ define_messages! {
             indices: Vec<Option<u8>>,
             has_capacity: bool,
             /// The relay's plain copies: the first sequence and the mask of each inventory block.
-            #[serde(default, deserialize_with = "crate::decode_appended")]
-            plain_masks: Option<Vec<(u64, u64)>>,
+            plain_masks: Vec<(u64, u64)>,
         } = 6,
-        // Version 0.5.0 used number 7.
     }
 }

@@ -45,7 +45,7 @@ fn waiting_and_later_viewers_of_every_relay_learn_of_an_uploaded_end() {
     network.run_for_seconds(5);
     replies.append(&mut network.replies);
 
-    let is_end = |message: &&Message| matches!(message, Message::Live(LiveMessage::Header(header) | LiveMessage::Subscribed { head: Some(header), .. }) if *header == end.header);
+    let is_end = |message: &&Message| matches!(message, Message::Live(LiveMessage::Header(header) | LiveMessage::Subscribed { head: gust_wire::Head::Known(header), .. }) if *header == end.header);
     assert_eq!(replies.iter().filter(is_end).count(), order.len());
     for index in order {
         let replies = network.send_messages(index, [subscription.clone()]);

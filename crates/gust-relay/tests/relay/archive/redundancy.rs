@@ -526,10 +526,7 @@ fn listing_names_a_former_block_for_longer_than_the_retention() {
             Some((START - age_seconds, Box::new(former.clone())));
         network.restart_relay(0);
         let listing = request_listing(&mut network, 0, SEQUENCES);
-        assert_eq!(
-            (listing.is_blocked, listing.was_blocked),
-            (Some(false), Some(expected))
-        );
+        assert_eq!((listing.is_blocked, listing.was_blocked), (false, expected));
     }
 }
 

@@ -4,7 +4,7 @@ use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{Link, Part, Payload, Statement};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 use gust_viewer::fetch::{FetchItem, MissingReason};
-use gust_wire::{ArchiveMessage, IngestMessage, LiveMessage, Message};
+use gust_wire::{ArchiveMessage, Head, IngestMessage, LiveMessage, Message};
 
 use super::network::{
     START, VirtualNetwork, collect_parts, get_channel, sign_seal, sign_stream, sign_vouches,
@@ -61,7 +61,7 @@ fn receipt_follows_fsync_and_survives_power_loss() {
     network.run_for_seconds(2);
     let accepted = IngestMessage::Accepted {
         channel: get_channel(),
-        head: Some(parts[4].header.clone()),
+        head: Head::Known(parts[4].header.clone()),
     };
     assert_eq!(publish_parts(&mut network, 0, &[]), [accepted.into()]);
 }
@@ -240,7 +240,7 @@ fn revoked_segment_is_stored_only_if_an_unrevoked_key_vouches_for_it() {
         assert_eq!(counts, [expected_count; 2], "{name}");
     }
     let replies = network.send_messages(0, [IngestMessage::Publish(get_channel())]);
-    let (channel, head) = (get_channel(), None);
+    let (channel, head) = (get_channel(), Head::Unknown);
     assert!(replies.contains(&IngestMessage::Accepted { channel, head }.into()));
 }
 

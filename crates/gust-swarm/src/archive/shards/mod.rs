@@ -141,7 +141,7 @@ impl Shards {
                         })
                         .collect(),
                     has_capacity: self.holder.has_capacity(environment),
-                    plain_masks: list_plain_masks(environment, channel),
+                    plain_masks: list_plain_masks(environment, channel).unwrap_or_default(),
                 };
                 environment.outbox.send_control(connection, listing);
             }
@@ -156,7 +156,7 @@ impl Shards {
                 channel,
                 indices,
                 has_capacity,
-                &plain_masks.unwrap_or_default(),
+                &plain_masks,
             ),
         }
         Ok(())

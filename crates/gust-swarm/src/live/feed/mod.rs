@@ -22,7 +22,7 @@ use gust_log::{
     VerifiedPart,
 };
 use gust_wire::schedule::Arrival;
-use gust_wire::{ConnectionId, IngestMessage, Instant, LiveMessage, Start};
+use gust_wire::{ConnectionId, Head, IngestMessage, Instant, LiveMessage, Start};
 
 use super::admission::can_prefetch;
 use super::load::Usage;
@@ -343,6 +343,7 @@ impl Feed {
                 oldest_sequence,
                 ..
             } if self.upstreams.find(sender).is_some() => {
+                let head = head.into_header();
                 self.upstreams
                     .record_acceptance(sender, head.is_some(), oldest_sequence);
                 // An upstream that only accepts subscriptions must not hide that the feed is silent.
@@ -428,6 +429,7 @@ impl Feed {
             scope.context.get_stored_head(channel),
         ];
         let head = heads.into_iter().flatten().max_by_key(|head| head.position);
+        let head = head.map_or(Head::Unknown, Head::Known);
         scope.send_control(connection, IngestMessage::Accepted { channel, head });
         self.fetch_payloads(scope, None);
         self.attach_upstreams(scope);

@@ -144,7 +144,7 @@ impl Publishers {
         let answer = IngestMessage::Claimed {
             channel,
             index: older.count() as u8,
-            other_link_count: Some(without_claim.count() as u8),
+            other_link_count: without_claim.count() as u8,
         };
         scope.send_control(connection, answer);
     }

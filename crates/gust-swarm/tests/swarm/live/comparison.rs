@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Hash, Link, Part, PartHeader, Position, Signed};
 use gust_wire::{
-    ArchiveMessage, FetchMessage, IngestMessage, LiveMessage, Message, SessionMessage,
+    ArchiveMessage, FetchMessage, Head, IngestMessage, LiveMessage, Message, SessionMessage,
     SubscriptionMode, is_checkpoint,
 };
 
@@ -31,13 +31,13 @@ fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT
         LiveMessage::Subscribed {
             channel,
             mode: SubscriptionMode::Push,
-            head: Some(header.clone()),
+            head: Head::Known(header.clone()),
             oldest_sequence: None,
         }
         .into(),
         IngestMessage::Accepted {
             channel,
-            head: Some(header.clone()),
+            head: Head::Known(header.clone()),
         }
         .into(),
         ArchiveMessage::Store {
@@ -270,7 +270,7 @@ fn announce_only_a_rival(message: &mut LiveMessage) -> Option<Duration> {
     if let LiveMessage::Subscribed { head, .. } = message {
         let sequences = FIRST_SEQUENCE..=FIRST_SEQUENCE;
         let key = create_session_key(&derive_key("identity", 0), 1, sequences.clone());
-        *head = Some(create_stream(&key, sequences, 1).remove(1).header);
+        *head = Head::Known(create_stream(&key, sequences, 1).remove(1).header);
         return Some(Duration::ZERO);
     }
     None

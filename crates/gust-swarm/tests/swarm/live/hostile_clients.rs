@@ -352,7 +352,7 @@ fn only_a_current_claim_with_a_key_delays_another_encoder() {
         let expected = IngestMessage::Claimed {
             channel,
             index,
-            other_link_count: Some(other_link_count),
+            other_link_count,
         }
         .into();
         assert!(
@@ -389,7 +389,7 @@ fn known_issue_link_of_a_publisher_that_proves_no_key_does_not_delay_a_standby()
     let find_count = |message: &Message| match message {
         Message::Ingest(IngestMessage::Claimed {
             other_link_count, ..
-        }) => *other_link_count,
+        }) => Some(*other_link_count),
         _ => None,
     };
     let link_count = network.get_messages(standby).iter().find_map(find_count);

@@ -202,7 +202,7 @@ fn list_head_presence(are_homes_reachable: bool) -> Vec<bool> {
     let viewer = network.subscribe_client(6, SubscriptionMode::Headers, Start::Keyframe, true);
     network.run_for(Duration::from_secs(3));
     let has_head = |message: &LiveMessage| match message {
-        LiveMessage::Subscribed { head, .. } => Some(head.is_some()),
+        LiveMessage::Subscribed { head, .. } => Some(head.header().is_some()),
         LiveMessage::Header(_) => Some(true),
         _ => None,
     };

@@ -43,8 +43,7 @@ impl<'a> Answers<'a> {
     }
 
     /// Returns whether most homes have started too recently to point to the holders on later ranks, which
-    /// saved the channel if the first ranks blocked it until then. A home of version 0.5.0 sends no start
-    /// time, and counts too: beside such relays, a publisher of that version may have saved on any rank.
+    /// saved the channel if the first ranks blocked it until then.
     pub(super) fn may_lack_pointers(self, now: Instant) -> bool {
         // A holder behind a proxy does not send its clock.
         let fallback_clock = self.holders.iter().find_map(|holder| holder.clock);
@@ -52,7 +51,7 @@ impl<'a> Answers<'a> {
             let (instant, unix_ms) = home.clock.or(fallback_clock)?;
             let sequence = unix_ms / 1000 + (now - instant).as_secs();
             let started_at_sequence = home.listing.as_ref()?.started_at_sequence;
-            Some(sequence.saturating_sub(started_at_sequence.unwrap_or(sequence)))
+            Some(sequence.saturating_sub(started_at_sequence))
         });
         let recent = uptimes_seconds.filter(|&seconds| seconds < POINTER_RECOVERY_SECONDS);
         recent.count() >= SAVED_DOMAIN_COUNT
@@ -334,7 +333,7 @@ impl<'a> Answers<'a> {
         // A relay that has kept running rebuilds only what it never acknowledged.
         let shows_absence = |listing: &Listing| {
             listing.shows_absence_of(*sequences.start())
-                || listing.started_at_sequence <= Some(*sequences.start())
+                || listing.started_at_sequence <= *sequences.start()
         };
         let relays = self.order.iter().take(self.compute_search_depth());
         let current = relays.filter_map(|relay| {
@@ -378,7 +377,7 @@ impl<'a> Answers<'a> {
             match listing {
                 None => silent_count += 1,
                 Some(listing) => {
-                    restarted_count += usize::from(listing.started_at_sequence > Some(sequence))
+                    restarted_count += usize::from(listing.started_at_sequence > sequence)
                 }
             }
         }

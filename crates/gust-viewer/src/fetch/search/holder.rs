@@ -375,8 +375,8 @@ impl Holder {
             .round_trip
             .min(now - self.queried_at.max(self.connected_at));
         listing.pointers.truncate(MAX_LISTING_POINTERS);
-        self.is_blocking = listing.is_blocked == Some(true);
-        self.was_blocking = listing.was_blocked == Some(true);
+        self.is_blocking = listing.is_blocked;
+        self.was_blocking = listing.was_blocked;
         self.listing = Some(listing);
         true
     }

@@ -778,22 +778,6 @@ fn fetch_show_on_late_ranks(
 }
 
 #[test]
-fn show_that_version_0_5_saved_on_late_ranks_is_found_without_pointers() {
-    let (output, expected) = fetch_show_on_late_ranks(Behaviour::OmitAppendedFields, false);
-    assert!(output == Some(expected));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_show_that_version_0_5_saved_beyond_a_partition_is_not_reported() {
-    let (output, _) = fetch_show_on_late_ranks(Behaviour::OmitAppendedFields, true);
-    assert!(
-        output.is_none(),
-        "known issue: the fetch returns the earlier show"
-    );
-}
-
-#[test]
 fn holders_behind_formerly_blocking_relays_are_searched_and_their_silence_counts() {
     let (output, expected) = fetch_show_on_late_ranks(Behaviour::Unblock, false);
     assert!(output == Some(expected));

@@ -43,8 +43,6 @@ pub enum Behaviour {
     Block,
     /// Has lately stopped blocking the channel.
     Unblock,
-    /// Sends the listings of version 0.5.0.
-    OmitAppendedFields,
     /// Replaces payloads.
     Alter,
     /// Holds its segments only as shards.
@@ -201,18 +199,15 @@ impl ModelRelay {
                     pointers: self.pointers.clone(),
                     retained_from_sequence: self.retained_from_sequence,
                     rebuilding_through_sequence: self.rebuilding_through_sequence,
-                    save_ages_seconds: None,
-                    started_at_sequence: Some(self.started_at_sequence),
-                    is_blocked: Some(self.behaviour == Behaviour::Block),
-                    was_blocked: Some(self.behaviour == Behaviour::Unblock),
+                    save_ages_seconds: Vec::new(),
+                    started_at_sequence: self.started_at_sequence,
+                    is_blocked: self.behaviour == Behaviour::Block,
+                    was_blocked: self.behaviour == Behaviour::Unblock,
                     is_synchronized,
                 };
                 if matches!(self.behaviour, Behaviour::Rebuild | Behaviour::FailRebuild) {
                     listing.coded_sequences =
                         listing.segments.iter().map(|id| id.sequence).collect();
-                }
-                if self.behaviour == Behaviour::OmitAppendedFields {
-                    (listing.started_at_sequence, listing.is_blocked) = (None, None);
                 }
                 if let Behaviour::Paginate { page_length } = self.behaviour {
                     let create_claim = |index: u64| SegmentId {
