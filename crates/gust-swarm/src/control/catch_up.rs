@@ -72,6 +72,12 @@ impl ControlPlane {
             && self.is_member(now)
     }
 
+    /// Returns whether the relay may count toward a quorum of the first ranks of `channel`. Otherwise it
+    /// confirms no registration, and answers that it does not know.
+    pub fn has_quorum_basis(&self, now: Now, channel: ChannelId) -> bool {
+        self.is_channel_synchronized(now, channel)
+    }
+
     /// Fetches the records of `channel` ahead of the rest, if the relay is catching up.
     pub fn request_channel(&mut self, now: Now, outbox: &mut Outbox, channel: ChannelId) {
         self.detect_pause(now, outbox);
