@@ -63,6 +63,16 @@ impl Delegation {
         self.last_sequence == 0
     }
 
+    /// Returns the order in which the key's statements decide a fork: by serial, and then by whether the streamer
+    /// asked for them. Each of two encoders with the identity key vouches automatically for its own branch.
+    pub fn precedence(&self) -> (u64, bool) {
+        let is_self_delegated = self.channel == self.session_key.into();
+        (
+            self.serial,
+            self.serial == crate::IDENTITY_SERIAL && !is_self_delegated,
+        )
+    }
+
     /// Returns whether the key is too old for live play at `unix_ms`, clock tolerance included.
     pub fn is_expired(&self, unix_ms: u64) -> bool {
         unix_ms / 1000 > self.last_sequence.saturating_add(CLOCK_TOLERANCE_SECONDS)
@@ -154,6 +164,16 @@ impl<T: SessionRecord> Delegated<T> {
     pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
         self.verify_origin(channel)?;
         self.check_known_fields()
+    }
+
+    /// Verifies a statement about sequences up to `last_sequence`. Its own added fields restrict nothing.
+    pub(crate) fn verify_statement(&self, last_sequence: u64) -> Result<(), Rejection> {
+        ensure(
+            self.delegation.is_for_statements() || last_sequence <= self.delegation.last_sequence,
+            Rejection::OutsideDelegation,
+        )?;
+        self.verify_origin(self.record.channel())?;
+        self.delegation.check_known_fields()
     }
 
     pub(crate) fn check_known_fields(&self) -> Result<(), Rejection> {

@@ -4,8 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::ops::RangeInclusive;
 
 use crate::{
-    Advertisement, BroadcastId, Hash, LogWriter, Part, PartDraft, PartFlags, Payload,
-    RelayAdvertisement, RelayCertificate, SecretKey, SessionKey, Signed, delegate_key,
+    Advertisement, BroadcastId, BroadcastRecord, BroadcastState, Hash, LogWriter, NetworkId, Part,
+    PartDraft, PartFlags, Payload, Progress, RelayAdvertisement, RelayCertificate, SaveState,
+    SecretKey, SegmentIndex, SessionKey, Signed, delegate_key,
 };
 
 thread_local! {
@@ -173,6 +174,55 @@ pub fn create_stream(key: &SessionKey, sequences: RangeInclusive<u64>, variant: 
                 .expect("the key covers the sequences")
         })
         .collect()
+}
+
+/// Returns the unsigned record of a show's first broadcast, with `saved_count` saved segments and no holder.
+pub fn create_broadcast_record(
+    key: &SessionKey,
+    network: NetworkId,
+    first_sequence: u64,
+    saved_count: u64,
+    state: BroadcastState,
+) -> BroadcastRecord {
+    let broadcast = BroadcastId {
+        first_sequence,
+        nonce: 0,
+    };
+    BroadcastRecord {
+        channel: key.delegation.channel,
+        delegation_hash: key.delegation.hash(),
+        delegated_sequence: key.delegation.first_sequence,
+        network,
+        broadcast,
+        show: broadcast,
+        previous: None,
+        signed_at_ms: (first_sequence + saved_count) * 1000,
+        state,
+        progress: Progress::from_run(saved_count, SaveState::Saved),
+        holders: Vec::new(),
+        former_holders: Vec::new(),
+        title: String::new(),
+    }
+}
+
+/// Returns the unsigned index of the broadcast that starts at `first_sequence`, whose segments are all saved.
+pub fn create_segment_index(
+    key: &SessionKey,
+    first_sequence: u64,
+    last_hashes: Vec<Hash>,
+) -> SegmentIndex {
+    SegmentIndex {
+        channel: key.delegation.channel,
+        delegation_hash: key.delegation.hash(),
+        delegated_sequence: key.delegation.first_sequence,
+        broadcast: BroadcastId {
+            first_sequence,
+            nonce: 0,
+        },
+        progress: Progress::from_run(last_hashes.len() as u64, SaveState::Saved),
+        first_sequence,
+        last_hashes,
+    }
 }
 
 /// Certifies a relay at the address `relay-{index}:1`, and returns its key and roster entry.

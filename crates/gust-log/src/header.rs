@@ -1,12 +1,16 @@
 //! Part headers and the hash chain between them.
 
 use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::rendition::Slices;
-use crate::{ChannelId, Delegated, Field, Hash, Record, Rejection, SessionRecord, Signed};
+use crate::{
+    ChannelId, Delegated, Field, Hash, Progress, Record, Rejection, SessionRecord, Signed,
+};
 
 /// Largest payload of one part: a write costs about the same up to this size.
 pub const MAX_PART_LENGTH: usize = 64 * 1024;
@@ -99,6 +103,42 @@ pub enum Continuity {
     Broken,
     /// It is not at the next position.
     NotAdjacent,
+}
+
+impl BroadcastId {
+    /// Returns the sequences of the segments that `progress` counts.
+    pub fn compute_sequences(self, progress: &Progress) -> Range<u64> {
+        self.first_sequence..self.first_sequence.saturating_add(progress.segment_count())
+    }
+
+    /// Returns the last of them, or the first sequence if there are none.
+    pub(crate) fn compute_last_sequence(self, progress: &Progress) -> u64 {
+        (self.compute_sequences(progress).max()).unwrap_or(self.first_sequence)
+    }
+}
+
+/// Writes `FIRST_SEQUENCE-NONCE`, the ID of a show that starts with this broadcast.
+impl fmt::Display for BroadcastId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:08x}", self.first_sequence, self.nonce)
+    }
+}
+
+impl FromStr for BroadcastId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_fields = |(first_sequence, nonce): (&str, &str)| {
+            Some(Self {
+                first_sequence: first_sequence.parse().ok()?,
+                nonce: u32::from_str_radix(nonce, 16)
+                    .ok()
+                    .filter(|_| nonce.len() == 8)?,
+            })
+        };
+        (text.trim().split_once('-').and_then(parse_fields))
+            .ok_or("expected a sequence, a hyphen and eight hexadecimal digits, as `gust shows` lists them")
+    }
 }
 
 impl Position {

@@ -5,6 +5,8 @@
 //! `docs/log-format.md` specifies the encoding.
 
 mod attribute;
+mod broadcast;
+mod broadcast_set;
 mod conflict;
 mod control;
 mod delegation;
@@ -21,9 +23,12 @@ mod notice;
 mod part;
 mod placement;
 mod profile;
+mod progress;
 mod publisher_proof;
+mod quorum;
 mod rejection;
 mod rendition;
+mod segment_index;
 mod session_key;
 mod signed;
 mod statement;
@@ -34,6 +39,12 @@ mod writer;
 pub use attribute::{
     ATTRIBUTE_KIND_COUNT, AttributeValue, ChannelAttribute, MAX_ATTRIBUTE_LENGTH, NetworkAttribute,
 };
+pub use broadcast::{
+    BroadcastRecord, BroadcastState, MAX_CHANNEL_RECORD_COUNT, MAX_HOLDER_COUNT,
+    MAX_RECORD_RUN_COUNT, RECORD_LIFETIME, RECORD_RENEWAL_INTERVAL, SignedBroadcastRecord,
+    VerifiedBroadcastRecord,
+};
+pub use broadcast_set::{BroadcastSet, MergedBroadcast, Show};
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
 pub use control::{ChannelControl, ControlRecord, OriginKey, RecordKey, RecordKind, Revocation};
 pub use delegation::{
@@ -61,9 +72,15 @@ pub use placement::{
     compute_rank_order, compute_sample_rank, compute_storage_order, count_domains,
 };
 pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, ProfileError};
+pub use progress::{Progress, SaveState};
 pub use publisher_proof::PublisherProof;
+pub use quorum::{Quorum, QuorumKind, REGISTRAR_COUNT};
 pub use rejection::Rejection;
 pub use rendition::{MAX_RENDITION_COUNT, RenditionChunk, RenditionSet};
+pub use segment_index::{
+    MAX_INDEX_HASH_COUNT, MAX_INDEX_RUN_COUNT, SegmentIndex, SignedSegmentIndex,
+    VerifiedSegmentIndex,
+};
 pub use session_key::{IDENTITY_SERIAL, SessionKey, delegate_key};
 pub use signed::{FORMAT_VERSION, Record, Signed};
 pub use statement::{MAX_VOUCH_LENGTH, Seal, Statement, StatementSet, Vouch};

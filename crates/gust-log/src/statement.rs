@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ChannelId, Delegated, Delegation, Hash, IDENTITY_SERIAL, Link, MAX_SEQUENCE, NetworkId,
-    Position, Record, Rejection, SessionKey, SessionRecord, Signed, SignedHeader,
+    ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, NetworkId, Position, Record,
+    Rejection, SessionKey, SessionRecord, Signed, SignedHeader,
 };
 
 /// Most segments in one [`Vouch`], which then takes 2.3 KB.
@@ -201,14 +201,9 @@ impl Statement {
         self.delegation().serial
     }
 
-    /// Returns the order in which vouches decide a fork: by serial, and then by whether the streamer asked for
-    /// it. Each of two encoders with the identity key vouches automatically for its own branch.
+    /// See [`Delegation::precedence`].
     pub fn precedence(&self) -> (u64, bool) {
-        let is_self_delegated = self.channel() == self.delegation().session_key.into();
-        (
-            self.serial(),
-            self.serial() == IDENTITY_SERIAL && !is_self_delegated,
-        )
+        self.delegation().precedence()
     }
 
     /// Returns the sequences of the segments that it names.

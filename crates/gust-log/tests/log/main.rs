@@ -1,5 +1,6 @@
 //! Tests of the signed log.
 
+mod broadcasts;
 mod evolution;
 mod placement;
 mod profile;

@@ -1,7 +1,9 @@
 //! Pins the record formats to `docs/log-vectors.json`.
 
 use data_encoding::HEXLOWER;
-use gust_log::fixtures::{create_relay, create_session_key};
+use gust_log::fixtures::{
+    create_broadcast_record, create_relay, create_segment_index, create_session_key,
+};
 use gust_log::*;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -101,6 +103,8 @@ fn build_vectors() -> Value {
         .map(|(_, relay)| relay.certificate.content().into())
         .collect();
     let ((relay_key, relay), head) = (&relays[0], second.header.link());
+    let mut progress = Progress::from_run(2, SaveState::Saved);
+    progress.raise_state(3, SaveState::Abandoned);
     json!({
         "channel": channel,
         "seeds": {"identity": identity, "session": key.secret_key, "authority": authority, "relay": relay_key},
@@ -124,6 +128,8 @@ fn build_vectors() -> Value {
             describe_record(&ChannelGrant::sign(&authority, channel, sequence * 1000)),
             describe_record(&Signed::sign_with_fields(relay.content().clone(), AddedFields::default().with_field(&SoftwareVersion { numbers: [0, 5, 0] }), relay_key)),
             describe_record(&key.sign_record(BacklogNotice { channel, delegation_hash, delegated_sequence: sequence, unix_seconds: sequence + 9, ranges: vec![(sequence, sequence + 2)] })),
+            describe_record(&key.sign_record(BroadcastRecord { broadcast, show: broadcast, progress: progress.clone(), holders: vec![relay.id()], former_holders: vec![relays[1].1.id()], title: "Speedrun".into(), ..create_broadcast_record(&key, authority.public_key().into(), sequence, 4, BroadcastState::Ended) })),
+            describe_record(&key.sign_record(SegmentIndex { broadcast, progress, ..create_segment_index(&key, sequence, vec![head.hash]) })),
         ],
         "parts": parts,
         "invalid_revocation_with_small_order_key": encode_hex(&crate::verification::create_small_order_revocation()),

@@ -1,0 +1,235 @@
+//! A reader's merge of one channel's broadcast records and segment indexes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::rejection::ensure;
+use crate::{
+    BroadcastId, BroadcastState, ChannelId, Hash, IDENTITY_SERIAL, Progress, Rejection, RelayId,
+    VerifiedBroadcastRecord, VerifiedSegmentIndex,
+};
+
+/// What a channel's keys have stated about its broadcasts. Neither the order nor a repetition of insertions matters.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BroadcastSet {
+    channel: ChannelId,
+    broadcasts: BTreeMap<BroadcastId, Statements>,
+}
+
+/// The statements about one broadcast. They are kept apart by signer, since a later revocation voids some.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Statements {
+    /// By record hash.
+    records: BTreeMap<Hash, VerifiedBroadcastRecord>,
+    /// The merged progress of the records and indexes of each serial.
+    progress: BTreeMap<u64, Progress>,
+    /// Each sequence with a signer's precedence and the hash that it states.
+    hashes: BTreeSet<(u64, (u64, bool), Hash)>,
+}
+
+/// One broadcast under one revocation floor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MergedBroadcast {
+    /// The record of the highest precedence, and then the latest. It gives the show, the predecessor and the title.
+    pub record: VerifiedBroadcastRecord,
+    /// Only revoked keys have signed a record. The other fields are then what those keys stated.
+    pub is_revoked: bool,
+    /// Closed only if no statement counts more segments than a close.
+    pub state: BroadcastState,
+    /// The segments.
+    pub progress: Progress,
+    /// The identity key has closed it and nothing is pending, so no other relay can know more.
+    pub is_final: bool,
+    /// Every relay that a record names, first the holders of `record`.
+    pub holders: Vec<RelayId>,
+}
+
+/// The known broadcasts of one run of a publisher.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Show {
+    /// At least one, in ascending order.
+    broadcasts: Vec<MergedBroadcast>,
+}
+
+impl BroadcastSet {
+    /// Creates an empty set.
+    pub fn new(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            broadcasts: BTreeMap::new(),
+        }
+    }
+
+    /// Adds `record`, unless it is another channel's.
+    pub fn insert_record(&mut self, record: VerifiedBroadcastRecord) -> Result<(), Rejection> {
+        ensure(record.channel == self.channel, Rejection::WrongChannel)?;
+        let statements = self.broadcasts.entry(record.broadcast).or_default();
+        statements.merge_progress(record.serial(), &record.progress);
+        statements.records.insert(record.hash(), record);
+        Ok(())
+    }
+
+    /// Adds what `index` states, unless it is another channel's.
+    pub fn insert_index(&mut self, index: &VerifiedSegmentIndex) -> Result<(), Rejection> {
+        ensure(index.channel == self.channel, Rejection::WrongChannel)?;
+        let statements = self.broadcasts.entry(index.broadcast).or_default();
+        statements.merge_progress(index.serial(), &index.progress);
+        let precedence = index.delegation.precedence();
+        let hashes = index.hashed_sequences().zip(&index.last_hashes);
+        (statements.hashes).extend(hashes.map(|(sequence, hash)| (sequence, precedence, *hash)));
+        Ok(())
+    }
+
+    /// Returns whether it has the record with `hash`, so that a reader need not verify each relay's copy.
+    pub fn contains_record(&self, broadcast: BroadcastId, hash: Hash) -> bool {
+        (self.broadcasts.get(&broadcast))
+            .is_some_and(|statements| statements.records.contains_key(&hash))
+    }
+
+    /// Returns `broadcast` under the revocation `floor`, if it has a record.
+    pub fn merge_broadcast(&self, broadcast: BroadcastId, floor: u64) -> Option<MergedBroadcast> {
+        let statements = self.broadcasts.get(&broadcast)?;
+        statements.merge(floor).or_else(|| {
+            Some(MergedBroadcast {
+                is_revoked: true,
+                is_final: false,
+                ..statements.merge(0)?
+            })
+        })
+    }
+
+    /// Returns every broadcast that has a record, in ascending order.
+    pub fn iter_broadcasts(&self, floor: u64) -> impl Iterator<Item = MergedBroadcast> {
+        (self.broadcasts.keys()).filter_map(move |&id| self.merge_broadcast(id, floor))
+    }
+
+    /// Returns the shows, newest first.
+    pub fn list_shows(&self, floor: u64) -> Vec<Show> {
+        let mut shows: BTreeMap<BroadcastId, Vec<MergedBroadcast>> = BTreeMap::new();
+        for broadcast in self.iter_broadcasts(floor) {
+            shows
+                .entry(broadcast.record.show)
+                .or_default()
+                .push(broadcast);
+        }
+        let shows = shows.into_values().rev();
+        shows.map(|broadcasts| Show { broadcasts }).collect()
+    }
+
+    /// Returns the hashes that unrevoked keys state for `sequence` of `broadcast`, each with its signer's
+    /// precedence, the highest first.
+    pub fn iter_hashes(
+        &self,
+        broadcast: BroadcastId,
+        sequence: u64,
+        floor: u64,
+    ) -> impl Iterator<Item = ((u64, bool), Hash)> {
+        let lowest = (sequence, (floor, false), Hash([0; 32]));
+        let highest = (sequence, (u64::MAX, true), Hash([u8::MAX; 32]));
+        (self.broadcasts.get(&broadcast).into_iter())
+            .flat_map(move |statements| statements.hashes.range(lowest..=highest).rev())
+            .map(|&(_, precedence, hash)| (precedence, hash))
+    }
+}
+
+impl Statements {
+    fn merge_progress(&mut self, serial: u64, progress: &Progress) {
+        let merged = self.progress.entry(serial).or_default();
+        *merged = merged.merge(progress);
+    }
+
+    /// Merges the statements of the serials from `floor` on, if a record is among them.
+    fn merge(&self, floor: u64) -> Option<MergedBroadcast> {
+        let is_unrevoked = |record: &&VerifiedBroadcastRecord| record.serial() >= floor;
+        let mut records: Vec<_> = self.records.values().filter(is_unrevoked).collect();
+        records.sort_by_key(|record| std::cmp::Reverse(record.get_retention_order()));
+        let record = (*records.first()?).clone();
+        let progress = (self.progress.range(floor..))
+            .fold(Progress::default(), |merged, (_, other)| {
+                merged.merge(other)
+            });
+        let close = (records.iter())
+            .filter(|record| record.state != BroadcastState::Open)
+            .filter(|record| record.progress.segment_count() == progress.segment_count())
+            .map(|record| (record.serial(), record.state))
+            .max();
+        let mut holders = Vec::new();
+        let current = records.iter().flat_map(|record| &record.holders);
+        for holder in current.chain(records.iter().flat_map(|record| &record.former_holders)) {
+            if !holders.contains(holder) {
+                holders.push(*holder);
+            }
+        }
+        Some(MergedBroadcast {
+            record,
+            is_revoked: false,
+            state: close.map_or(BroadcastState::Open, |(_, state)| state),
+            is_final: close.is_some_and(|(serial, _)| serial == IDENTITY_SERIAL)
+                && !progress.has_pending(),
+            progress,
+            holders,
+        })
+    }
+}
+
+impl MergedBroadcast {
+    /// Returns the broadcast's ID.
+    pub fn id(&self) -> BroadcastId {
+        self.record.broadcast
+    }
+
+    /// Returns the sequences of the counted segments.
+    pub fn sequences(&self) -> Range<u64> {
+        self.id().compute_sequences(&self.progress)
+    }
+}
+
+impl Show {
+    /// Returns the ID of its first broadcast, whose record may have expired.
+    pub fn id(&self) -> BroadcastId {
+        self.get_newest().record.show
+    }
+
+    /// Returns the broadcasts that have a record, in ascending order.
+    pub fn broadcasts(&self) -> &[MergedBroadcast] {
+        &self.broadcasts
+    }
+
+    /// Returns whether the newest broadcast has ended it.
+    pub fn is_closed(&self) -> bool {
+        self.get_newest().state == BroadcastState::Ended
+    }
+
+    /// Returns whether only revoked keys have signed its records.
+    pub fn is_revoked(&self) -> bool {
+        self.broadcasts.iter().all(|broadcast| broadcast.is_revoked)
+    }
+
+    /// Returns whether no other relay can know more: its broadcasts are final, and link from its end to its start.
+    pub fn is_final(&self) -> bool {
+        self.is_closed()
+            && self.broadcasts[0].id() == self.id()
+            && self.broadcasts.iter().all(|broadcast| broadcast.is_final)
+            && (self.broadcasts.windows(2))
+                .all(|pair| pair[1].record.previous == Some(pair[0].id()))
+    }
+
+    /// Returns the highest sequence that a statement counts. An open show may have later ones.
+    pub fn last_sequence(&self) -> Option<u64> {
+        let sequences = self.broadcasts.iter().map(MergedBroadcast::sequences);
+        sequences.filter_map(Iterator::max).max()
+    }
+
+    /// Returns the title, unless it is empty or revoked.
+    pub fn title(&self) -> Option<&str> {
+        let newest = self.get_newest();
+        Some(&*newest.record.title).filter(|title| !title.is_empty() && !newest.is_revoked)
+    }
+
+    /// Returns the newest unrevoked broadcast, so that a revoked key cannot reopen or rename a show.
+    fn get_newest(&self) -> &MergedBroadcast {
+        (self.broadcasts.iter())
+            .max_by_key(|broadcast| (!broadcast.is_revoked, broadcast.id()))
+            .expect("a show has a broadcast")
+    }
+}
