@@ -17,6 +17,7 @@ mod freshness;
 mod hash;
 mod header;
 mod keys;
+mod lease;
 mod manifest;
 mod membership;
 mod notice;
@@ -58,6 +59,7 @@ pub use header::{
     MAX_SEQUENCE, PartFlags, PartHeader, Position, SignedHeader,
 };
 pub use keys::{ChannelId, KeyParseError, NetworkId, PublicKey, RelayId, SecretKey};
+pub use lease::{LeaseDuration, LeaseDurationError, LeaseHorizon, LeaseStanding, RelayLease};
 pub use manifest::{Manifest, Rendition};
 pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,

@@ -211,7 +211,7 @@ impl FromStr for ShareLink {
             bootstrap,
             id,
             seeds,
-            player: None,
+            ..Network::default()
         };
         Ok(Self { channel, network })
     }

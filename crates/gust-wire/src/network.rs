@@ -5,7 +5,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use gust_log::{
-    MAX_ADDRESS_LENGTH, NetworkId, PublicKey, RelayAdvertisement, RelayId, is_valid_address,
+    LeaseDuration, MAX_ADDRESS_LENGTH, NetworkId, PublicKey, RelayAdvertisement, RelayId,
+    is_valid_address,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,13 @@ pub struct Network {
     /// The page of a browser player, which share links open.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub player: Option<PlayerAddress>,
+    /// How long a relay keeps its ranks without a renewal. All relays must use the same value.
+    #[serde(
+        default,
+        rename = "lease_seconds",
+        skip_serializing_if = "LeaseDuration::is_default"
+    )]
+    pub lease: LeaseDuration,
 }
 
 impl Network {

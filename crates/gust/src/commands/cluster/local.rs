@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use gust_log::RelayId;
+use gust_log::{LeaseDuration, RelayId};
 use gust_net::files::{Overwrite, TomlFile, write_atomically};
 use gust_relay::{RelayConfig, initialize_relay, raise_connection_limit};
 use gust_wire::{Admission, Contact, Network};
@@ -58,6 +58,7 @@ impl LocalCluster {
         directory: &Path,
         relay_count: usize,
         domain_count: usize,
+        lease: LeaseDuration,
     ) -> anyhow::Result<Self> {
         let directory = std::path::absolute(directory)?;
         let directory_lock = lock_directory(&directory)?;
@@ -82,6 +83,7 @@ impl LocalCluster {
             authorities: [authority.public_key()].into(),
             admission: Admission::Open,
             bootstrap: relays.iter().flat_map(LocalRelay::get_contacts).collect(),
+            lease,
             ..Network::default()
         };
         network.write_file(&directory.join(RELAY_NETWORK_FILE_NAME))?;

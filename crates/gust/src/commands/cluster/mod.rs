@@ -5,7 +5,9 @@ mod local;
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
+use gust_log::LeaseDuration;
 
+use super::network::parse_lease;
 use crate::shutdown::ShutdownSignal;
 pub use local::LocalCluster;
 
@@ -27,12 +29,19 @@ pub struct UpArgs {
     /// from an earlier run are kept
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
+    /// How long a relay that stops or becomes unreachable keeps its ranks
+    #[arg(long, default_value = "30m", value_name = "DURATION", value_parser = parse_lease)]
+    lease: LeaseDuration,
 }
 
 pub async fn run_cluster_command(ClusterCommand::Up(args): ClusterCommand) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
-    let mut cluster =
-        LocalCluster::spawn(&args.directory, args.relays.into(), args.domains.into())?;
+    let mut cluster = LocalCluster::spawn(
+        &args.directory,
+        args.relays.into(),
+        args.domains.into(),
+        args.lease,
+    )?;
     let serve_cluster = async {
         cluster.wait_until_ready().await?;
         eprintln!(

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use gust_log::ChannelId;
+use gust_log::{ChannelId, LeaseDuration};
 use gust_net::client::Watcher;
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::ShareLink;
@@ -48,7 +48,12 @@ pub async fn run_demo(args: DemoArgs) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
     let directory = tempfile::tempdir().context("cannot create a temporary directory")?;
     eprintln!("Starting {RELAY_COUNT} relay processes in {DOMAIN_COUNT} failure domains");
-    let mut cluster = LocalCluster::spawn(directory.path(), RELAY_COUNT, DOMAIN_COUNT)?;
+    let mut cluster = LocalCluster::spawn(
+        directory.path(),
+        RELAY_COUNT,
+        DOMAIN_COUNT,
+        LeaseDuration::default(),
+    )?;
     let result = run_broadcast(
         &mut cluster,
         directory.path(),

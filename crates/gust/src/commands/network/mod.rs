@@ -12,6 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
+use gust_log::LeaseDuration;
 use gust_net::files::{Overwrite, TomlFile, write_atomically};
 use gust_wire::{Admission, Contact, Network, PlayerAddress, Seed};
 
@@ -71,6 +72,9 @@ pub struct InitArgs {
     /// Carry any channel without a grant. Anyone who can reach the relays can fill their disks
     #[arg(long)]
     open: bool,
+    /// How long a relay that stops or becomes unreachable keeps its ranks [default: 30m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_lease)]
+    lease: Option<LeaseDuration>,
     /// Give the network in this file a new authority key, after a leak
     #[arg(long, value_name = "FILE")]
     replace: Option<PathBuf>,
@@ -101,6 +105,11 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
         NetworkCommand::Reissue(args) => certify::reissue_records(args).await,
         NetworkCommand::Submit { file, network } => issue::submit_file(&file, &network).await,
     }
+}
+
+/// Parses the value of `--lease`.
+pub fn parse_lease(text: &str) -> anyhow::Result<LeaseDuration> {
+    Ok(humantime::parse_duration(text)?.as_secs().try_into()?)
 }
 
 async fn create_network(args: InitArgs) -> anyhow::Result<()> {
@@ -150,6 +159,7 @@ async fn create_network(args: InitArgs) -> anyhow::Result<()> {
     network.bootstrap.extend(args.bootstrap);
     network.seeds.extend(args.seed);
     network.player = args.player.or(network.player);
+    network.lease = args.lease.unwrap_or(network.lease);
     if args.open {
         network.admission = Admission::Open;
     }
