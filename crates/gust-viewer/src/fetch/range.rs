@@ -412,6 +412,10 @@ impl RangeFetcher {
         self.received_at = Some(now);
         let is_complete = part.parts.is_some();
         self.search.record_part(now, index, is_complete);
+        // A proxy sends the parts of all holders through one queue. One that withholds fails once the
+        // others have delivered the window.
+        self.downloads
+            .extend_timeouts_of(now, &self.search.list_queued_with(index));
         self.search.add_record(
             outbox,
             ControlRecord::Delegation(part.header.delegation.clone()),

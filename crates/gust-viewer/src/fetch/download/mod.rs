@@ -311,6 +311,15 @@ impl Downloads {
         (self.pipelines.iter_mut()).for_each(|pipeline| pipeline.extend_timeout(now));
     }
 
+    /// The same for the holders at `indexes`.
+    pub fn extend_timeouts_of(&mut self, now: Instant, indexes: &[usize]) {
+        for &index in indexes {
+            if let Some(pipeline) = self.pipelines.get_mut(index) {
+                pipeline.extend_timeout(now);
+            }
+        }
+    }
+
     /// Returns whether a recent segment shows that the client's link is not slow.
     pub fn has_fast_holder(&self, now: Instant) -> bool {
         self.pipelines.iter().any(|pipeline| pipeline.is_fast(now))

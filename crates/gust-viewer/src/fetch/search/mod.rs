@@ -293,8 +293,23 @@ impl Search {
 
     /// Records that a relay sent a requested part, which `completes_segment` or not.
     pub fn record_part(&mut self, now: Instant, index: usize, completes_segment: bool) {
-        self.holders[index].progressed_at = now;
+        for queued in self.list_queued_with(index) {
+            self.holders[queued].progressed_at = now;
+        }
         self.holders[index].has_reconnected &= !completes_segment;
+    }
+
+    /// Returns the holders whose answers share a connection with those of the one at `index`, itself included.
+    pub fn list_queued_with(&self, index: usize) -> Vec<usize> {
+        let get_connection =
+            |index: usize| self.holders[index].proxy.or(self.holders[index].connection);
+        (0..self.holders.len())
+            .filter(|&other| {
+                other == index
+                    || get_connection(other)
+                        .is_some_and(|connection| Some(connection) == get_connection(index))
+            })
+            .collect()
     }
 
     /// Sets the `timeout` for a part while one is pending, since a listing may be queued behind it.

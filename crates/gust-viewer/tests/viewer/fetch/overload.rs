@@ -183,12 +183,15 @@ fn fetch_succeeds_after_its_link_falls_to_50_kbit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_fetch_through_a_proxy_fails_on_a_slow_link() {
+fn fetch_through_a_proxy_completes_on_a_slow_link() {
     // Ten seconds of 2.4 Mbit/s, on a link of 0.5 Mbit/s.
-    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 50, &[0; 60_000]));
-    (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(&parts));
-    let [is_direct_complete, is_proxied_complete] = [false, true].map(|is_pinned| {
+    let parts = sign_branch(&[], 1, 50, &[0; 60_000]);
+    for (is_pinned, withholding_count) in [(false, 0), (true, 0), (true, 2)] {
+        let mut relays = create_relays();
+        (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(&parts));
+        for relay in &mut relays[..withholding_count] {
+            relay.behaviour = Behaviour::Withhold;
+        }
         let mut config = FetchConfig {
             is_pinned,
             retry_duration: Duration::from_secs(15),
@@ -197,9 +200,9 @@ fn known_issue_fetch_through_a_proxy_fails_on_a_slow_link() {
         config.bootstrap.truncate(1);
         let mut network = ModelNetwork::new(&relays, config, 0);
         network.downlink_bytes_per_ms = 62;
-        (network.finish_fetch().iter())
-            .all(|item| matches!(item, gust_viewer::fetch::FetchItem::Segment(_)))
-    });
-    assert!(is_direct_complete);
-    assert!(is_proxied_complete, "known issue");
+        assert!(
+            collect_parts(&network.finish_fetch()) == parts,
+            "is_pinned: {is_pinned}, withholding_count: {withholding_count}"
+        );
+    }
 }
