@@ -128,12 +128,12 @@ impl RelayConfig {
 
     /// Returns the advertised `host:port` of a TLS listener bound to `bound`.
     pub fn resolve_public_address(&self, bound: SocketAddr) -> Result<Arc<str>, RelayError> {
-        let address = self
-            .public_address
-            .clone()
-            .or_else(|| format_specific(bound));
+        // Before the listener is bound, its port may be 0.
+        if let (None, Some(address)) = (&self.public_address, format_specific(bound)) {
+            return Ok(address.into());
+        }
         parse_address(
-            address,
+            self.public_address.clone(),
             Transport::Tls,
             "public_address",
             "relay.example.org:4100",

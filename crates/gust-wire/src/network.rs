@@ -1,6 +1,8 @@
 //! The description of a network, and the addresses of its relays.
 
 use std::fmt;
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -91,7 +93,9 @@ pub struct Contact {
 
 /// Text that is not a [`Contact`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("invalid relay address {0:?}: expected [RELAY_ID@]HOST:PORT or a ws:// or wss:// URL")]
+#[error(
+    "invalid relay address {0:?}: expected [RELAY_ID@]HOST:PORT, with an IPv6 host in brackets, or a ws:// or wss:// URL"
+)]
 pub struct ContactError(String);
 
 impl Contact {
@@ -140,12 +144,7 @@ impl FromStr for Contact {
                     matches!(&*scheme, "ws" | "wss") && !location.is_empty(),
                 )
             }
-            None => (
-                address.to_owned(),
-                address
-                    .rsplit_once(':')
-                    .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()),
-            ),
+            None => (address.to_owned(), is_host_and_port(address)),
         };
         if !is_valid || !is_valid_address(&address) {
             return Err(create_error());
@@ -155,6 +154,16 @@ impl FromStr for Contact {
             address: address.into(),
         })
     }
+}
+
+/// Returns whether `address` is a DNS name or an IP address, and a port that can be dialled.
+fn is_host_and_port(address: &str) -> bool {
+    let Some((host, port)) = address.rsplit_once(':') else {
+        return false;
+    };
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+    let is_name = !host.is_empty() && host.bytes().all(is_name_byte);
+    (is_name || address.parse::<SocketAddr>().is_ok()) && port.parse::<NonZeroU16>().is_ok()
 }
 
 impl fmt::Display for Contact {

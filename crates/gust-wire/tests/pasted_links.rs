@@ -62,3 +62,22 @@ fn a_player_url_without_its_link_names_the_cause() {
         assert_eq!(text.parse::<ShareLink>(), Err(LinkError::MissingFragment));
     }
 }
+
+#[test]
+fn relay_address_needs_a_host_and_a_port_that_can_be_dialled() {
+    for (address, is_valid) in [
+        ("Relay-1.example.org.:4100", true),
+        ("192.0.2.1:4100", true),
+        ("[2001:db8::10]:4100", true),
+        ("2001:db8::10", false),
+        ("2001:db8::10:4100", false),
+        ("[2001:db8::10]", false),
+        ("[relay.example.org]:4100", false),
+        ("relay.example.org:0", false),
+        ("relay.example.org/:4100", false),
+        (":4100", false),
+    ] {
+        let result = address.parse::<gust_wire::Contact>();
+        assert_eq!(result.is_ok(), is_valid, "{address}");
+    }
+}
