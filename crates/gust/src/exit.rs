@@ -1,5 +1,7 @@
 //! Exit codes: 0 success, 1 operational failure, 2 usage, 3 verification failure.
 
+use gust_net::client::FetchError;
+
 /// An error in the command line. Exit code 2.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -14,7 +16,9 @@ pub struct VerificationError(pub String);
 pub fn report_result(result: anyhow::Result<()>) -> i32 {
     let Err(error) = result else { return 0 };
     eprintln!("error: {error:#}");
-    if error.is::<UsageError>() {
+    if let Some(error) = error.downcast_ref::<FetchError>() {
+        error.get_exit_code()
+    } else if error.is::<UsageError>() {
         2
     } else if error.is::<VerificationError>() {
         3

@@ -14,7 +14,6 @@ mod options;
 mod output_file;
 mod process;
 mod shutdown;
-mod silent_relays;
 mod staged_output;
 mod submit;
 

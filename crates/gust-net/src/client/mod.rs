@@ -5,9 +5,11 @@ mod fetch;
 mod journal_files;
 mod peers;
 mod publish;
+mod recording;
 mod records;
 mod revocations;
 mod roster_sample;
+mod silent_relays;
 mod state_directory;
 mod status;
 mod submit;
@@ -18,9 +20,13 @@ pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;
 pub use peers::{PeerCache, discover_all_peers, discover_peers};
 pub use publish::Publication;
+pub use recording::{
+    FetchError, FetchSummary, RecordingEvent, RecordingFetch, configure_recording,
+};
 pub use records::{query_membership, query_records, wait_for_running_relay};
 pub use revocations::RevocationCache;
 pub use roster_sample::sample_roster;
+pub use silent_relays::append_silent_relays;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use status::{StatusError, query_status, query_status_once};
 pub use submit::{

@@ -5,13 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use gust_net::client::{StatusError, query_status};
+use gust_net::client::{StatusError, append_silent_relays, query_status};
 use gust_viewer::StallReason;
 use serde_json::json;
 
 use crate::options::ViewerOptions;
 use crate::output_file::{OutputKind, check_replaceable};
-use crate::silent_relays::append_silent_relays;
 
 #[derive(Args, Debug)]
 pub struct StatusArgs {

@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use gust_log::{ControlRecord, SignedHeader};
-use gust_net::client::Fetch;
+use gust_net::client::{Fetch, FetchSummary};
 use gust_viewer::fetch::{
     FetchConfig, FetchItem, FetchMode, FetchedSegment, RecordingWriter, is_link_broken,
 };
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
 use super::WRITE_QUEUE_LENGTH;
-use super::summary::Summary;
+use super::progress::{Progress, REPORT_INTERVAL};
 use crate::exit::UsageError;
 use crate::shutdown::ShutdownSignal;
 
@@ -46,7 +47,8 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
         .tempdir_in(staging_parent)
         .with_context(describe_failure)?;
 
-    let mut summary = Summary::new(&config)?;
+    let mut summary = FetchSummary::new(&config);
+    let mut progress = Progress::new()?;
     let mode = FetchMode::Evidence;
     let mut fetch = Fetch::start(FetchConfig { mode, ..config }, Default::default())?;
     let mut shutdown = ShutdownSignal::new()?;
@@ -54,7 +56,7 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
     let staging_path = staging.path().to_owned();
     let writer = tokio::task::spawn_blocking(|| write_recordings(staging_path, receiver));
     tokio::select! {
-        result = download_branches(&mut fetch, sender, &mut summary) => result?,
+        result = download_branches(&mut fetch, sender, &mut summary, &mut progress) => result?,
         () = shutdown.recv() => bail!("interrupted; {} is unchanged", output_directory.display()),
     }
     let recordings = writer.await?.with_context(describe_failure)?;
@@ -62,12 +64,12 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
     finish_recordings(recordings, &fetch.control().to_records()).with_context(describe_failure)?;
     if recording_count > 0 {
         move_recordings(staging.path(), output_directory).with_context(describe_failure)?;
-        summary.print_results(output_directory, fetch.control());
+        progress.print_results(&summary, &fetch, output_directory);
         eprintln!("note: recordings written: {recording_count}");
     }
     summary.check_reachable(&fetch)?;
     summary.check_records(&fetch)?;
-    summary.check_not_empty()
+    Ok(summary.check_not_empty()?)
 }
 
 fn move_recordings(source: &Path, destination: &Path) -> io::Result<()> {
@@ -86,20 +88,26 @@ fn move_recordings(source: &Path, destination: &Path) -> io::Result<()> {
 async fn download_branches(
     fetch: &mut Fetch,
     writer: mpsc::Sender<FetchedSegment>,
-    summary: &mut Summary,
+    summary: &mut FetchSummary,
+    progress: &mut Progress,
 ) -> anyhow::Result<()> {
-    while let Some(item) = summary.await_item(fetch).await? {
-        match item {
-            FetchItem::Segment(segment) => {
+    loop {
+        let Ok(item) = timeout(REPORT_INTERVAL, summary.receive_item(fetch)).await else {
+            progress.report_delay(fetch);
+            continue;
+        };
+        match item? {
+            Some(FetchItem::Segment(segment)) => {
                 summary.add_sequence(&segment, segment.rivals.iter().chain([&segment]));
+                progress.update_bar(summary);
                 if writer.send(segment).await.is_err() {
-                    break;
+                    return Ok(());
                 }
             }
-            FetchItem::Missing(range) => summary.add_missing(range),
+            Some(FetchItem::Missing(range)) => summary.add_missing(range),
+            None => return Ok(()),
         }
     }
-    Ok(())
 }
 
 /// Returns the recordings, which lack the final control records. Each ends at the first sequence that does not continue it.

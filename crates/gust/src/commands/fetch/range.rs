@@ -1,10 +1,7 @@
 //! The `--from` and `--to` options: sequences, times, and the last broadcast.
 
-use anyhow::{Context, ensure};
-use gust_log::MAX_SEQUENCE;
+use anyhow::Context;
 use gust_viewer::fetch::Bound;
-
-use crate::exit::UsageError;
 
 pub fn parse_bound(text: &str) -> anyhow::Result<Bound> {
     let text = text.trim();
@@ -26,20 +23,6 @@ pub fn parse_bound(text: &str) -> anyhow::Result<Bound> {
             "expected a sequence, a time with its zone such as 2027-01-08T19:00Z or 2027-01-08T20:00+01:00, an age such as -10m, `now` or `last`",
         )?;
     Ok(Bound::Sequence(time.as_second().max(0) as u64))
-}
-
-pub fn check_range(first: u64, last: u64) -> anyhow::Result<()> {
-    ensure!(
-        first <= MAX_SEQUENCE,
-        UsageError(format!(
-            "--from {first} is above the highest sequence, {MAX_SEQUENCE}"
-        ))
-    );
-    ensure!(
-        first <= last,
-        UsageError(format!("--from {first} is greater than --to {last}"))
-    );
-    Ok(())
 }
 
 #[cfg(test)]

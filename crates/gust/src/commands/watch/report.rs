@@ -4,13 +4,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use gust_log::ControlRecord;
-use gust_net::client::Watcher;
+use gust_net::client::{Watcher, append_silent_relays};
 use gust_viewer::{Gap, Play, ViewerEvent, ViewerState, ViewerWarning};
 use indicatif::{DecimalBytes, ProgressBar};
 use serde_json::json;
 
 use crate::events::EventWriter;
-use crate::silent_relays::append_silent_relays;
 
 /// It is an error if `--only-relay` refuses the connection or the channel within this time of the start. Later
 /// it is an outage, and so are silence and the refusal of a whole network, which may be restarting.

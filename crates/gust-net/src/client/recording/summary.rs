@@ -1,40 +1,30 @@
-//! The progress of a fetch, and what it reports at its end.
+//! What a fetch has found, and whether that makes a recording.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::path::Path;
-use std::time::Duration;
 
-use anyhow::{bail, ensure};
 use gust_log::{ChannelControl, SignedHeader};
-use gust_net::client::Fetch;
 use gust_viewer::fetch::{
     Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, is_link_broken,
 };
-use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
-use super::range::check_range;
-use crate::exit::VerificationError;
-use crate::silent_relays::append_silent_relays;
+use super::error::{FetchError, check_range};
+use crate::client::{Fetch, append_silent_relays};
 
 const BRANCH_ADVICE: &str = "--all-branches saves every segment as evidence, and the streamer can restore its own with `gust key vouch`";
 
-/// A broadcast continues after these sequences, which were released as missing. Its publisher may
-/// have uploaded them since.
-#[derive(Debug, thiserror::Error)]
-#[error("sequences {0} to {1} were published, but no valid segment of them was found")]
-pub struct OmissionError(u64, u64);
-
-pub struct Summary {
-    progress: ProgressBar,
+/// The items of one [`Fetch`] so far.
+pub struct FetchSummary {
     /// The range ends with the last show, so it names no later sequence.
     ends_with_show: bool,
     /// The recording must start again after these sequences, which separate it from what a relay kept longer.
-    pub expired_gap: Option<RangeInclusive<u64>>,
+    expired_gap: Option<RangeInclusive<u64>>,
+    /// The sequences of the range that are not known to be missing.
+    expected_count: Option<u64>,
+    sequence_count: u64,
     segment_count: u64,
     payload_bytes: u64,
     has_revoked_segment: bool,
-    has_reported_busy: bool,
     last_header: Option<SignedHeader>,
     forked_sequences: Option<RangeInclusive<u64>>,
     unsupplied_sequence: Option<u64>,
@@ -46,22 +36,17 @@ pub struct Summary {
     unavailable: Vec<MissingRange>,
 }
 
-impl Summary {
-    pub fn new(config: &FetchConfig) -> anyhow::Result<Self> {
-        let style =
-            ProgressStyle::with_template("{bar:30} {pos}/{len} segments, {msg}, {eta} left")?;
-        let progress = crate::diagnostics::create_progress_bar(None)
-            .with_style(style)
-            .with_message("finding holders");
-        progress.tick();
-        Ok(Self {
-            progress,
+impl FetchSummary {
+    /// Creates the summary of a fetch with `config`.
+    pub fn new(config: &FetchConfig) -> Self {
+        Self {
             ends_with_show: matches!(config.bounds, Some([_, Bound::LastBroadcast])),
             expired_gap: None,
+            expected_count: None,
+            sequence_count: 0,
             segment_count: 0,
             payload_bytes: 0,
             has_revoked_segment: false,
-            has_reported_busy: false,
             last_header: None,
             forked_sequences: None,
             unsupplied_sequence: None,
@@ -69,42 +54,62 @@ impl Summary {
             shortened_sequences: BTreeSet::new(),
             omitted: Vec::new(),
             unavailable: Vec::new(),
-        })
+        }
     }
 
-    /// Returns the next item, and says once if busy relays delay it.
-    pub async fn await_item(&mut self, fetch: &mut Fetch) -> anyhow::Result<Option<FetchItem>> {
-        loop {
-            if let Ok(item) = tokio::time::timeout(Duration::from_secs(1), fetch.next_item()).await
-            {
-                if let Some(sequences) = fetch
-                    .sequences()
-                    .filter(|_| self.progress.length().is_none())
-                {
-                    let (first, last) = sequences.into_inner();
-                    check_range(first, last)?;
-                    self.progress.set_length((last - first).saturating_add(1));
-                }
-                return Ok(item);
-            }
-            if fetch.is_busy() && !std::mem::replace(&mut self.has_reported_busy, true) {
-                self.progress.suspend(|| {
-                    eprintln!("note: the relays or this link are busy; the fetch keeps trying")
-                });
-            }
+    /// Returns the next item of `fetch`, or fails if its bounds resolved to an invalid range. Cancel-safe.
+    pub async fn receive_item(
+        &mut self,
+        fetch: &mut Fetch,
+    ) -> Result<Option<FetchItem>, FetchError> {
+        let item = fetch.next_item().await;
+        if let Some(sequences) = fetch.sequences().filter(|_| self.expected_count.is_none()) {
+            let (first, last) = sequences.into_inner();
+            check_range(first, last)?;
+            self.expected_count = Some((last - first).saturating_add(1));
         }
+        Ok(item)
+    }
+
+    /// Returns the number of fetched sequences, and of those in the range that are not known to be missing.
+    pub fn count_sequences(&self) -> (u64, u64) {
+        (self.sequence_count, self.expected_count.unwrap_or(0))
+    }
+
+    /// Returns the number of fetched segments, of every branch.
+    pub fn count_segments(&self) -> u64 {
+        self.segment_count
+    }
+
+    /// Returns the size of their payloads.
+    pub fn count_payload_bytes(&self) -> u64 {
+        self.payload_bytes
+    }
+
+    /// Returns the ranges that the recording lacks, and that the user is told about.
+    pub fn list_omissions(&self) -> Vec<MissingRange> {
+        let has_ended = self.ends_with_show
+            && (self.last_header.as_ref()).is_some_and(|last| last.flags.is_end);
+        let ranges = self.omitted.iter().copied();
+        ranges
+            .filter(|range| !has_ended || range.reason != MissingReason::BeyondHead)
+            .collect()
+    }
+
+    pub(super) fn get_expired_gap(&self) -> Option<&RangeInclusive<u64>> {
+        self.expired_gap.as_ref()
     }
 
     /// Decides whether a single recording takes `segment`. If so, returns whether it links to
     /// segments that the recording omits.
-    pub fn accept_segment(
+    pub(super) fn accept_segment(
         &mut self,
         segment: &FetchedSegment,
         control: &ChannelControl,
-    ) -> anyhow::Result<Option<bool>> {
+    ) -> Result<Option<bool>, FetchError> {
         let (sequence, header) = (segment.id.sequence, segment.first_header());
         if segment.is_disputed && !segment.is_revoked {
-            bail!(VerificationError(format!(
+            return Err(FetchError::Untrusted(format!(
                 "the channel forked at sequence {sequence}, and nothing shows which branch is the streamer's; {BRANCH_ADVICE}"
             )));
         }
@@ -132,7 +137,7 @@ impl Summary {
             .previous
             .is_some_and(|link| link.position.sequence >= first_omitted);
         if is_link_broken(&previous, header) {
-            bail!(VerificationError(format!(
+            return Err(FetchError::Untrusted(format!(
                 "sequence {sequence} does not link to the preceding segment: the channel forked there; {BRANCH_ADVICE}"
             )));
         }
@@ -144,12 +149,10 @@ impl Summary {
                 .iter()
                 .any(|statement| statement.is_resumption_at(sequence))
         {
-            ensure!(
-                self.omitted
-                    .last()
-                    .is_some_and(|range| range.reason == MissingReason::Expired),
-                OmissionError(first_omitted, sequence - 1)
-            );
+            let last_reason = self.omitted.last().map(|range| range.reason);
+            if last_reason != Some(MissingReason::Expired) {
+                return Err(FetchError::Omission(first_omitted, sequence - 1));
+            }
             self.expired_gap = Some(first_omitted..=sequence - 1);
         }
         Ok(Some(follows_omission))
@@ -185,22 +188,17 @@ impl Summary {
         if segment.has_unsupplied_claim {
             self.unsupplied_sequence.get_or_insert(sequence);
         }
-        let bytes_per_second = self.payload_bytes as f64 / self.progress.elapsed().as_secs_f64();
-        self.progress.set_message(format!(
-            "{} at {}/s",
-            DecimalBytes(self.payload_bytes),
-            DecimalBytes(bytes_per_second as u64)
-        ));
-        self.progress.inc(1);
+        self.sequence_count += 1;
     }
 
+    /// Adds a range that the fetch released as missing.
     pub fn add_missing(&mut self, range: MissingRange) {
         if !matches!(
             range.reason,
             MissingReason::EarlierRun | MissingReason::BlockedRun
-        ) {
-            self.progress
-                .dec_length(range.last_sequence - range.first_sequence + 1);
+        ) && let Some(count) = &mut self.expected_count
+        {
+            *count = count.saturating_sub(range.last_sequence - range.first_sequence + 1);
         }
         let ranges = match range.reason {
             MissingReason::Unreachable => &mut self.unavailable,
@@ -218,7 +216,7 @@ impl Summary {
     }
 
     /// Fails if a sequence, or a possible branch of one, is unreachable.
-    pub fn check_reachable(&self, fetch: &Fetch) -> anyhow::Result<()> {
+    pub fn check_reachable(&self, fetch: &Fetch) -> Result<(), FetchError> {
         let mut causes = Vec::from_iter(self.unavailable.iter().map(ToString::to_string));
         causes.extend(self.unconfirmed_sequence.map(|sequence| {
             format!("relays that may hold another branch of sequence {sequence} are unreachable, still catching up or past their certificates' expiry, and the identity key has not vouched for this one")
@@ -256,86 +254,81 @@ impl Summary {
         } else {
             fetch.silent_relays()
         };
-        bail!(append_silent_relays(&causes.join("; "), silent_relays))
+        Err(FetchError::Unavailable(append_silent_relays(
+            &causes.join("; "),
+            silent_relays,
+        )))
     }
 
     /// Fails if the finished `fetch` may have missed a revocation.
-    pub fn check_records(&self, fetch: &Fetch) -> anyhow::Result<()> {
-        ensure!(
-            !fetch.lacks_records(),
-            "the channel's current revocations are unreachable: no relay that answered has caught up with the network"
-        );
-        Ok(())
+    pub fn check_records(&self, fetch: &Fetch) -> Result<(), FetchError> {
+        match fetch.lacks_records() {
+            true => Err(FetchError::Unavailable(
+                "the channel's current revocations are unreachable: no relay that answered has caught up with the network".into(),
+            )),
+            false => Ok(()),
+        }
     }
 
-    pub fn check_not_empty(&self) -> anyhow::Result<()> {
+    /// Fails if no segment was fetched.
+    pub fn check_not_empty(&self) -> Result<(), FetchError> {
         let message = join_ranges(&self.omitted);
-        if self.segment_count == 0 && self.omits_revoked() {
-            bail!(VerificationError(format!("{message}; {BRANCH_ADVICE}")));
+        match self.segment_count {
+            0 if self.omits_revoked() => {
+                Err(FetchError::Untrusted(format!("{message}; {BRANCH_ADVICE}")))
+            }
+            0 => Err(FetchError::Unavailable(message)),
+            _ => Ok(()),
         }
-        ensure!(self.segment_count > 0, message);
-        Ok(())
     }
 
-    pub fn print_results(&self, output: &Path, control: &ChannelControl) {
-        self.progress.finish_and_clear();
-        eprintln!(
-            "saved {} segments ({}) to {}",
-            self.segment_count,
-            DecimalBytes(self.payload_bytes),
-            output.display()
-        );
-        let has_ended = self.ends_with_show
-            && (self.last_header.as_ref()).is_some_and(|last| last.flags.is_end);
-        for range in self
-            .omitted
-            .iter()
-            .filter(|range| !has_ended || range.reason != MissingReason::BeyondHead)
-        {
-            eprintln!("note: {range}");
-        }
+    /// Returns the lines that tell the user what the result lacks.
+    pub fn list_notes(&self, control: &ChannelControl) -> Vec<String> {
+        let omissions = self.list_omissions().into_iter();
+        let mut notes = Vec::from_iter(omissions.map(|range| format!("note: {range}")));
         if self.omits_revoked() {
-            eprintln!("note: {BRANCH_ADVICE}");
+            notes.push(format!("note: {BRANCH_ADVICE}"));
         }
         for &(sequence, is_sealed) in &self.shortened_sequences {
-            match is_sealed {
-                true => eprintln!("note: a segment of sequence {sequence} is cut short"),
-                false => eprintln!(
+            notes.push(match is_sealed {
+                true => format!("note: a segment of sequence {sequence} is cut short"),
+                false => format!(
                     "warning: a segment of sequence {sequence} is partial: nothing signs its end"
                 ),
-            }
+            });
         }
         if self.has_revoked_segment {
-            eprintln!(
-                "warning: a revoked key signed segments of this recording; they are evidence, and will not play"
+            notes.push(
+                "warning: a revoked key signed segments of this recording; they are evidence, and will not play".into(),
             );
         }
         if control.is_compromised() {
-            eprintln!(
+            notes.push(
                 "warning: the channel is compromised; the recording includes the conflict proof"
+                    .into(),
             );
         }
         if let Some(sequence) = self.unsupplied_sequence {
-            eprintln!(
+            notes.push(format!(
                 "warning: a relay listed a further segment at sequence {sequence}, and possibly others, which could not be retrieved"
-            );
+            ));
         }
+        notes
     }
 
-    /// For a single recording: warns of omitted branches.
-    pub fn print_fork_warning(&self, control: &ChannelControl) {
-        if let Some(sequences) = &self.forked_sequences {
-            eprintln!(
+    /// For a single recording: returns the warning about omitted branches.
+    pub fn describe_fork(&self, control: &ChannelControl) -> Option<String> {
+        Some(match &self.forked_sequences {
+            Some(sequences) => format!(
                 "warning: the channel forked, and the recording omits other branches of sequences {} to {}; --all-branches saves them",
                 sequences.start(),
                 sequences.end()
-            );
-        } else if let Some(proof) = control.proof() {
-            eprintln!(
+            ),
+            None => format!(
                 "warning: the channel forked, at sequence {} and possibly others; no relay supplied another branch of this range",
-                proof.first.position.sequence
-            );
-        }
+                control.proof()?.first.position.sequence
+            ),
+        })
     }
 
     fn omits_revoked(&self) -> bool {

@@ -1,0 +1,171 @@
+//! The decisions of `gust fetch`: which range it fetches, which segments it keeps, and how it ends.
+
+mod error;
+mod summary;
+
+use std::time::Duration;
+
+use gust_log::ChannelId;
+use gust_viewer::ViewerConfig;
+use gust_viewer::fetch::{
+    Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason,
+};
+
+pub use self::error::FetchError;
+use self::error::check_range;
+pub use self::summary::FetchSummary;
+use super::Fetch;
+
+/// How long unreachable segments are retried. It outlasts the restart of a relay.
+const RETRY_DURATION: Duration = Duration::from_secs(15);
+/// Fetches of one range. Each further one follows an expiry, a late upload, a revocation or a conflict proof.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// Returns the settings of `gust fetch` with these values of `--from` and `--to`.
+pub fn configure_recording(
+    viewer: &ViewerConfig,
+    channel: ChannelId,
+    from: Bound,
+    to: Option<Bound>,
+) -> Result<FetchConfig, FetchError> {
+    let to = to.unwrap_or(match from {
+        Bound::LastBroadcast => Bound::LastBroadcast,
+        _ => Bound::SecondsAgo(0),
+    });
+    let (sequences, bounds) = match [from, to] {
+        [Bound::Sequence(first), Bound::Sequence(last)] => (first..=last, None),
+        bounds => (0..=0, Some(bounds)),
+    };
+    check_range(*sequences.start(), *sequences.end())?;
+    Ok(FetchConfig {
+        bounds,
+        requires_confirmation: true,
+        retry_duration: RETRY_DURATION,
+        ..FetchConfig::new(viewer, channel, sequences)
+    })
+}
+
+/// Fetches the segments of one recording, and starts again if new control records concern them.
+pub struct RecordingFetch {
+    config: FetchConfig,
+    fetch: Fetch,
+    summary: FetchSummary,
+    attempt_count: usize,
+}
+
+/// An output of [`RecordingFetch::next_event`].
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum RecordingEvent {
+    /// The next segment. With `follows_omission`, it links to segments that the recording omits.
+    Segment {
+        segment: FetchedSegment,
+        follows_omission: bool,
+    },
+    /// Discard the segments so far. The `notes` are for the user.
+    Restarted { notes: Vec<String> },
+    /// The recording is complete. It is the last event.
+    Finished,
+}
+
+impl RecordingFetch {
+    /// Starts a fetch with the `config` of [`configure_recording`].
+    pub fn start(config: FetchConfig) -> Result<Self, FetchError> {
+        Ok(Self {
+            fetch: Fetch::start(config.clone(), Default::default())?,
+            summary: FetchSummary::new(&config),
+            config,
+            attempt_count: 1,
+        })
+    }
+
+    /// Returns the next event. An error is final. Cancel-safe.
+    pub async fn next_event(&mut self) -> Result<RecordingEvent, FetchError> {
+        while let Some(item) = self.summary.receive_item(&mut self.fetch).await? {
+            if self.fetch.is_outdated() || self.summary.get_expired_gap().is_some() {
+                break;
+            }
+            let event = match self.accept_item(item) {
+                Err(FetchError::Omission(..)) if self.attempt_count < MAX_ATTEMPT_COUNT => {
+                    return self.restart_fetch(Vec::new());
+                }
+                result => result?,
+            };
+            self.summary.check_reachable(&self.fetch)?;
+            if let Some(event) = event {
+                return Ok(event);
+            }
+        }
+        self.finish_attempt()
+    }
+
+    /// Returns the current attempt, for its control records and its range.
+    pub fn get_fetch(&self) -> &Fetch {
+        &self.fetch
+    }
+
+    /// Returns what the current attempt has found.
+    pub fn get_summary(&self) -> &FetchSummary {
+        &self.summary
+    }
+
+    fn accept_item(&mut self, item: FetchItem) -> Result<Option<RecordingEvent>, FetchError> {
+        match item {
+            FetchItem::Segment(segment) => {
+                let verdict = self
+                    .summary
+                    .accept_segment(&segment, self.fetch.control())?;
+                Ok(verdict.map(|follows_omission| RecordingEvent::Segment {
+                    segment,
+                    follows_omission,
+                }))
+            }
+            FetchItem::Missing(range) => {
+                self.summary.add_missing(range);
+                Ok(None)
+            }
+        }
+    }
+
+    fn finish_attempt(&mut self) -> Result<RecordingEvent, FetchError> {
+        let config = &mut self.config;
+        config.records = self.fetch.control().to_records();
+        if let Some((gap, sequences)) = self.summary.get_expired_gap().zip(self.fetch.sequences()) {
+            let (first, last, sequence) = (sequences.start(), gap.start() - 1, gap.end() + 1);
+            let expired = MissingRange {
+                first_sequence: *gap.start(),
+                last_sequence: sequence - 1,
+                reason: MissingReason::Expired,
+            };
+            config.sequences = sequence..=*sequences.end();
+            config.bounds = config
+                .bounds
+                .map(|[_, last]| [Bound::Sequence(sequence), last]);
+            return self.restart_fetch(vec![
+                format!(
+                    "note: sequences {first} to {last} are left out, because a recording cannot span the expired ones after them; --from {first} --to {last} fetches those that remain"
+                ),
+                format!("note: {expired}"),
+            ]);
+        }
+        if self.fetch.is_outdated() {
+            return self.restart_fetch(Vec::new());
+        }
+        self.summary.check_not_empty()?;
+        self.summary.check_records(&self.fetch)?;
+        Ok(RecordingEvent::Finished)
+    }
+
+    fn restart_fetch(&mut self, notes: Vec<String>) -> Result<RecordingEvent, FetchError> {
+        if self.attempt_count == MAX_ATTEMPT_COUNT {
+            return Err(FetchError::Unavailable(format!(
+                "segments expired or were revoked or disputed during each of {MAX_ATTEMPT_COUNT} attempts"
+            )));
+        }
+        *self = Self {
+            attempt_count: self.attempt_count + 1,
+            ..Self::start(self.config.clone())?
+        };
+        Ok(RecordingEvent::Restarted { notes })
+    }
+}
