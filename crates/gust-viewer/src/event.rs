@@ -47,6 +47,17 @@ pub enum ViewerEvent {
     Warning(ViewerWarning),
 }
 
+impl ViewerEvent {
+    /// Returns the exit code with which this event ends `gust watch` into a file or pipe.
+    pub fn get_exit_code(&self) -> Option<i32> {
+        match self {
+            Self::State(ViewerState::Ended) => Some(0),
+            Self::Warning(ViewerWarning::UnconfirmedEnd) => Some(1),
+            _ => None,
+        }
+    }
+}
+
 /// A released part.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Play {

@@ -13,7 +13,7 @@ use clap::Args;
 use futures_util::future::OptionFuture;
 use gust_log::{ChannelId, MAX_SEQUENCE};
 use gust_net::client::{RevocationCache, Watcher};
-use gust_viewer::{Playback, RenditionChoice, StartAt, ViewerEvent, ViewerState};
+use gust_viewer::{Playback, RenditionChoice, StartAt, ViewerEvent};
 
 use self::codec_lock::CodecLock;
 use self::hls::HlsOutput;
@@ -148,7 +148,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
                 output.start_write(&play)
             }
             ViewerEvent::Gap(_) | ViewerEvent::Flush => output.handle_gap(),
-            ViewerEvent::State(ViewerState::Ended) if hls.is_none() => {
+            _ if event.get_exit_code() == Some(0) && hls.is_none() => {
                 break output.check_file()?;
             }
             ViewerEvent::Raid { target } if !args.ignore_raids => match &mut hls {

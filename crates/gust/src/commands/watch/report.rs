@@ -188,7 +188,7 @@ impl Reporter {
             warning => warning == ViewerWarning::NotAdmitted,
         };
         if self.is_pinned && is_startup && is_final
-            || warning == ViewerWarning::UnconfirmedEnd && !self.serves_hls
+            || ViewerEvent::Warning(warning).get_exit_code().is_some() && !self.serves_hls
         {
             anyhow::bail!(message);
         }
