@@ -137,6 +137,11 @@ impl Budgets {
         self.health.is_late(now)
     }
 
+    /// Returns the record of the relay's own lateness.
+    pub fn health(&self) -> &LocalHealth {
+        &self.health
+    }
+
     /// Returns whether the relay is late or was so recently that its peers are probably still searching.
     pub fn is_recovering(&self, now: Instant) -> bool {
         now < self.health.late_until() + self.get_recovery_duration()

@@ -3,7 +3,7 @@
 use gust_log::{
     Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader, Statement,
 };
-use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox};
+use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox, SilentRelays};
 
 use crate::Budgets;
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
@@ -23,6 +23,7 @@ pub(crate) struct Context {
     pub links: Links,
     pub publisher_keys: PublisherKeys,
     pub budgets: Budgets,
+    pub silent_relays: SilentRelays,
     pub stats: RelayStats,
     pub rng: fastrand::Rng,
     pub is_draining: bool,
@@ -75,6 +76,7 @@ impl Context {
             links: Links::default(),
             publisher_keys: PublisherKeys::default(),
             budgets: Budgets::default(),
+            silent_relays: SilentRelays::default(),
             stats: RelayStats::default(),
             rng,
             is_draining: false,
@@ -109,6 +111,7 @@ impl Context {
                 control: &self.control,
                 publisher_keys: &self.publisher_keys,
                 budgets: &mut self.budgets,
+                silent_relays: &mut self.silent_relays,
             },
         )
     }

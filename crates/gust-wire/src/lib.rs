@@ -18,6 +18,7 @@ mod retry;
 pub mod schedule;
 mod segment;
 mod shard;
+mod silence;
 mod time;
 
 pub use chain_ends::{
@@ -49,6 +50,7 @@ pub use shard::{
     MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT,
     SHARD_CANDIDATE_COUNT, SHARD_COUNT, Shard, ShardReceipt, ShardSummary,
 };
+pub use silence::SilentRelays;
 pub use time::{Instant, Now};
 
 /// The wire protocol and its version, negotiated by TLS ALPN or as the WebSocket subprotocol.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use gust_log::{
     ChannelId, ConflictProof, ControlRecord, RecordKey, RecordKind, Rejection, RelayId, Statement,
 };
-use gust_wire::{ConnectionId, Now, Outbox};
+use gust_wire::{ConnectionId, Now, Outbox, SilentRelays};
 
 use super::catalog::Catalog;
 use super::placement::Placement;
@@ -27,6 +27,8 @@ pub struct ArchiveContext<'a> {
     pub control: &'a ControlPlane,
     /// What repair and redials may spend.
     pub budgets: &'a mut Budgets,
+    /// How long the relay has awaited each other one.
+    pub silent_relays: &'a mut SilentRelays,
     pub(crate) publisher_keys: &'a PublisherKeys,
 }
 
@@ -51,6 +53,7 @@ pub(super) struct Environment<'a> {
     pub outbox: &'a mut Outbox,
     pub control: &'a ControlPlane,
     pub budgets: &'a mut Budgets,
+    pub silent_relays: &'a mut SilentRelays,
     pub publisher_keys: &'a PublisherKeys,
     pub catalog: &'a mut Catalog,
     pub shards: &'a mut ShardIndex,

@@ -22,6 +22,7 @@ mod rebuild_status;
 mod repair;
 mod repair_job;
 mod repair_rate;
+mod replica_links;
 mod replicate;
 mod save;
 mod scrub;
@@ -379,6 +380,7 @@ impl Archive {
             outbox: context.outbox,
             control: context.control,
             budgets: context.budgets,
+            silent_relays: context.silent_relays,
             publisher_keys: context.publisher_keys,
             catalog: &mut self.catalog,
             shards: &mut self.shard_index,

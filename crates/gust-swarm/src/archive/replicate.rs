@@ -12,17 +12,18 @@ use gust_log::{
     Statement,
 };
 use gust_wire::{
-    ArchiveMessage, Audit, Capabilities, ConnectionId, Contact, Instant, InventoryBlock, Message,
-    Offer, PartialReplica, ReplicaStatus, SHARD_COUNT, SessionMessage,
+    ArchiveMessage, Audit, Capabilities, ConnectionId, Instant, InventoryBlock, Message, Offer,
+    PartialReplica, ReplicaStatus, SHARD_COUNT,
 };
-use rustc_hash::FxHashMap;
 
 use super::coverage::{Coverage, assign_copies};
 use super::disk_queue::DiskClass;
 use super::environment::Environment;
 use super::inventory::{compute_audit_hash, summarize_inventory};
+use super::placement::MAX_ORDER_LENGTH;
 use super::reads::ReadPurpose;
 use super::repair::{Repairs, SEGMENT_OPERATION_COUNT};
+use super::replica_links::ReplicaLinks;
 use super::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
 use super::targets::{list_supplementary_targets, list_targets};
 use crate::WorkClass;
@@ -40,13 +41,17 @@ const MAX_LAGGING_COUNT: usize = HOME_COUNT - 1;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(55);
 /// A publisher keeps what it has yet to spread, but may be dead once nothing new has been offered for this long.
 const PUBLISHER_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// After this much silence of a relay, a round dials further ranks, so that its waits for them overlap.
+const DIAL_AHEAD_DELAY: Duration = Duration::from_secs(1);
+/// Further ranks that are dialled for each such relay.
+const DIAL_AHEAD_FACTOR: usize = 2;
 /// A relay without segments offers a new statement in this many rounds, and then in one of so many.
 const STATEMENT_ROUND_COUNT: u32 = 12;
 
 #[derive(Debug, Default)]
 pub(super) struct Replication {
     channels: BTreeMap<ChannelId, ChannelReplication>,
-    links: Links,
+    links: ReplicaLinks,
     ticked_at: Instant,
 }
 
@@ -102,27 +107,9 @@ struct ReplicaHistory {
     claimed: Coverage,
 }
 
-/// The connections that the archive dialled, one per relay.
-#[derive(Debug, Default)]
-struct Links {
-    by_relay: BTreeMap<RelayId, Link>,
-    relays: FxHashMap<ConnectionId, RelayId>,
-}
-
-#[derive(Debug)]
-struct Link {
-    connection: ConnectionId,
-    /// The serial of the advertisement that was dialled.
-    serial: u64,
-    /// When the link was dialled or last carried a reply.
-    active_at: Instant,
-    /// An offer timed out. Until the relay replies, it gets offers but no round waits for it.
-    is_silent: bool,
-}
-
 impl Replication {
     pub fn is_dialled(&self, connection: ConnectionId) -> bool {
-        self.links.relays.contains_key(&connection)
+        self.links.contains(connection)
     }
 
     /// Returns whether `relay` refused `channel` in the latest round, other than for lack of space.
@@ -149,9 +136,7 @@ impl Replication {
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if let Some(relay) = self.links.relays.remove(&connection) {
-            self.links.by_relay.remove(&relay);
-        }
+        self.links.remove_connection(connection);
     }
 
     /// Starts the rounds that are due, longest overdue first, as far as the background budget allows.
@@ -176,8 +161,10 @@ impl Replication {
                 .round
                 .take_if(|round| round.is_supplementary && now >= state.next_round_at);
             if let Some(round) = &mut state.round {
-                if round.skip_unresponsive(now, is_late, &mut self.links) || round.awaits_dial {
+                if round.skip_unresponsive(environment, &mut self.links) || round.awaits_dial {
                     stalled_channels.push(channel);
+                } else {
+                    round.dial_ahead(environment, &mut self.links);
                 }
             } else if now >= state.next_round_at
                 && (environment.control.is_synchronized(environment.now)
@@ -462,6 +449,12 @@ impl Replication {
     }
 }
 
+fn is_home(environment: &mut Environment, channel: ChannelId, relay: RelayId) -> bool {
+    let roster = environment.control.records().roster();
+    let order = environment.placement.get_order(roster, channel, HOME_COUNT);
+    order.iter().take(HOME_COUNT).any(|home| home.id() == relay)
+}
+
 /// Returns how long the segments of `channel` wait for shards before they get supplementary copies.
 fn compute_supplementary_delay(environment: &Environment, channel: ChannelId) -> Duration {
     let now = environment.now.instant;
@@ -517,15 +510,32 @@ impl ChannelReplication {
 
 impl Round {
     /// Offers each relay the part of the inventory that it should hold, unless it has been offered that.
-    fn send_offers(&mut self, environment: &mut Environment, links: &mut Links) {
+    fn send_offers(&mut self, environment: &mut Environment, links: &mut ReplicaLinks) {
         // The parts change with each answer of a full relay.
         if !self.limits.is_empty() && self.has_pending() {
             return;
         }
         let channel = self.offer.channel;
-        let assignments = assign_copies(&self.offer.blocks, &self.limits, |lacking| {
-            self.list_targets(environment, lacking)
-        });
+        let mut silent = Vec::new();
+        let assignments = loop {
+            let assignments = assign_copies(&self.offer.blocks, &self.limits, |lacking| {
+                self.list_targets(environment, lacking)
+            });
+            let previous_count = silent.len();
+            for (relay, _) in &assignments {
+                // A home gets every offer, so that it is refilled before it counts as caught up.
+                if self.get_outcome(relay.id()).is_none()
+                    && !is_home(environment, channel, relay.id())
+                    && links.is_silent(environment, relay.id(), false)
+                {
+                    self.outcomes.push((relay.id(), Outcome::Skipped));
+                    silent.push(relay.clone());
+                }
+            }
+            if silent.len() == previous_count {
+                break assignments;
+            }
+        };
         self.awaits_dial = false;
         for (relay, assigned) in assignments {
             let (id, offered) = (relay.id(), self.offered.get(&relay.id()));
@@ -546,6 +556,7 @@ impl Round {
             environment
                 .outbox
                 .send_control(connection, self.create_offer(blocks, audit));
+            environment.silent_relays.expect_answer(connection);
             let deadline = environment.now.instant + REPLICA_TIMEOUT;
             self.offered.insert(id, coverage);
             self.outcomes.retain(|&(other, _)| other != id);
@@ -556,6 +567,36 @@ impl Round {
                     deadline,
                 },
             ));
+        }
+        // Offers would make all of them download the channel when a partition ends.
+        for relay in &silent {
+            links.probe_relay(environment, relay);
+        }
+    }
+
+    /// Dials further ranks for the relays that are slow to answer, and again for those ranks if they are too.
+    fn dial_ahead(&self, environment: &mut Environment, links: &mut ReplicaLinks) {
+        let is_slow = |&&(relay, outcome): &&(RelayId, Outcome)| {
+            matches!(outcome, Outcome::Pending { .. })
+                && environment.silent_relays.measure_silence(relay) >= DIAL_AHEAD_DELAY
+        };
+        let mut dial_count = DIAL_AHEAD_FACTOR * self.outcomes.iter().filter(is_slow).count();
+        if dial_count == 0 {
+            return;
+        }
+        let roster = environment.control.records().roster();
+        let order = (environment.placement).get_order(roster, self.offer.channel, MAX_ORDER_LENGTH);
+        for relay in (order.iter()).filter(|relay| self.get_outcome(relay.id()).is_none()) {
+            let silence = environment.silent_relays.measure_silence(relay.id());
+            if dial_count == 0
+                || silence < REPLICA_TIMEOUT && links.get_or_dial(environment, relay).is_none()
+            {
+                return;
+            } else if silence < DIAL_AHEAD_DELAY {
+                dial_count -= 1;
+            } else if silence < REPLICA_TIMEOUT {
+                dial_count += DIAL_AHEAD_FACTOR - 1;
+            }
         }
     }
 
@@ -609,8 +650,13 @@ impl Round {
     }
 
     /// Skips the relays whose offer timed out or whose link closed, and returns whether any did.
-    /// A relay that `is_late` itself restarts the timeouts instead.
-    fn skip_unresponsive(&mut self, now: Instant, is_late: bool, links: &mut Links) -> bool {
+    /// A relay that is late itself restarts the timeouts instead.
+    fn skip_unresponsive(
+        &mut self,
+        environment: &mut Environment,
+        links: &mut ReplicaLinks,
+    ) -> bool {
+        let now = environment.now.instant;
         let mut has_changed = false;
         for (relay, outcome) in &mut self.outcomes {
             let Outcome::Pending {
@@ -620,9 +666,12 @@ impl Round {
             else {
                 continue;
             };
-            if is_late {
+            let is_home = is_home(environment, self.offer.channel, *relay);
+            if environment.budgets.is_late(now) {
                 *deadline = now + REPLICA_TIMEOUT;
-            } else if links.detect_failure(now, *relay, *connection, *deadline) {
+            } else if links.detect_failure(now, *relay, *connection, *deadline)
+                || links.is_silent(environment, *relay, is_home)
+            {
                 *outcome = Outcome::Skipped;
                 has_changed = true;
             }
@@ -638,84 +687,5 @@ impl ReplicaHistory {
         let previous_count = self.missing_count.unwrap_or(u32::MAX);
         self.missing_count = Some(previous_count.min(missing_count));
         u64::from(previous_count.saturating_sub(missing_count)) >= ROUND_INTERVAL.as_secs()
-    }
-}
-
-impl Links {
-    fn get_or_dial(
-        &mut self,
-        environment: &mut Environment,
-        relay: &Advertisement,
-    ) -> Option<ConnectionId> {
-        let now = environment.now.instant;
-        // A relay that has moved may have left this connection open.
-        let is_outdated = |_: &RelayId, link: &mut Link| link.serial < relay.serial;
-        for (_, link) in self
-            .by_relay
-            .extract_if(relay.id()..=relay.id(), is_outdated)
-        {
-            self.relays.remove(&link.connection);
-            environment.outbox.close(link.connection);
-        }
-        if !self.by_relay.contains_key(&relay.id())
-            && !environment.budgets.try_speculative_retry(now)
-        {
-            return None;
-        }
-        let link = self.by_relay.entry(relay.id()).or_insert_with(|| {
-            let connection = environment.outbox.connect(Contact::from_relay(relay));
-            if !environment.is_certificate_expired() {
-                let hello = SessionMessage::Hello(environment.control.advertisement().clone());
-                environment.outbox.send_control(connection, hello);
-            }
-            self.relays.insert(connection, relay.id());
-            Link {
-                connection,
-                serial: relay.serial,
-                active_at: now,
-                is_silent: false,
-            }
-        });
-        Some(link.connection)
-    }
-
-    fn record_reply(&mut self, now: Instant, connection: ConnectionId) -> Option<RelayId> {
-        let relay = *self.relays.get(&connection)?;
-        let link = self.by_relay.get_mut(&relay)?;
-        (link.active_at, link.is_silent) = (now, false);
-        Some(relay)
-    }
-
-    /// Returns whether an offer to `relay` on `connection` has failed.
-    fn detect_failure(
-        &mut self,
-        now: Instant,
-        relay: RelayId,
-        connection: ConnectionId,
-        deadline: Instant,
-    ) -> bool {
-        self.by_relay
-            .get_mut(&relay)
-            .filter(|link| link.connection == connection)
-            .is_none_or(|link| {
-                link.is_silent |= now >= deadline;
-                link.is_silent
-            })
-    }
-
-    fn close_idle(&mut self, environment: &mut Environment, is_late: bool) {
-        let now = environment.now.instant;
-        if is_late {
-            self.by_relay
-                .values_mut()
-                .for_each(|link| link.active_at = now);
-        }
-        for (_, link) in self
-            .by_relay
-            .extract_if(.., |_, link| now - link.active_at >= 3 * ROUND_INTERVAL)
-        {
-            self.relays.remove(&link.connection);
-            environment.outbox.close(link.connection);
-        }
     }
 }

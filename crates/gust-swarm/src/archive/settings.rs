@@ -17,6 +17,9 @@ pub(super) const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// A relay that has not answered an offer or a test in this time is passed over. A shorter timeout
 /// would mistake overload for loss, and add repair traffic to the overload.
 pub(super) const REPLICA_TIMEOUT: Duration = Duration::from_secs(8);
+/// The same for a relay beyond the homes that has answered no offer, and for a shard holder. Passing
+/// over the former moves no existing copy.
+pub(super) const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The promised two hours.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7200);
 /// 100 Mbit/s: a fifth of a typical relay's link, and twice the rate at which it stores live data.

@@ -589,6 +589,8 @@ impl Relay {
 impl Node for Relay {
     fn handle_input(&mut self, now: Now, input: Input) {
         self.advance_time(now);
+        let health = self.context.budgets.health();
+        (self.context.silent_relays).record_input(now.instant, health, &input);
         match input {
             Input::Message {
                 connection,
@@ -633,6 +635,7 @@ impl Node for Relay {
 
     fn poll_command(&mut self) -> Option<Command> {
         let command = self.context.outbox.poll_command()?;
+        self.context.silent_relays.record_command(&command);
         if let Command::Send {
             message,
             priority: Priority::Control,

@@ -1,5 +1,6 @@
 //! Relays and fetchers together in virtual time: saving, repair, expiry and fetching.
 
+mod departures;
 mod fetching;
 mod full_relays;
 mod late_end;

@@ -15,11 +15,13 @@ use gust_testnet::{Dial, Endpoint, NetworkModel, Packet};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
 use gust_wire::{
-    Admission, ArchiveMessage, Contact, ControlMessage, Input, Instant, Message, Network, Node, Now,
+    Admission, ArchiveMessage, CloseReason, Command, Contact, ControlMessage, Input, Instant,
+    Message, Network, Node, Now,
 };
 
 /// The wall clock when a test starts, in seconds.
 pub const START: u64 = 1_800_000_000;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(250);
 /// Node indices of the fetcher, and of the client that [`VirtualNetwork::send_messages`] uses.
 const FETCHER: usize = 1000;
@@ -32,6 +34,8 @@ pub struct Host {
     pub relay: Option<Relay>,
     pub disk: MemoryStore,
     pub is_sync_blocked: bool,
+    /// Packets to and from it are lost.
+    pub is_unreachable: bool,
     /// Alters or drops the relay's outgoing archive messages.
     pub message_filter: MessageFilter,
     /// Answers disk requests in place of the disk.
@@ -53,7 +57,11 @@ pub struct VirtualNetwork {
     pub expires_at_seconds: u64,
     /// The retention of the relays that are started next.
     pub retention: Duration,
+    /// Packets between these hosts and the others are lost.
+    pub partition: Vec<usize>,
     records: RecordSet,
+    /// The unanswered dials, each with the time of its handshake timeout.
+    lost_dials: Vec<(Instant, Endpoint)>,
     /// The packets that these send are lost.
     unanswered_endpoints: Vec<Endpoint>,
     network: gust_testnet::VirtualNetwork,
@@ -169,7 +177,9 @@ impl VirtualNetwork {
             added_fields: AddedFields::default(),
             expires_at_seconds: gust_log::MAX_SEQUENCE,
             retention: gust_swarm::archive::DEFAULT_RETENTION,
+            partition: Vec::new(),
             records: RecordSet::default(),
+            lost_dials: Vec::new(),
             unanswered_endpoints: Vec::new(),
             network: Default::default(),
         };
@@ -216,6 +226,7 @@ impl VirtualNetwork {
                 relay: None,
                 disk,
                 is_sync_blocked: false,
+                is_unreachable: false,
                 message_filter: Box::new(Some),
                 disk_filter: Box::new(|_| None),
                 channel_policy: ChannelPolicy::default(),
@@ -248,8 +259,15 @@ impl VirtualNetwork {
     pub fn cut_power(&mut self, index: usize) {
         self.hosts[index].relay = None;
         self.hosts[index].disk.lose_power();
+        self.lost_dials.retain(|(_, (host, _))| *host != index);
         self.disconnect_host(index);
         self.deliver_packets();
+    }
+
+    /// Switches off the host of a relay. Its peers see no connection end, and their dials time out.
+    pub fn remove_host(&mut self, index: usize) {
+        self.hosts[index].is_unreachable = true;
+        self.cut_power(index);
     }
 
     pub fn restart_relay(&mut self, index: usize) {
@@ -408,6 +426,7 @@ impl VirtualNetwork {
     fn advance_step(&mut self) {
         self.drain_nodes();
         self.now = self.now + STEP;
+        self.expire_dials();
         for index in (0..self.hosts.len()).chain([FETCHER]) {
             let now = self.now;
             if let Some(node) = self
@@ -420,6 +439,24 @@ impl VirtualNetwork {
         self.drain_nodes();
     }
 
+    fn expire_dials(&mut self) {
+        let now = self.now;
+        let expired = (self.lost_dials).extract_if(.., |(deadline, _)| now.instant >= *deadline);
+        for (_, (host, connection)) in expired.collect::<Vec<_>>() {
+            if let Some(node) = self.get_node(host) {
+                let reason = CloseReason::ConnectFailed;
+                node.handle_input(now, Input::Closed { connection, reason });
+            }
+        }
+    }
+
+    fn is_path_blocked(&self, hosts: [usize; 2]) -> bool {
+        let is_unreachable =
+            |index: usize| (self.hosts.get(index)).is_some_and(|host| host.is_unreachable);
+        hosts.into_iter().any(is_unreachable)
+            || self.partition.contains(&hosts[0]) != self.partition.contains(&hosts[1])
+    }
+
     fn drain_nodes(&mut self) {
         let mut has_progress = true;
         while std::mem::take(&mut has_progress) {
@@ -427,7 +464,20 @@ impl VirtualNetwork {
                 self.drain_disk(index);
                 while let Some(command) = self.get_node(index).and_then(|node| node.poll_command())
                 {
-                    self.execute_command(index, command);
+                    match &command {
+                        Command::Connect {
+                            connection,
+                            contact,
+                        } if self.is_path_blocked([index, self.find_host(&contact.address)]) => {
+                            let deadline = self.now.instant + HANDSHAKE_TIMEOUT;
+                            self.lost_dials.push((deadline, (index, *connection)));
+                        }
+                        Command::Close { connection } => {
+                            (self.lost_dials).retain(|(_, dial)| *dial != (index, *connection));
+                            self.execute_command(index, command);
+                        }
+                        _ => self.execute_command(index, command),
+                    }
                     self.deliver_packets();
                     has_progress = true;
                 }
@@ -552,6 +602,8 @@ impl NetworkModel for VirtualNetwork {
         {
             *message = (host.message_filter)(message.clone())?;
         }
-        (!self.unanswered_endpoints.contains(&packet.sender)).then_some(self.now.instant)
+        let is_lost = self.unanswered_endpoints.contains(&packet.sender)
+            || self.is_path_blocked([packet.sender.0, packet.target]);
+        (!is_lost).then_some(self.now.instant)
     }
 }

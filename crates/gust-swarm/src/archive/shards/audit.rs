@@ -14,12 +14,12 @@ use gust_wire::{
     MAX_SHARD_LISTING_LENGTH, SHARD_CANDIDATE_COUNT, SHARD_COUNT, Shard, ShardMessage,
 };
 
-use super::links::{Links, list_candidates};
+use super::links::{Links, is_link_silent, list_candidates};
 use super::restore::Restorer;
 use crate::WorkClass;
 use crate::archive::environment::Environment;
 use crate::archive::placement::MAX_ORDER_LENGTH;
-use crate::archive::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
+use crate::archive::settings::ROUND_INTERVAL;
 use crate::archive::targets::compute_copy_count;
 
 /// The shards of a block whose last segment is younger may still be on their way.
@@ -35,6 +35,10 @@ const MIN_ANSWER_COUNT: usize = SHARD_COUNT / 2;
 const NEW_BLOCK_AUDIT_INTERVAL: Duration = Duration::from_secs(60);
 /// After an outage, the other holders get this long to start before the blocks of an earlier run are audited.
 const RECOVERED_AUDIT_DELAY: Duration = Duration::from_secs(45);
+/// Time for a holder's listing.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same for a holder that was already silent: a handshake and a request, in case it has returned.
+const SILENT_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A handshake and a listing, in operations of the budget.
 const OPERATIONS_PER_RELAY: u64 = 10;
 
@@ -68,7 +72,7 @@ struct Query {
     relays: Vec<(Advertisement, Option<Answer>)>,
     /// The index in `relays` of each that owes an answer.
     pending: BTreeMap<ConnectionId, usize>,
-    deadline: Instant,
+    started_at: Instant,
 }
 
 #[derive(Debug)]
@@ -158,10 +162,7 @@ impl Auditor {
             }
         }
         self.audits.retain(|&channel, audit| {
-            if let Some(query) = audit
-                .query
-                .take_if(|query| query.pending.is_empty() || now >= query.deadline)
-            {
+            if let Some(query) = audit.query.take_if(|query| query.is_finished(environment)) {
                 let silent_count = query
                     .relays
                     .iter()
@@ -333,8 +334,17 @@ impl Query {
             pending: candidates.iter().enumerate().map(send_request).collect(),
             relays: candidates.into_iter().map(|relay| (relay, None)).collect(),
             blocks,
-            deadline: now + REPLICA_TIMEOUT / 2,
+            started_at: now,
         })
+    }
+
+    fn is_finished(&self, environment: &Environment) -> bool {
+        let is_silent = |&connection: &ConnectionId| is_link_silent(environment, connection);
+        let timeout = match self.pending.keys().all(is_silent) {
+            true => SILENT_QUERY_TIMEOUT,
+            false => QUERY_TIMEOUT,
+        };
+        self.pending.is_empty() || environment.now.instant - self.started_at >= timeout
     }
 
     /// Marks the blocks that need supplementary copies, because too few of their shards remain.

@@ -9,6 +9,7 @@ use gust_wire::{
 };
 
 use crate::archive::environment::Environment;
+use crate::archive::settings::CANDIDATE_TIMEOUT;
 
 /// Longer than the interval between a channel's blocks, so that its spreader dials once.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,6 +41,10 @@ impl Links {
             self.active_at.insert(connection, environment.now.instant);
             connection
         });
+        // A relay that blocks the channel leaves a `List` unanswered.
+        if !matches!(message, ShardMessage::List { .. }) {
+            environment.silent_relays.expect_answer(connection);
+        }
         let priority = match message {
             ShardMessage::Put(_) => Priority::Bulk,
             _ => Priority::Control,
@@ -76,6 +81,11 @@ impl Links {
             self.remove_connection(connection);
         }
     }
+}
+
+/// Returns whether this relay has awaited the peer of `connection` for so long that no job should.
+pub fn is_link_silent(environment: &Environment, connection: ConnectionId) -> bool {
+    (environment.silent_relays).measure_connection_silence(connection) >= CANDIDATE_TIMEOUT
 }
 
 /// Returns the other relays among the first `rank_count` of `channel`, the likeliest shard holders first.

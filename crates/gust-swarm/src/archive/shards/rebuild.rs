@@ -18,6 +18,7 @@ use super::measure_operations;
 use crate::WorkClass;
 use crate::archive::environment::Environment;
 use crate::archive::placement::MAX_ORDER_LENGTH;
+use crate::archive::settings::CANDIDATE_TIMEOUT;
 
 /// Holders asked beyond those needed, since a fifth may never answer.
 const EXTRA_REQUEST_COUNT: usize = 3;
@@ -94,7 +95,10 @@ impl Rebuilder {
                 .repair_rate
                 .charge_bytes(now, charged_bytes * prepaid_count as u64, 0);
             let is_reading = holder.read_shard(environment, channel, block, Reader::Rebuild);
-            let candidates = list_candidates(environment, channel, MAX_ORDER_LENGTH);
+            let mut candidates = list_candidates(environment, channel, MAX_ORDER_LENGTH);
+            candidates.sort_by_key(|relay| {
+                environment.silent_relays.measure_silence(relay.id()) >= CANDIDATE_TIMEOUT
+            });
             let known = candidates.iter().map(|relay| relay.id());
             let job = Job {
                 channel,

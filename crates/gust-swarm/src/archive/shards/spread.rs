@@ -8,7 +8,7 @@ use gust_wire::{BlockManifest, ConnectionId, Instant, Shard, ShardMessage, Shard
 
 use super::block_reader::BlockReader;
 use super::holder::is_acceptable;
-use super::links::Links;
+use super::links::{Links, is_link_silent};
 use super::measure_operations;
 use crate::WorkClass;
 use crate::archive::environment::Environment;
@@ -154,14 +154,19 @@ impl Spreader {
     /// Answers the publishers whose jobs are complete or overdue.
     pub fn finish_jobs(&mut self, environment: &mut Environment) {
         let now = environment.now.instant;
-        let is_finished =
-            |job: &mut Job| job.reader.is_none() && job.pending.is_empty() || now >= job.deadline;
+        let is_silent = |holder: &Option<ConnectionId>| {
+            holder.is_some_and(|connection| is_link_silent(environment, connection))
+        };
+        let is_finished = |job: &mut Job| {
+            job.reader.is_none() && job.pending.iter().all(is_silent) || now >= job.deadline
+        };
+        let finished: Vec<_> = self.jobs.extract_if(.., is_finished).collect();
         for Job {
             publisher,
             manifest,
             receipts,
             ..
-        } in self.jobs.extract_if(.., is_finished)
+        } in finished
         {
             let block = manifest.hash();
             environment
