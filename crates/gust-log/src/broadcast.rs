@@ -29,7 +29,9 @@ pub enum BroadcastState {
     Open,
     /// Closed. The show may continue in another broadcast.
     Interrupted,
-    /// Closed, and the last broadcast of its show.
+    /// Closed without an end marker, as after a crash, and the last broadcast of its show. It is never final.
+    Aborted,
+    /// Closed by the end marker, and the last broadcast of its show.
     Ended,
 }
 

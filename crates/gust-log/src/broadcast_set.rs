@@ -38,7 +38,7 @@ pub struct MergedBroadcast {
     pub state: BroadcastState,
     /// The segments.
     pub progress: Progress,
-    /// The identity key has closed it and nothing is pending, so no other relay can know more.
+    /// The identity key has closed it, not after a crash, and nothing is pending, so no other relay can know more.
     pub is_final: bool,
     /// Every relay that a record names, first the holders of `record`.
     pub holders: Vec<RelayId>,
@@ -164,8 +164,9 @@ impl Statements {
             record,
             is_revoked: false,
             state: close.map_or(BroadcastState::Open, |(_, state)| state),
-            is_final: close.is_some_and(|(serial, _)| serial == IDENTITY_SERIAL)
-                && !progress.has_pending(),
+            is_final: close.is_some_and(|(serial, state)| {
+                serial == IDENTITY_SERIAL && state != BroadcastState::Aborted
+            }) && !progress.has_pending(),
             progress,
             holders,
         })
@@ -197,7 +198,7 @@ impl Show {
 
     /// Returns whether the newest broadcast has ended it.
     pub fn is_closed(&self) -> bool {
-        self.get_newest().state == BroadcastState::Ended
+        self.get_newest().state >= BroadcastState::Aborted
     }
 
     /// Returns whether only revoked keys have signed its records.

@@ -1,6 +1,6 @@
 //! Broadcast records, segment indexes, their merge, and the quorums.
 
-use gust_log::BroadcastState::{Ended, Interrupted, Open};
+use gust_log::BroadcastState::{Aborted, Ended, Interrupted, Open};
 use gust_log::SaveState::{Abandoned, Pending, Saved};
 use gust_log::fixtures::{
     create_broadcast_record, create_segment_index, create_session_key, derive_key,
@@ -342,6 +342,12 @@ fn a_show_is_final_only_with_every_broadcast_and_nothing_pending() {
         assert!(shows.len() == 1 && shows[0].id() == create_id(0) && !shows[0].is_final());
     }
     assert!(!create_set([sign_broadcast(0, Ended, &[Saved, Pending])]).list_shows(0)[0].is_final());
+}
+
+#[test]
+fn a_show_that_a_later_run_closed_is_not_final() {
+    let shows = create_set([sign_record(&get_identity_key(), 10, Aborted)]).list_shows(0);
+    assert!(shows[0].is_closed() && !shows[0].is_final());
 }
 
 #[test]
