@@ -86,16 +86,19 @@ impl BroadcastSet {
             .is_some_and(|statements| statements.records.contains_key(&hash))
     }
 
-    /// Returns `broadcast` under the revocation `floor`, if it has a record.
+    /// Returns `broadcast` under the revocation `floor`, if it has a record. Other keys cannot change a final one.
     pub fn merge_broadcast(&self, broadcast: BroadcastId, floor: u64) -> Option<MergedBroadcast> {
         let statements = self.broadcasts.get(&broadcast)?;
-        statements.merge(floor).or_else(|| {
-            Some(MergedBroadcast {
-                is_revoked: true,
-                is_final: false,
-                ..statements.merge(0)?
+        let by_identity = statements.merge(floor.max(IDENTITY_SERIAL));
+        (by_identity.filter(|merged| merged.is_final))
+            .or_else(|| statements.merge(floor))
+            .or_else(|| {
+                Some(MergedBroadcast {
+                    is_revoked: true,
+                    is_final: false,
+                    ..statements.merge(0)?
+                })
             })
-        })
     }
 
     /// Returns every broadcast that has a record, in ascending order.

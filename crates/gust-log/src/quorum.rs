@@ -1,6 +1,6 @@
 //! The quorums that register a broadcast record and that read a channel's records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::RelayId;
 
@@ -16,17 +16,13 @@ pub enum QuorumKind {
     Read,
 }
 
-/// Counts answers toward a quorum without trusting any one relay's list of the registrars.
+/// Counts confirmations toward a quorum without trusting any one relay's list of the registrars.
 #[derive(Clone, Debug)]
 pub struct Quorum {
     kind: QuorumKind,
-    answers: BTreeMap<RelayId, Answer>,
-}
-
-#[derive(Clone, Debug)]
-struct Answer {
-    registrars: Vec<RelayId>,
-    is_confirmed: bool,
+    confirmed: BTreeSet<RelayId>,
+    /// The registrars, as each introducer sees them.
+    views: BTreeMap<RelayId, BTreeSet<RelayId>>,
 }
 
 impl QuorumKind {
@@ -45,46 +41,30 @@ impl Quorum {
     pub fn new(kind: QuorumKind) -> Self {
         Self {
             kind,
-            answers: BTreeMap::new(),
+            confirmed: BTreeSet::new(),
+            views: BTreeMap::new(),
         }
     }
 
-    /// Records the answer of the certified `relay`, in place of an earlier one. `registrars` is its view.
-    pub fn add_answer(&mut self, relay: RelayId, registrars: &[RelayId], is_confirmed: bool) {
-        let mut registrars = registrars[..registrars.len().min(REGISTRAR_COUNT)].to_vec();
-        registrars.sort_unstable();
-        registrars.dedup();
-        let answer = Answer {
-            registrars,
-            is_confirmed,
+    /// Records that the certified `relay` has confirmed.
+    pub fn add_confirmation(&mut self, relay: RelayId) {
+        self.confirmed.insert(relay);
+    }
+
+    /// Records the `registrars` that `introducer` lists. The client must have chosen it without any relay's help,
+    /// since one liar could otherwise name enough others to outvote the rest.
+    pub fn add_view(&mut self, introducer: RelayId, registrars: &[RelayId]) {
+        let registrars = registrars.iter().take(REGISTRAR_COUNT).copied().collect();
+        self.views.insert(introducer, registrars);
+    }
+
+    /// Returns whether there is a quorum in the views of more than half of the introducers, counting
+    /// `awaited_count` that have yet to answer.
+    pub fn is_reached(&self, awaited_count: usize) -> bool {
+        let is_satisfied = |registrars: &&BTreeSet<RelayId>| {
+            registrars.intersection(&self.confirmed).count()
+                >= self.kind.compute_size(registrars.len())
         };
-        self.answers.insert(relay, answer);
-    }
-
-    /// Returns whether `relay` has confirmed.
-    pub fn has_confirmed(&self, relay: RelayId) -> bool {
-        (self.answers.get(&relay)).is_some_and(|answer| answer.is_confirmed)
-    }
-
-    /// Returns whether there is a quorum in the views of more than half of the relays that answered. It decides
-    /// once every relay that was asked has answered, failed or timed out.
-    pub fn is_reached(&self) -> bool {
-        2 * self.count_satisfied_views() > self.answers.len()
-    }
-
-    /// Like [`Self::is_reached`] while some of `asked_count` relays may still answer. A few fast liars that list only
-    /// each other then decide nothing.
-    pub fn is_reached_early(&self, asked_count: usize) -> bool {
-        self.is_reached() && self.count_satisfied_views() >= self.kind.compute_size(asked_count)
-    }
-
-    fn count_satisfied_views(&self) -> usize {
-        let is_satisfied = |Answer { registrars, .. }: &&Answer| {
-            let confirmed = registrars
-                .iter()
-                .filter(|&&relay| self.has_confirmed(relay));
-            confirmed.count() >= self.kind.compute_size(registrars.len())
-        };
-        self.answers.values().filter(is_satisfied).count()
+        2 * self.views.values().filter(is_satisfied).count() > self.views.len() + awaited_count
     }
 }

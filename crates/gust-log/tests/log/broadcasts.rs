@@ -290,10 +290,12 @@ fn a_revoked_record_is_reported_until_a_newer_key_replaces_it() {
 
     set.insert_record(sign_record(&get_identity_key(), 10, Ended))
         .unwrap();
-    assert!(!set.list_shows(5)[0].is_closed());
-    let show = &set.list_shows(6)[0];
-    assert!(show.is_final() && !show.is_revoked());
-    assert_eq!(show.last_sequence(), Some(START + 9));
+    // A final broadcast is the same for a reader that has the other key's longer record, revoked or not.
+    for floor in [5, 6] {
+        let show = &set.list_shows(floor)[0];
+        assert!(show.is_final() && !show.is_revoked());
+        assert_eq!(show.last_sequence(), Some(START + 9));
+    }
     assert!(set.list_shows(u64::MAX)[0].is_revoked());
 }
 
@@ -399,34 +401,34 @@ fn every_read_quorum_overlaps_every_registration() {
 
 #[test]
 fn liars_that_list_only_each_other_are_no_quorum() {
-    let (registrars, liars) = (create_relay_ids(0..20), create_relay_ids(0..4));
+    let (registrars, liars) = (create_relay_ids(0..20), create_relay_ids(100..120));
     let mut quorum = Quorum::new(QuorumKind::Read);
-    for &liar in &liars {
-        quorum.add_answer(liar, &liars, true);
+    liars.iter().for_each(|&liar| quorum.add_confirmation(liar));
+    quorum.add_view(liars[0], &liars);
+    assert!(!quorum.is_reached(2));
+    for introducer in create_relay_ids(50..52) {
+        quorum.add_view(introducer, &registrars);
     }
-    assert!(!quorum.is_reached_early(20));
-    for &relay in &registrars[4..9] {
-        quorum.add_answer(relay, &registrars, true);
+    for &relay in &registrars[..10] {
+        assert!(!quorum.is_reached(0));
+        quorum.add_confirmation(relay);
     }
-    assert!(!quorum.is_reached());
-    quorum.add_answer(registrars[9], &registrars, false);
-    assert!(!quorum.is_reached());
-    quorum.add_answer(registrars[9], &registrars, true);
-    assert!(quorum.is_reached_early(20));
+    assert!(quorum.is_reached(0));
 }
 
 #[test]
-fn liars_that_list_absent_relays_do_not_prevent_a_quorum() {
+fn a_liar_that_lists_absent_relays_does_not_prevent_a_quorum() {
     let registrars = create_relay_ids(0..20);
     let mut quorum = Quorum::new(QuorumKind::Registration);
-    for &liar in &registrars[..4] {
-        quorum.add_answer(liar, &create_relay_ids(100..120), false);
+    quorum.add_view(registrars[0], &create_relay_ids(100..120));
+    for &introducer in &registrars[1..3] {
+        quorum.add_view(introducer, &registrars);
     }
-    for &relay in &registrars[4..15] {
-        assert!(!quorum.is_reached());
-        quorum.add_answer(relay, &registrars, true);
+    for &relay in &registrars[1..12] {
+        assert!(!quorum.is_reached(0));
+        quorum.add_confirmation(relay);
     }
-    assert!(quorum.is_reached_early(40));
+    assert!(quorum.is_reached(0));
 }
 
 fn generate_states() -> impl Strategy<Value = Vec<SaveState>> {
@@ -518,6 +520,8 @@ proptest! {
 
         let merged = set.merge_broadcast(create_id(0), floor).unwrap();
         prop_assert_eq!(merged.is_revoked, records.iter().all(|record| record.serial() < floor));
+        let is_final = set.merge_broadcast(create_id(0), IDENTITY_SERIAL).unwrap().is_final;
+        let floor = if is_final { IDENTITY_SERIAL } else { floor };
         let unrevoked = (records.iter().map(|record| (record.serial(), &record.progress)))
             .chain(indexes.iter().map(|index| (index.serial(), &index.progress)))
             .filter(|(serial, _)| *serial >= floor || merged.is_revoked);
