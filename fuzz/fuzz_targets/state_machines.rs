@@ -167,11 +167,13 @@ fn sign_message(mut message: Message, key: &SessionKey) -> Message {
             | LiveMessage::Show(header)
             | LiveMessage::Compare(header)
             | LiveMessage::Subscribed {
-                head: Head::Known(header), ..
+                head: Head::Known(header),
+                ..
             },
         )
         | Message::Ingest(IngestMessage::Accepted {
-            head: Head::Known(header), ..
+            head: Head::Known(header),
+            ..
         }) => *header = key.sign_record(header.content().clone()),
         Message::Archive(
             ArchiveMessage::Store { part, .. } | ArchiveMessage::Data { part, .. },
