@@ -143,7 +143,6 @@ fn create_seeds() -> [Vec<u8>; 6] {
         ),
     });
     store.submit(DiskRequest::WriteShard {
-        is_evictable: false,
         token: 0,
         clock_seconds: 1,
         shard: Box::new(create_shards().remove(0)),

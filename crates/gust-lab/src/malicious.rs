@@ -115,7 +115,7 @@ pub async fn run_equivocate(options: EquivocateOptions) -> anyhow::Result<()> {
     let mut contacts = network.bootstrap.clone();
     contacts.shuffle(&mut SeededRng::from_seed(head.hash().0));
     for contact in contacts {
-        let delivery = deliver_part(contact.clone(), rival.clone());
+        let delivery = deliver_part(key.clone(), contact.clone(), rival.clone());
         if tokio::time::timeout(DELIVERY_TIMEOUT, delivery).await != Ok(true) {
             continue;
         }
@@ -161,8 +161,8 @@ fn sign_rival(key: &SessionKey, head: &SignedHeader) -> anyhow::Result<Part> {
     })
 }
 
-async fn deliver_part(contact: Contact, part: Part) -> bool {
-    let mut links = IngestLinks::new(vec![contact]);
+async fn deliver_part(key: SessionKey, contact: Contact, part: Part) -> bool {
+    let mut links = IngestLinks::new(key, vec![contact]);
     links.publish_part(part);
     let mut driver = Driver::new(links, DriverOptions::default());
     while !driver.node().is_accepted() && driver.node().has_connections() {

@@ -45,9 +45,9 @@ impl PublisherKeys {
         (proved_channel == channel && serial >= control.records().floor(channel)).then_some(serial)
     }
 
-    /// Returns whether `connection` has proved a key, even one that is now revoked.
-    pub fn has_proof(&self, connection: ConnectionId) -> bool {
-        self.keys.contains_key(&connection)
+    /// Returns whether `connection` has proved a key of `channel`, even one that is now revoked.
+    pub fn has_proof(&self, connection: ConnectionId, channel: ChannelId) -> bool {
+        (self.keys.get(&connection)).is_some_and(|&(proved_channel, _)| proved_channel == channel)
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {

@@ -78,7 +78,7 @@ impl Rival {
             .map(|&relay| environment.get_contact(relay))
             .collect();
         let mut rival = Self {
-            links: IngestLinks::new(contacts),
+            links: IngestLinks::new(key.clone(), contacts),
             channel: event.kind.get_channel().unwrap_or_default(),
             author: Author::Thief,
             chain: Chain::OwnMedia(writer),

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gust_log::{ChannelId, HOME_COUNT};
-use gust_wire::{
-    CLAIM_LIFETIME, Capabilities, ConnectionId, IngestMessage, Instant, Message, Outbox,
-};
+use gust_wire::{CLAIM_LIFETIME, ConnectionId, IngestMessage, Instant, Message, Outbox};
 
 use super::homes::Homes;
 
@@ -46,7 +44,7 @@ struct Claim {
 }
 
 impl Claims {
-    /// Claims the channel at each home that supports it, and renews the claims that are due.
+    /// Claims the channel at each home, and renews the claims that are due.
     pub fn send_claims(
         &mut self,
         now: Instant,
@@ -59,10 +57,8 @@ impl Claims {
         self.claims
             .retain(|&connection, _| homes.get(connection).is_some());
         for home in homes.iter_responsive(now) {
-            if Capabilities::from_relay(&home.relay).contains(message.message_type())
-                && let claim = self.claims.entry(home.connection).or_default()
-                && now >= claim.next_renewal_at
-            {
+            let claim = self.claims.entry(home.connection).or_default();
+            if now >= claim.next_renewal_at {
                 claim.next_renewal_at = now + CLAIM_LIFETIME / 2;
                 outbox.send_control(home.connection, message.clone());
             }
@@ -136,7 +132,7 @@ impl Claims {
         first_count == home_count || first_count > home_count.max(HOME_COUNT) / 2
     }
 
-    /// Returns the rank of each responsive home that takes claims, and the claim there.
+    /// Returns the rank of each responsive home, and the claim there.
     fn iter_answers(
         &self,
         now: Instant,

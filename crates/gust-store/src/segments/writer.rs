@@ -9,8 +9,8 @@ use std::sync::mpsc::Receiver;
 
 use gust_log::{Part, Statement};
 use gust_swarm::archive::{
-    DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions, compute_pinned_quota,
-    compute_unproven_quota, compute_unreserved_quota,
+    DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions,
+    compute_unreserved_quota,
 };
 use gust_wire::Shard;
 
@@ -38,8 +38,6 @@ pub(super) struct FileSummary {
     number: u32,
     /// Length of the file, its index and its statements.
     byte_count: u64,
-    /// The part of `byte_count` that this run wrote as [`WriteClass::Unproven`].
-    unproven_bytes: u64,
     /// Length of its statements file, or 0 once that is reported as lost.
     pub statements_length: u64,
     /// Length of its shard file.
@@ -77,7 +75,6 @@ struct ActiveFile {
     file: Box<dyn WritableFile>,
     length: u32,
     headers: Vec<RecordHeader>,
-    unproven_bytes: u64,
     /// Created with the first statement.
     statements: Option<Box<dyn WritableFile>>,
     statements_length: u64,
@@ -193,7 +190,6 @@ impl FileSummary {
         Self {
             number,
             byte_count: measure_files(length, headers.len()),
-            unproven_bytes: 0,
             statements_length: 0,
             shard_bytes: 0,
             is_evictable: false,
@@ -275,11 +271,8 @@ impl Writer {
                         token,
                         clock_seconds,
                         shard,
-                        is_evictable,
                     } => {
-                        if let Err(error) =
-                            self.append_shard(token, &shard, clock_seconds, is_evictable)
-                        {
+                        if let Err(error) = self.append_shard(token, &shard, clock_seconds) {
                             let result = Err(report_error(&self.directory, &error));
                             self.responses
                                 .push(DiskResponse::ShardWritten { token, result })
@@ -338,7 +331,6 @@ impl Writer {
         let active = self.take_file(
             u64::from(header.length) + extra_length as u64,
             options.class,
-            is_evictable,
             false,
         )?;
         let active = self.active_files[usize::from(is_evictable)].insert(active);
@@ -353,9 +345,6 @@ impl Writer {
             return Err(error);
         }
         active.headers.push(header);
-        if options.class == WriteClass::Unproven {
-            active.unproven_bytes += u64::from(header.length);
-        }
         let location = header.to_stored_segment(active.number).location;
         active.unsynced_writes.push((token, location));
         Ok(())
@@ -373,7 +362,6 @@ impl Writer {
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Required,
-            false,
             can_use_reserve,
         )?;
         let active = self.active_files[0].insert(active);
@@ -384,25 +372,17 @@ impl Writer {
         result.inspect_err(|_| self.close_file())
     }
 
-    fn append_shard(
-        &mut self,
-        token: u64,
-        shard: &Shard,
-        clock_seconds: u64,
-        is_evictable: bool,
-    ) -> io::Result<()> {
+    fn append_shard(&mut self, token: u64, shard: &Shard, clock_seconds: u64) -> io::Result<()> {
         let bytes = shard_file::encode_record(shard, clock_seconds)?;
         self.close_long_file();
         self.close_unreadable_file();
         let active = self.take_file(
             (FILE_HEADER_LENGTH + bytes.len()) as u64,
             WriteClass::Supplementary,
-            is_evictable,
             false,
         )?;
-        let active = self.active_files[usize::from(is_evictable)].insert(active);
+        let active = self.active_files[1].insert(active);
         active.clock_seconds = clock_seconds;
-        active.is_evictable &= is_evictable;
         let result = active
             .append_shard(&self.directory, &bytes)
             .map(|location| active.unsynced_shards.push((token, location)));
@@ -450,7 +430,6 @@ impl Writer {
         &mut self,
         byte_count: u64,
         class: WriteClass,
-        is_evictable: bool,
         can_use_reserve: bool,
     ) -> io::Result<ActiveFile> {
         let compute_limit = |quota_bytes| match can_use_reserve {
@@ -470,17 +449,8 @@ impl Writer {
         let quota_bytes = configured_bytes.min(used_bytes.saturating_add(free_bytes));
         let limit_bytes = compute_limit(quota_bytes);
         let required_bytes = used_bytes + byte_count + FILE_OVERHEAD_BYTES;
-        let is_reserved = match class {
-            WriteClass::Required => false,
-            WriteClass::Supplementary if is_evictable => {
-                required_bytes + EVICTABLE_PREFIX_LENGTH > limit_bytes
-            }
-            WriteClass::Supplementary => required_bytes > compute_pinned_quota(quota_bytes),
-            WriteClass::Unproven => {
-                self.measure_unproven() + byte_count > compute_unproven_quota(quota_bytes)
-            }
-        };
-        if is_reserved {
+        let is_evictable = class.is_evictable();
+        if is_evictable && required_bytes + EVICTABLE_PREFIX_LENGTH > limit_bytes {
             return Err(io::Error::other(SpaceReserved));
         }
         if required_bytes > limit_bytes && !self.evict_files(required_bytes - limit_bytes) {
@@ -549,7 +519,6 @@ impl Writer {
             file,
             length: FILE_HEADER_LENGTH as u32,
             headers: Vec::new(),
-            unproven_bytes: 0,
             statements: None,
             statements_length: 0,
             has_unsynced_entries: false,
@@ -605,7 +574,6 @@ impl Writer {
             summary.shard_bytes = active.shards_length.into();
             summary.statements_length = active.statements_length;
             summary.is_evictable = active.is_evictable;
-            summary.unproven_bytes = active.unproven_bytes;
             let index = self
                 .closed_files
                 .partition_point(|file| file.number < active.number);
@@ -665,13 +633,6 @@ impl Writer {
         if read_bytes < max_read_bytes {
             self.next_verified_number = 0;
         }
-    }
-
-    fn measure_unproven(&self) -> u64 {
-        let active = self.iter_active().map(|active| active.unproven_bytes);
-        active
-            .chain(self.closed_files.iter().map(|file| file.unproven_bytes))
-            .sum()
     }
 
     fn measure_usage(&self) -> u64 {

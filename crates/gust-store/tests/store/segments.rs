@@ -67,16 +67,11 @@ impl TestStore {
     }
 
     fn write_shard(&self, shard: &Shard) -> Result<Location, DiskError> {
-        self.write_shard_with(shard, true)
-    }
-
-    fn write_shard_with(&self, shard: &Shard, is_evictable: bool) -> Result<Location, DiskError> {
         let shard = Box::new(shard.clone());
         self.store.submit(DiskRequest::WriteShard {
             token: 3,
             clock_seconds: 5,
             shard,
-            is_evictable,
         });
         let Ok(DiskResponse::ShardWritten { token: 3, result }) = self.responses.recv() else {
             panic!("expected ShardWritten")
@@ -550,38 +545,6 @@ fn acknowledged_shards_survive_power_loss_after_any_failed_operation() {
 }
 
 #[test]
-fn pinned_shards_leave_room_for_segments_across_restarts_and_expire() {
-    let (directory, shards) = (TempDir::new().unwrap(), create_shards());
-    let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
-    let stored_count = shards
-        .iter()
-        .take_while(|shard| open_store().write_shard_with(shard, false).is_ok())
-        .count();
-    assert!((2..10).contains(&stored_count), "{stored_count}");
-
-    let store = open_store();
-    assert!(store.read_recovered_shards() == shards[..stored_count]);
-    assert_eq!(
-        store.write_shard_with(&shards[23], false),
-        Err(DiskError::Reserved)
-    );
-    for parts in create_segments(5) {
-        store.write_segment(&parts, 5).unwrap();
-    }
-    store.store.submit(DiskRequest::Expire {
-        clock_seconds: 100,
-        cutoff_seconds: 6,
-    });
-    assert!(matches!(
-        store.responses.recv(),
-        Ok(DiskResponse::Expired { .. })
-    ));
-    store.write_shard_with(&shards[23], false).unwrap();
-    drop(store);
-    assert!(open_store().read_recovered_shards() == shards[23..]);
-}
-
-#[test]
 fn shards_are_evicted_before_a_save_is_refused() {
     let (segments, shards) = (create_segments(40), create_shards());
     let count_saves = |shard_count: usize, is_closed: bool| {
@@ -755,45 +718,17 @@ fn unreadable_file_neither_prevents_a_start_nor_expires_early() {
 }
 
 #[test]
-fn unproven_uploads_get_a_sixteenth_of_the_quota_across_files() {
-    let (directory, segments) = (TempDir::new().unwrap(), create_segments(20));
-    let store = TestStore::open_with(directory.path(), StoreOptions::new(160_000));
-    let options = WriteOptions {
-        class: WriteClass::Unproven,
-        ..Default::default()
-    };
-    let mut stored_bytes = 0;
-    for parts in segments.clone() {
-        store.store.submit(DiskRequest::Expire {
-            clock_seconds: 5,
-            cutoff_seconds: 0,
-        });
-        store.store.submit(DiskRequest::Write {
-            token: 1,
-            clock_seconds: 5,
-            parts,
-            options,
-        });
-        if let Ok(DiskResponse::Written {
-            result: Ok(location),
-            ..
-        }) = store.responses.recv()
-        {
-            stored_bytes += location.length;
-        }
-    }
-    assert!((7000..=10_000).contains(&stored_bytes), "{stored_bytes}");
-    store.write_segment(&segments[0], 5).unwrap();
-}
-
-#[test]
 fn shards_that_may_have_replaced_plain_copies_are_not_evicted() {
     let (segments, shards) = (create_segments(40), create_shards());
     let directory = TempDir::new().unwrap();
     let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
-    open_store().write_shard_with(&shards[0], false).unwrap();
     let store = open_store();
-    store.write_shard_with(&shards[1], false).unwrap();
+    store.write_shard(&shards[0]).unwrap();
+    store.write_shard(&shards[1]).unwrap();
+    drop(store);
+    // Version 0.5.0 wrote no evictable marker, which is the only entry of this file.
+    fs::remove_file(directory.path().join("segments/0000000000.statements")).unwrap();
+    let store = open_store();
     assert!(
         segments
             .iter()

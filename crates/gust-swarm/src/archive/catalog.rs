@@ -84,10 +84,8 @@ impl PendingWrite {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Live,
-    /// The sender `is_proven` to hold a key of the channel, or could be anyone.
     Upload {
         connection: ConnectionId,
-        is_proven: bool,
     },
     Repair {
         class: WriteClass,
@@ -355,19 +353,8 @@ impl Catalog {
         for part in &parts {
             self.compare_header(&part.header);
         }
-        let is_unproven = matches!(
-            origin,
-            Origin::Upload {
-                is_proven: false,
-                ..
-            }
-        );
-        let may_be_held = self
-            .iter_variants(channel, id.sequence)
-            .any(|held| held == id || held.serial == id.serial && held.last_part > id.last_part);
-        // Anyone can upload each prefix of a segment. Without a seal it would get no receipt either.
-        let has_capacity = !(is_unproven && may_be_held && !self.has_signed_end(channel, id))
-            && self.accepts_variant(channel, id, matches!(origin, Origin::Repair { .. }));
+        let has_capacity =
+            self.accepts_variant(channel, id, matches!(origin, Origin::Repair { .. }));
         let max_bytes = self.max_buffered_bytes();
         let (class, limit, accepted_at) = match origin {
             Origin::Upload { .. } if is_backlog(now, id.sequence) => {
@@ -392,11 +379,6 @@ impl Catalog {
                 class,
                 saved_at_seconds,
             } => (class, saved_at_seconds),
-            _ if is_unproven
-                && (is_backlog(now, sequence) || !self.has_signed_end(channel, id)) =>
-            {
-                (WriteClass::Unproven, now.unix_ms / 1000)
-            }
             _ => (WriteClass::Required, now.unix_ms / 1000),
         };
         let options = WriteOptions {
@@ -662,10 +644,7 @@ impl Catalog {
                     .find_entry(seal.channel, seal.last.position.sequence, seal.last.hash)
             && self.has_full_retention(now, seal.channel, entry.id)
         {
-            let origin = Origin::Upload {
-                connection: sender,
-                is_proven: false,
-            };
+            let origin = Origin::Upload { connection: sender };
             self.report_stored(seal.channel, entry.id, vec![origin]);
         }
         self.events

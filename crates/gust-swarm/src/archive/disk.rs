@@ -25,13 +25,12 @@ pub enum DiskRequest {
         /// It may take the space above [`compute_unreserved_quota`].
         can_use_reserve: bool,
     },
-    /// Stores a shard. Answered by `ShardWritten` once it is durable. If it `is_evictable`, it is treated
-    /// like a [`WriteClass::Supplementary`] segment. Otherwise [`compute_pinned_quota`] limits it.
+    /// Stores a shard. Answered by `ShardWritten` once it is durable. It is treated like a
+    /// [`WriteClass::Supplementary`] segment.
     WriteShard {
         token: u64,
         clock_seconds: u64,
         shard: Box<Shard>,
-        is_evictable: bool,
     },
     /// Reads a shard. Answered by `ShardRead`.
     ReadShard { token: u64, location: Location },
@@ -64,8 +63,6 @@ pub enum WriteClass {
     Required,
     /// A further copy. It may use all free space, and a save may take that back.
     Supplementary,
-    /// An upload that anyone could have replayed. Together they get [`compute_unproven_quota`].
-    Unproven,
 }
 
 impl WriteClass {
@@ -177,15 +174,4 @@ pub(super) fn measure_part(part: &Part) -> u64 {
 pub fn compute_unreserved_quota(quota_bytes: u64) -> u64 {
     const BLOCK_BYTES: u64 = 4096;
     quota_bytes - (quota_bytes / 128 / BLOCK_BYTES * BLOCK_BYTES).min(64 << 20)
-}
-
-/// Returns the total usage up to which a store with `quota_bytes` takes shards that it cannot evict.
-pub fn compute_pinned_quota(quota_bytes: u64) -> u64 {
-    quota_bytes / 3 * 2
-}
-
-/// Returns the part of `quota_bytes` for [`WriteClass::Unproven`]. Publishers of version 0.5.0 prove
-/// no key, and need it for their backlogs.
-pub fn compute_unproven_quota(quota_bytes: u64) -> u64 {
-    quota_bytes / 16
 }

@@ -6,8 +6,8 @@ use gust_log::{ChannelId, Part, Statement};
 use gust_wire::{SegmentId, Shard};
 
 use super::disk::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_pinned_quota, compute_unproven_quota, measure_part,
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteOptions,
+    measure_part,
 };
 use super::statements::measure_statement;
 
@@ -19,7 +19,6 @@ pub struct MemoryStore {
     /// Tokens of the unsynced writes, which are the last records.
     unsynced_tokens: Vec<u64>,
     used_bytes: u64,
-    unproven_bytes: u64,
     quota_bytes: u64,
 }
 
@@ -37,14 +36,6 @@ struct Record {
 }
 
 impl Record {
-    fn is_pinned(&self) -> bool {
-        self.shard.is_some() && !self.is_evictable
-    }
-
-    fn measure_unproven(&self) -> u64 {
-        u64::from(self.length) * u64::from(self.options.class == WriteClass::Unproven)
-    }
-
     fn create_response(&self, token: u64, result: Result<Location, DiskError>) -> DiskResponse {
         match self.statement {
             None if self.shard.is_some() => DiskResponse::ShardWritten { token, result },
@@ -65,7 +56,6 @@ impl MemoryStore {
             first_file: 0,
             unsynced_tokens: Vec::new(),
             used_bytes: 0,
-            unproven_bytes: 0,
             quota_bytes,
         }
     }
@@ -108,7 +98,6 @@ impl MemoryStore {
                 token,
                 clock_seconds,
                 shard,
-                is_evictable,
             } => {
                 let length =
                     gust_wire::measure_frame(&gust_wire::ShardMessage::Put(shard.clone()).into())
@@ -118,7 +107,7 @@ impl MemoryStore {
                     Record {
                         length,
                         shard: Some(shard),
-                        is_evictable,
+                        is_evictable: true,
                         clock_seconds,
                         ..Record::default()
                     },
@@ -231,12 +220,7 @@ impl MemoryStore {
             true => self.quota_bytes,
             false => super::compute_unreserved_quota(self.quota_bytes),
         };
-        if record.is_evictable && self.used_bytes + length > limit_bytes
-            || record.is_pinned()
-                && self.used_bytes + length > compute_pinned_quota(self.quota_bytes)
-            || record.options.class == WriteClass::Unproven
-                && self.unproven_bytes + length > compute_unproven_quota(self.quota_bytes)
-        {
+        if record.is_evictable && self.used_bytes + length > limit_bytes {
             return Some(record.create_response(token, Err(DiskError::Reserved)));
         }
         let excess_bytes = (self.used_bytes + length).saturating_sub(limit_bytes);
@@ -245,26 +229,20 @@ impl MemoryStore {
             return Some(record.create_response(token, Err(DiskError::Full)));
         }
         self.used_bytes += length;
-        self.unproven_bytes += record.measure_unproven();
         self.unsynced_tokens.push(token);
         self.records.push_back(record);
         eviction.flatten()
     }
 
-    /// Deletes the oldest evictable records after the last shard that is not, if that frees `byte_count`.
+    /// Deletes the oldest evictable records, if that frees `byte_count`.
     fn evict_records(&mut self, byte_count: u64) -> Option<DiskResponse> {
-        let first_index = self
-            .records
-            .iter()
-            .rposition(Record::is_pinned)
-            .map_or(0, |index| index + 1);
         let mut freed_bytes = 0;
-        let last_index = (first_index..self.synced_count()).find(|&index| {
+        let last_index = (0..self.synced_count()).find(|&index| {
             let record = &self.records[index];
             freed_bytes += u64::from(record.length) * u64::from(record.is_evictable);
             freed_bytes >= byte_count
         })?;
-        for record in self.records.range_mut(first_index..=last_index) {
+        for record in self.records.range_mut(..=last_index) {
             if record.is_evictable {
                 *record = Record {
                     clock_seconds: record.clock_seconds,
@@ -273,8 +251,7 @@ impl MemoryStore {
             }
         }
         self.used_bytes -= freed_bytes;
-        let [first_file, last_file] =
-            [first_index, last_index].map(|index| self.get_location(index).file);
+        let [first_file, last_file] = [0, last_index].map(|index| self.get_location(index).file);
         Some(DiskResponse::Evicted {
             first_file,
             last_file,
@@ -296,7 +273,6 @@ impl MemoryStore {
     fn remove_records(&mut self, indices: std::ops::Range<usize>) {
         for record in self.records.drain(indices) {
             self.used_bytes -= u64::from(record.length);
-            self.unproven_bytes -= record.measure_unproven();
         }
     }
 }

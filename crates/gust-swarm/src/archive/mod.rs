@@ -41,7 +41,7 @@ use rustc_hash::FxHashMap;
 use self::catalog::{Catalog, CatalogEvent, Origin};
 pub use self::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_pinned_quota, compute_unproven_quota, compute_unreserved_quota,
+    WriteOptions, compute_unreserved_quota,
 };
 use self::disk_queue::DiskClass;
 use self::environment::Environment;
@@ -567,8 +567,7 @@ impl Protocols {
                     .add_channel(environment.now.instant, channel, environment.rng);
                 self.listings.announce_segment(environment, channel, id);
                 if is_sealed {
-                    self.saves
-                        .send_receipt(environment, channel, id, &origins, &self.replication);
+                    self.saves.send_receipt(environment, channel, id, &origins);
                 }
             }
             CatalogEvent::Refused {

@@ -76,23 +76,6 @@ impl Placement {
         self.find_rank(roster, channel, self.own_id).is_some()
     }
 
-    /// Returns whether this relay has a rank that clients search. They pass over each relay that `is_blocking`.
-    pub fn is_searched(
-        &mut self,
-        roster: &Roster,
-        channel: ChannelId,
-        is_blocking: impl Fn(RelayId) -> bool,
-    ) -> bool {
-        let Some(rank) = self.find_rank(roster, channel, self.own_id) else {
-            return false;
-        };
-        let order = self.get_order(roster, channel, rank);
-        let carriers = order[..rank]
-            .iter()
-            .filter(|relay| !is_blocking(relay.id()));
-        carriers.count() < SEARCHED_RANK_COUNT
-    }
-
     /// Returns at least the first `count` storage candidates of `channel`, or the whole roster.
     pub fn get_order(
         &mut self,

@@ -12,8 +12,8 @@ use gust_log::{
     Statement,
 };
 use gust_wire::{
-    ArchiveMessage, Audit, Capabilities, ConnectionId, Instant, InventoryBlock, Message, Offer,
-    PartialReplica, ReplicaStatus, SHARD_COUNT,
+    ArchiveMessage, Audit, ConnectionId, Instant, InventoryBlock, Message, Offer, PartialReplica,
+    ReplicaStatus, SHARD_COUNT,
 };
 
 use super::coverage::{Coverage, assign_copies};
@@ -65,8 +65,6 @@ struct ChannelReplication {
     histories: BTreeMap<RelayId, ReplicaHistory>,
     /// Rounds without segments that were due since the latest statement.
     statement_round_count: u32,
-    /// [`Round::blocking_relays`] of the latest round that ended.
-    blocking_relays: BTreeSet<RelayId>,
 }
 
 #[derive(Debug)]
@@ -78,8 +76,6 @@ struct Round {
     offered: BTreeMap<RelayId, Coverage>,
     /// What the relays hold that are offered no more in this round.
     limits: BTreeMap<RelayId, Coverage>,
-    /// The relays that refused the channel, other than for lack of space.
-    blocking_relays: BTreeSet<RelayId>,
     withholding_count: usize,
     lagging_count: usize,
     /// The five copies are settled, and `offer` goes to the relays beyond them.
@@ -110,11 +106,6 @@ struct ReplicaHistory {
 impl Replication {
     pub fn is_dialled(&self, connection: ConnectionId) -> bool {
         self.links.contains(connection)
-    }
-
-    /// Returns whether `relay` refused `channel` in the latest round, other than for lack of space.
-    pub fn is_blocking(&self, channel: ChannelId, relay: RelayId) -> bool {
-        (self.channels.get(&channel)).is_some_and(|state| state.blocking_relays.contains(&relay))
     }
 
     /// Schedules rounds for `channel` at a random phase.
@@ -260,7 +251,6 @@ impl Replication {
                 expected_audit_hash,
                 offered: BTreeMap::new(),
                 limits: BTreeMap::new(),
-                blocking_relays: BTreeSet::new(),
                 withholding_count: 0,
                 lagging_count: 0,
                 is_supplementary: false,
@@ -303,9 +293,6 @@ impl Replication {
                 .is_some_and(|offered| offered.includes_sequence(audit.sequence))
         });
         let partial = partial.filter(|_| status == ReplicaStatus::Refused);
-        if status == ReplicaStatus::Refused && partial.is_none() {
-            round.blocking_relays.insert(relay);
-        }
         let claimed = partial.as_ref().map_or_else(Coverage::default, |partial| {
             Coverage::from_reply(
                 environment.catalog.index(),
@@ -418,7 +405,6 @@ impl Replication {
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
-            state.blocking_relays = std::mem::take(&mut round.blocking_relays);
             let settled = Coverage::from_blocks(&round.offer.blocks);
             round.offer.blocks = summarize_channel(
                 environment,
@@ -624,12 +610,7 @@ impl Round {
         if !self.is_supplementary {
             return list_targets(environment, self.offer.channel, is_available);
         }
-        let message_type = self.create_offer(Vec::new(), None).message_type();
-        list_supplementary_targets(environment, self.offer.channel, |relay| {
-            is_available(relay)
-                && (self.get_outcome(relay.id()).is_some()
-                    || Capabilities::from_relay(relay).contains(message_type))
-        })
+        list_supplementary_targets(environment, self.offer.channel, is_available)
     }
 
     fn has_pending(&self) -> bool {

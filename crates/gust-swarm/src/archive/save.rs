@@ -13,7 +13,6 @@ use super::assembly::{Assembler, DISCARD_TIMEOUT, is_linked};
 use super::catalog::{Origin, is_backlog};
 use super::disk::measure_part;
 use super::environment::Environment;
-use super::replicate::Replication;
 use crate::WorkClass;
 
 /// Beyond the budget, all backlogs together get one operation in this time: two typical segments a second.
@@ -118,20 +117,13 @@ impl Saves {
         is_final: bool,
     ) -> Result<(), Rejection> {
         let (now, channel, position) = (environment.now, part.header.channel, part.header.position);
-        let is_proven =
-            (environment
-                .publisher_keys
-                .get_serial(environment.control, connection, channel))
+        let max_bytes = environment.catalog.max_buffered_bytes() / 2;
+        let is_final = is_final || part.header.flags.is_last;
+        let origin = Origin::Upload { connection };
+        // Parts are public, so anyone could fill the disk with replays.
+        let has_key = (environment.publisher_keys)
+            .get_serial(environment.control, connection, channel)
             .is_some();
-        // Uploads that anyone could have replayed leave half of the memory to publishers.
-        let max_bytes = environment.catalog.max_buffered_bytes() / if is_proven { 2 } else { 4 };
-        let (is_final, origin) = (
-            is_final || part.header.flags.is_last,
-            Origin::Upload {
-                connection,
-                is_proven,
-            },
-        );
         let mut upload = self
             .take_upload(connection)
             .filter(|upload| {
@@ -147,7 +139,8 @@ impl Saves {
                 byte_count: 0,
                 updated_at: now.instant,
             });
-        let is_acceptable = upload.parts.len() == usize::from(position.part)
+        let is_acceptable = has_key
+            && upload.parts.len() == usize::from(position.part)
             && self.upload_bytes < max_bytes
             && position.sequence <= now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
             && (!is_final || is_authorized(environment, &part.header))
@@ -176,24 +169,14 @@ impl Saves {
     }
 
     /// Acknowledges a sealed segment, unless the relay has yet to catch up on control records.
-    ///
-    /// A 0.5.0 publisher, which proves no key, counts the receipts of any rank. It gets none from a
-    /// relay that clients do not search.
     pub fn send_receipt(
         &self,
         environment: &mut Environment,
         channel: ChannelId,
         id: SegmentId,
         origins: &[Origin],
-        replication: &Replication,
     ) {
-        let mut recipients = self.find_recipients(channel, origins);
-        let roster = environment.control.records().roster();
-        let is_blocking = |relay| replication.is_blocking(channel, relay);
-        recipients.retain(|&connection| {
-            environment.publisher_keys.has_proof(connection)
-                || (environment.placement).is_searched(roster, channel, is_blocking)
-        });
+        let recipients = self.find_recipients(channel, origins);
         if recipients.is_empty()
             || !environment
                 .control
@@ -275,7 +258,7 @@ impl Saves {
                         .range((channel, ConnectionId(0))..=(channel, ConnectionId(u64::MAX)));
                     recipients.extend(publishers.map(|&(_, connection)| connection));
                 }
-                Origin::Upload { connection, .. } => recipients.extend([connection]),
+                Origin::Upload { connection } => recipients.extend([connection]),
                 Origin::Repair { .. } => {}
             }
         }

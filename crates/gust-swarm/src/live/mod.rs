@@ -355,7 +355,13 @@ impl Live {
     pub fn handle_message(&mut self, context: &mut Context, peer: Peer, message: Message) {
         let id = match &message {
             Message::Live(message) => message.channel(),
-            Message::Ingest(IngestMessage::Publish(channel)) => *channel,
+            &Message::Ingest(IngestMessage::Publish(id)) => {
+                if !context.publisher_keys.has_proof(peer.connection, id) {
+                    let reason = ReferralReason::NotAdmitted;
+                    return self.refuse_message(context, peer, id, &message, reason);
+                }
+                id
+            }
             &Message::Ingest(IngestMessage::Claim(id)) => {
                 self.table.update_feed(context, id, |feed, scope| {
                     feed.handle_claim(scope, peer.connection)

@@ -13,8 +13,8 @@ pub const CLAIM_LIFETIME: std::time::Duration = std::time::Duration::from_secs(2
 
 define_messages! {
     pub enum IngestMessage {
-        /// Asks a relay to act as a home, whatever its rank. Anyone may ask: the link
-        /// gains standing only by delivering new, validly signed headers. A publisher that waits for
+        /// Asks a relay to act as a home, whatever its rank. The link gains standing
+        /// only by delivering new, validly signed headers. A publisher that waits for
         /// another encoder repeats it to poll the head.
         Publish(ChannelId) = 0,
         /// Accepts `Publish`, after the channel's control records. `head` is the newest header that
@@ -36,16 +36,16 @@ define_messages! {
             channel: ChannelId,
             position: Position,
         } = 3,
-        /// Precedes a connection's first `Publish`. A link without it never displaces one with it.
+        /// Precedes a connection's first `Publish` or `Store`, which are otherwise refused.
         Authenticate(Delegated<PublisherProof>) = 4,
-        /// The publisher is about to start a broadcast. On an authenticated link that is accepted,
+        /// The publisher is about to start a broadcast. On a link that is accepted,
         /// the claim lasts for [`CLAIM_LIFETIME`] or until the link closes. Repeating it renews it.
         Claim(ChannelId) = 5,
         /// Answers `Claim`. `index` is the number of other links whose claims are older.
         Claimed {
             channel: ChannelId,
             index: u8,
-            /// The number of other authenticated links without a claim, such as those of a running encoder.
+            /// The number of other links without a claim, such as those of a running encoder.
             other_link_count: u8,
         } = 6,
     }

@@ -11,19 +11,30 @@ use gust_net::Driver;
 use gust_net::client::submit_record;
 use gust_net::files::TomlFile;
 use gust_viewer::fetch::{RecordingReader, RecordingWriter};
-use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Network, Node, Now, Outbox};
+use gust_wire::{
+    ArchiveMessage, Command, IngestMessage, Input, Instant, Message, Network, Node, Now, Outbox,
+};
 
 use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify};
 
 #[derive(Default)]
 struct Uploader {
     outbox: Outbox,
+    messages: Vec<ArchiveMessage>,
     reply_count: usize,
 }
 
 impl Node for Uploader {
     fn handle_input(&mut self, _: Now, input: Input) {
-        if let Input::Message {
+        if let Input::Connected { connection, peer } = input {
+            // No test revokes this serial.
+            let proof = create_key(1000, 0).sign_publisher_proof(peer.unwrap());
+            self.outbox
+                .send_control(connection, IngestMessage::Authenticate(proof));
+            for message in &self.messages {
+                self.outbox.send_control(connection, message.clone());
+            }
+        } else if let Input::Message {
             message:
                 Message::Archive(ArchiveMessage::Receipt(_) | ArchiveMessage::StatementStored { .. }),
             ..
@@ -66,15 +77,15 @@ pub fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
 async fn send_messages(
     cluster: &Cluster,
     relay_count: usize,
-    messages: impl Iterator<Item = ArchiveMessage> + Clone,
+    messages: impl Iterator<Item = ArchiveMessage>,
     reply_count: usize,
 ) {
-    let mut uploader = Uploader::default();
+    let mut uploader = Uploader {
+        messages: messages.collect(),
+        ..Default::default()
+    };
     for relay in &cluster.relays[..relay_count] {
-        let connection = uploader.outbox.connect(relay.address.parse().unwrap());
-        for message in messages.clone() {
-            uploader.outbox.send_control(connection, message);
-        }
+        uploader.outbox.connect(relay.address.parse().unwrap());
     }
     let mut driver = Driver::new(uploader, Default::default());
     while driver.node().reply_count < relay_count * reply_count {

@@ -19,10 +19,7 @@ use gust_log::{
     Advertisement, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, SessionKey,
     count_domains,
 };
-use gust_wire::{
-    ArchiveMessage, Capabilities, ConnectionId, IngestMessage, Instant, Message, Outbox,
-    RetryBudget,
-};
+use gust_wire::{ConnectionId, IngestMessage, Instant, Outbox, RetryBudget};
 use smallvec::SmallVec;
 
 pub(super) use self::dialer::LinkFailure;
@@ -285,7 +282,7 @@ impl Homes {
             let rank = self.find_rank(self.links[index].relay.id());
             let blocking_count = order[..rank]
                 .iter()
-                .filter(|relay| self.blockers.contains(&relay.id()) && lists_blocking(relay))
+                .filter(|relay| self.blockers.contains(&relay.id()))
                 .count();
             let home = &mut self.links[index];
             home.set_rank(rank, blocking_count);
@@ -472,12 +469,6 @@ impl Homes {
             self.reputations.insert(home.relay.id(), home.reputation);
         }
     }
-}
-
-/// Returns whether the listings of `relay` tell a client that it blocks a channel. Those of version 0.5.0,
-/// which also lacks `Expedite`, do not.
-fn lists_blocking(relay: &Advertisement) -> bool {
-    Capabilities::from_relay(relay).contains(Message::from(ArchiveMessage::Expedite).message_type())
 }
 
 /// The relays that a walk along the storage order has counted so far.

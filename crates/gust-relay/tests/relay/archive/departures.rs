@@ -3,14 +3,25 @@
 use std::ops::RangeInclusive;
 
 use gust_log::HOME_COUNT;
+use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 
 use super::network::{START, VirtualNetwork, sign_stream};
 
 const SEQUENCES: RangeInclusive<u64> = START - 9..=START;
 
-/// Returns a network whose homes hold the stream, and the storage order.
+/// Returns a network whose homes hold the stream, and the storage order. No relay has space for a
+/// copy beyond the five.
 fn start_with_stream(relay_count: usize) -> (VirtualNetwork, Vec<usize>) {
     let mut network = VirtualNetwork::start(relay_count);
+    for host in &mut network.hosts {
+        host.disk_filter = Box::new(|request| match *request {
+            DiskRequest::Write { token, options, .. } if options.class.is_evictable() => {
+                let result = Err(DiskError::Reserved);
+                Some(DiskResponse::Written { token, result })
+            }
+            _ => None,
+        });
+    }
     let order = network.get_order();
     network.store_parts(&order[..HOME_COUNT], &sign_stream(1, SEQUENCES, 0));
     network.run_for_seconds(15);

@@ -16,7 +16,7 @@ const SEQUENCES: RangeInclusive<u64> = START + 1 - SEGMENT_COUNT..=START;
 
 /// Returns a network in which the first home holds every segment, and the others are full after 90 to 60.
 fn start_with_full_homes(relay_count: usize) -> VirtualNetwork {
-    let mut network = VirtualNetwork::start_with_capabilities(relay_count);
+    let mut network = VirtualNetwork::start(relay_count);
     let parts = sign_large_stream(SEGMENT_COUNT);
     for (rank, &index) in network.get_order()[..HOME_COUNT].iter().enumerate() {
         network.store_parts(&[index], &parts[..parts.len() - 50 * rank]);

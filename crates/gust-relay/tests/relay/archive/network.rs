@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
 use gust_log::{
-    AddedFields, Advertisement, ChannelId, ControlRecord, Part, RelayId, Revocation, SecretKey,
-    Signed, Statement,
+    Advertisement, ChannelId, ControlRecord, Part, RelayId, Revocation, SecretKey, Signed,
+    Statement,
 };
 use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
@@ -15,8 +15,8 @@ use gust_testnet::{Dial, Endpoint, NetworkModel, Packet};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
 use gust_wire::{
-    Admission, ArchiveMessage, CloseReason, Command, Contact, ControlMessage, Input, Instant,
-    Message, Network, Node, Now,
+    Admission, ArchiveMessage, CloseReason, Command, Contact, ControlMessage, IngestMessage, Input,
+    Instant, Message, Network, Node, Now,
 };
 
 /// The wall clock when a test starts, in seconds.
@@ -52,7 +52,6 @@ pub struct VirtualNetwork {
     /// What the probe has received.
     pub replies: Vec<Message>,
     /// The fields in the roster entries of the relays that are added next.
-    pub added_fields: AddedFields,
     /// When the certificates of those relays expire.
     pub expires_at_seconds: u64,
     /// The retention of the relays that are started next.
@@ -174,7 +173,6 @@ impl VirtualNetwork {
             hosts: Vec::new(),
             fetcher: None,
             replies: Vec::new(),
-            added_fields: AddedFields::default(),
             expires_at_seconds: gust_log::MAX_SEQUENCE,
             retention: gust_swarm::archive::DEFAULT_RETENTION,
             partition: Vec::new(),
@@ -183,14 +181,6 @@ impl VirtualNetwork {
             unanswered_endpoints: Vec::new(),
             network: Default::default(),
         };
-        network.add_relays(relay_count, u64::MAX);
-        network
-    }
-
-    /// The same for relays that state their capabilities, and so get supplementary copies.
-    pub fn start_with_capabilities(relay_count: usize) -> Self {
-        let mut network = Self::start(0);
-        network.added_fields = gust_wire::describe_build();
         network.add_relays(relay_count, u64::MAX);
         network
     }
@@ -218,7 +208,8 @@ impl VirtualNetwork {
             let mut certificate = content.certificate.content().clone();
             certificate.expires_at_seconds = self.expires_at_seconds;
             content.certificate = Signed::sign(certificate, &derive_key("authority", 0));
-            let advertisement = Signed::sign_with_fields(content, self.added_fields.clone(), &key);
+            let advertisement =
+                Signed::sign_with_fields(content, gust_wire::describe_build(), &key);
             self.records
                 .insert_verified(ControlRecord::Advertisement(advertisement.clone()));
             let disk = MemoryStore::new(quota_bytes);
@@ -286,7 +277,7 @@ impl VirtualNetwork {
         let mut content = host.advertisement.content().clone();
         content.browser_url = Some("wss://moved.example".into());
         host.advertisement =
-            Signed::sign_with_fields(content, self.added_fields.clone(), &host.key);
+            Signed::sign_with_fields(content, gust_wire::describe_build(), &host.key);
         host.disk = MemoryStore::new(u64::MAX);
         host.relay = None;
         for (own, peer) in self.network.list_connections(index) {
@@ -345,6 +336,21 @@ impl VirtualNetwork {
         std::mem::take(&mut self.replies)
     }
 
+    /// The same after a proof of a key that no test revokes.
+    pub fn send_as_publisher<M: Into<Message>>(
+        &mut self,
+        index: usize,
+        messages: impl IntoIterator<Item = M>,
+    ) -> Vec<Message> {
+        let key = create_session_key(&derive_key("channel", 0), 1000, START..=START);
+        let proof = key.sign_publisher_proof(self.hosts[index].advertisement.id());
+        let proof = Message::from(IngestMessage::Authenticate(proof));
+        self.send_messages(
+            index,
+            [proof].into_iter().chain(messages.into_iter().map(M::into)),
+        )
+    }
+
     /// Uploads `parts` by `Store`, and returns the replies.
     pub fn store_parts(&mut self, indices: &[usize], parts: &[Part]) -> Vec<Message> {
         let messages = parts.iter().map(|part| ArchiveMessage::Store {
@@ -353,7 +359,7 @@ impl VirtualNetwork {
         });
         indices
             .iter()
-            .flat_map(|&index| self.send_messages(index, messages.clone()))
+            .flat_map(|&index| self.send_as_publisher(index, messages.clone()))
             .collect()
     }
 

@@ -72,7 +72,7 @@ fn relay_that_started_with_a_fast_clock_repairs_once_the_clock_is_corrected() {
 #[test]
 fn segments_without_shards_outlast_a_withholding_fifth_and_two_crashes() {
     for (relay_count, delay_seconds) in [(15, 15), (23, 15), (30, 75)] {
-        let mut network = VirtualNetwork::start_with_capabilities(relay_count);
+        let mut network = VirtualNetwork::start(relay_count);
         let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
         let colluder_count = relay_count / 5;
         network.store_parts(&order[..HOME_COUNT], &parts);
@@ -91,7 +91,7 @@ fn segments_without_shards_outlast_a_withholding_fifth_and_two_crashes() {
 #[test]
 fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
     for (has_receipt, is_home_lost) in [(false, false), (true, false), (false, true)] {
-        let mut network = VirtualNetwork::start_with_capabilities(15);
+        let mut network = VirtualNetwork::start(15);
         let (order, parts) = (network.get_order(), &sign_stream(1, SEQUENCES, 0));
         let (holder, later_sequences) = (order[HOME_COUNT], START + 45..=START + 49);
         network.store_parts(&order[..HOME_COUNT], parts);
@@ -119,7 +119,7 @@ fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
 
 #[test]
 fn nearly_full_relay_takes_a_supplementary_copy_and_hands_it_on_after_an_eviction() {
-    let mut network = VirtualNetwork::start_with_capabilities(15);
+    let mut network = VirtualNetwork::start(15);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     let stored_bytes = network.get_relay(order[0]).archive_stats().stored_bytes;
@@ -157,8 +157,9 @@ fn substitute_that_follows_a_live_channel_by_repair_counts_as_a_copy() {
         network.store_parts(&order[..4], segment);
         network.run_for_seconds(1);
     }
-    assert_eq!(network.find_holders(START..=START).len(), HOME_COUNT);
-    assert_eq!(network.find_holders(START..=START + 100).len(), HOME_COUNT);
+    // A fifth of the relays and three more hold a segment without shards.
+    assert_eq!(network.find_holders(START..=START).len(), 7);
+    assert_eq!(network.find_holders(START..=START + 100).len(), 7);
 }
 
 /// Returns a network in which only the certificates of the first three relays outlast 100 s.
@@ -251,7 +252,7 @@ fn test_downloads_wait_for_the_rate_limit() {
 
 #[test]
 fn last_segments_of_a_dead_publisher_get_further_copies_within_20_seconds() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     let (order, sequences) = (network.get_order(), START + 4..=START + 33);
     let parts = sign_stream(1, sequences.clone(), 0);
     for segment in parts.chunks(5) {
@@ -274,7 +275,7 @@ fn last_segments_of_a_dead_publisher_get_further_copies_within_20_seconds() {
 
 #[test]
 fn colluders_that_pass_every_audit_and_withhold_later_cause_no_loss() {
-    let mut network = VirtualNetwork::start_with_capabilities(23);
+    let mut network = VirtualNetwork::start(23);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     let (colluders, honest) = order.split_at(4);
     network.store_parts(&order[..HOME_COUNT], &parts);
@@ -369,7 +370,7 @@ fn stolen_key_cannot_exclude_a_vouched_segment_of_the_same_key() {
 
 #[test]
 fn fetch_reports_new_segments_unreachable_until_one_of_two_crashed_honest_homes_returns() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     assert_eq!(network.find_holders(SEQUENCES), order[..HOME_COUNT]);
@@ -571,34 +572,6 @@ fn segments_whose_holders_block_the_channel_are_unreachable() {
             matches!(item, FetchItem::Missing(range) if range.reason == MissingReason::Unreachable),
             "{item:?}"
         );
-    }
-}
-
-#[test]
-fn unsearched_rank_gives_no_receipt_to_a_publisher_that_proves_no_key() {
-    let count_receipts = |network: &mut VirtualNetwork, index| {
-        let replies = network.store_parts(&[index], &sign_stream(1, SEQUENCES, 0));
-        (replies.iter())
-            .filter(|reply| matches!(reply, Message::Archive(ArchiveMessage::Receipt(_))))
-            .count()
-    };
-    for is_blocked in [false, true] {
-        let mut network = VirtualNetwork::start(30);
-        let order = network.get_order();
-        for &index in &order[..5] {
-            network.cut_power(index);
-            if is_blocked {
-                network.hosts[index].channel_policy.blocked = [get_channel()].into();
-                network.start_relay(index);
-            }
-        }
-        let indices = [19, 20, 24, 25].map(|rank| order[rank]);
-        let counts = indices.map(|index| count_receipts(&mut network, index));
-        assert_eq!(counts, [10, 0, 0, 0]);
-        network.run_for_seconds(25);
-        let counts = indices.map(|index| count_receipts(&mut network, index));
-        let passed_count = 10 * usize::from(is_blocked);
-        assert_eq!(counts, [10, passed_count, passed_count, 0]);
     }
 }
 

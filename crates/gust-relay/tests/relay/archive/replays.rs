@@ -1,75 +1,28 @@
 //! Clients that have proved no key: replayed uploads, and tunnels.
 
 use gust_log::Part;
-use gust_log::fixtures::{create_session_key, derive_key};
 use gust_wire::{ArchiveMessage, ConnectionId, FetchMessage, IngestMessage, Input, Message, Node};
 
 use super::network::{START, VirtualNetwork, get_channel, sign_large_stream, sign_stream};
 
-/// Uploads `parts` to relay 0 after a proof of the key, and returns the number of receipts.
-fn upload_with_proof(network: &mut VirtualNetwork, parts: &[Part]) -> usize {
-    let key = create_session_key(&derive_key("channel", 0), 1, START..=START + 1000);
-    let proof = key.sign_publisher_proof(network.hosts[0].advertisement.id());
-    let uploads = parts.iter().map(|part| {
-        Message::from(ArchiveMessage::Store {
-            part: part.clone(),
-            is_final: false,
-        })
-    });
-    let messages = [IngestMessage::Authenticate(proof).into()]
-        .into_iter()
-        .chain(uploads);
-    count_receipts(&network.send_messages(0, messages))
-}
-
-fn count_receipts(replies: &[Message]) -> usize {
-    let is_receipt =
-        |reply: &&Message| matches!(reply, Message::Archive(ArchiveMessage::Receipt(_)));
-    replies.iter().filter(is_receipt).count()
-}
-
-fn count_records(network: &VirtualNetwork) -> usize {
-    network.hosts[0].disk.recover_index().segments.len()
-}
-
 #[test]
-fn prefixes_of_a_held_segment_are_not_stored() {
+fn uploads_and_publish_requests_without_a_key_are_refused() {
     let (mut network, parts) = (VirtualNetwork::start(1), sign_stream(1, START..=START, 0));
-    for part_count in [5, 1, 2, 3, 4] {
-        network.store_parts(&[0], &parts[..part_count]);
-    }
-    assert_eq!(count_records(&network), 1);
-}
-
-#[test]
-fn replays_take_a_sixteenth_of_the_quota_and_leave_the_rest_to_publishers() {
-    let (mut network, parts) = (VirtualNetwork::start(1), sign_large_stream(200));
-    let [recording, held, backlog] = [0, 1, 2].map(|index| &parts[index * 300..][..300]);
-    network.hosts[0].disk.set_quota(160 * 253_000);
-    assert_eq!(upload_with_proof(&mut network, held), 60);
-    for replayed in [held, recording] {
-        network.run_for_seconds(100);
-        network.store_parts(&[0], replayed);
-        assert_eq!(count_records(&network), 70);
-    }
-    assert_eq!(upload_with_proof(&mut network, backlog), 60);
-    // A publisher of version 0.5.0 sends no proof.
-    let current = sign_stream(1, START + 200..=START + 204, 0);
-    network.hosts[0].disk.set_quota(140 * 253_000);
-    assert_eq!(count_receipts(&network.store_parts(&[0], &current)), 5);
-}
-
-#[test]
-fn unfinished_replays_do_not_block_the_uploads_of_a_publisher() {
-    let (mut network, parts) = (VirtualNetwork::start(1), sign_large_stream(1));
-    for _ in 0..700 {
-        let uploads = parts[..4].iter().map(|part| ArchiveMessage::Store {
-            part: part.clone(),
-            is_final: false,
-        });
-        network.send_messages(0, uploads);
-    }
-    assert_eq!(upload_with_proof(&mut network, &parts), 1);
+    let (channel, sequence) = (get_channel(), START);
+    let uploads = parts.iter().map(|part| ArchiveMessage::Store {
+        part: part.clone(),
+        is_final: false,
+    });
+    let refusal = ArchiveMessage::StoreRefused { channel, sequence };
+    assert_eq!(network.send_messages(0, uploads), [refusal.into()]);
+    let replies = network.send_messages(0, [IngestMessage::Publish(channel)]);
+    assert!(matches!(
+        replies[..],
+        [Message::Ingest(IngestMessage::Refused { .. })]
+    ));
+    assert_eq!(network.get_relay(0).archive_stats().segment_count, 0);
+    network.store_parts(&[0], &parts);
+    assert_eq!(network.get_relay(0).archive_stats().segment_count, 1);
 }
 
 #[test]

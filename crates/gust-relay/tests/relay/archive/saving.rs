@@ -25,7 +25,7 @@ fn publish_parts(network: &mut VirtualNetwork, index: usize, parts: &[Part]) -> 
     let parts = parts
         .iter()
         .map(|part| Message::Live(LiveMessage::Part(part.clone())));
-    network.send_messages(
+    network.send_as_publisher(
         index,
         [IngestMessage::Publish(get_channel()).into()]
             .into_iter()
@@ -234,12 +234,12 @@ fn revoked_segment_is_stored_only_if_an_unrevoked_key_vouches_for_it() {
             .concat()
             .into_iter()
             .map(ArchiveMessage::Statement);
-        let replies = network.send_messages(0, statements.chain(upload));
+        let replies = network.send_as_publisher(0, statements.chain(upload));
         let stored_count = network.get_relay(0).archive_stats().segment_count as usize;
         let counts = [collect_receipts(&replies).len(), stored_count];
         assert_eq!(counts, [expected_count; 2], "{name}");
     }
-    let replies = network.send_messages(0, [IngestMessage::Publish(get_channel())]);
+    let replies = network.send_as_publisher(0, [IngestMessage::Publish(get_channel())]);
     let (channel, head) = (get_channel(), Head::Unknown);
     assert!(replies.contains(&IngestMessage::Accepted { channel, head }.into()));
 }

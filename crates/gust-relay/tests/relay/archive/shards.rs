@@ -127,7 +127,7 @@ fn spread_block(network: &mut VirtualNetwork, parts: &[Part]) {
 
 #[test]
 fn spread_segments_keep_exactly_five_plain_copies_through_restarts_and_losses() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     spread_stream(&mut network);
     let order = network.get_order();
     network.run_for_seconds(130);
@@ -207,7 +207,6 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
             token: 0,
             clock_seconds: 5,
             shard: Box::new(marker.clone()),
-            is_evictable: false,
         });
         disk.sync();
     }
@@ -232,7 +231,7 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
 
 #[test]
 fn segments_of_which_only_shards_remain_get_five_plain_copies_again() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     order[..HOME_COUNT]
         .iter()
@@ -250,7 +249,7 @@ fn segments_of_which_only_shards_remain_get_five_plain_copies_again() {
 
 #[test]
 fn unsealed_prefix_does_not_prevent_the_restoration_of_its_segment() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     let shard_holders = &order[HOME_COUNT..2 * HOME_COUNT];
     network.store_parts(shard_holders, &parts[..2]);
@@ -379,15 +378,11 @@ fn one_corrupt_shard_makes_its_holder_verify_the_others() {
     parts
         .chunks(5)
         .for_each(|block| spread_block(&mut network, block));
-    damage_files(&mut network, order[HOME_COUNT], 0..60);
+    // This rank gets no further copies, so its first 60 files are the shards.
+    let index = order[HOME_COUNT + SHARD_COUNT - 1];
+    damage_files(&mut network, index, 0..60);
     network.run_for_seconds(30);
-    assert_eq!(
-        network
-            .get_relay(order[HOME_COUNT])
-            .archive_stats()
-            .corrupt_count,
-        60
-    );
+    assert_eq!(network.get_relay(index).archive_stats().corrupt_count, 60);
 }
 
 #[test]
@@ -436,7 +431,7 @@ fn holders_of_duplicate_shards_take_lost_ones() {
 
 #[test]
 fn holders_above_two_thirds_of_their_quota_restore_plain_copies() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     spread_stream(&mut network);
     let order = network.get_order();
     let plain_bytes = network.get_relay(order[0]).archive_stats().stored_bytes;
@@ -468,7 +463,7 @@ fn holders_above_two_thirds_of_their_quota_restore_plain_copies() {
 
 #[test]
 fn block_with_too_few_shards_for_lack_of_space_gets_supplementary_copies() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     for &index in &order[15..] {
         network.hosts[index].disk.set_quota(0);
@@ -515,7 +510,7 @@ fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_list
 
 #[test]
 fn block_that_was_spread_in_an_outage_gets_supplementary_copies_within_70_seconds() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     order[10..]
         .iter()
@@ -529,7 +524,7 @@ fn block_that_was_spread_in_an_outage_gets_supplementary_copies_within_70_second
 
 #[test]
 fn block_with_too_few_shards_gets_supplementary_copies_although_its_holders_restarted() {
-    let mut network = VirtualNetwork::start_with_capabilities(30);
+    let mut network = VirtualNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     let (earlier, last) = parts.split_at(parts.len() - 5);
     network.store_parts(&order[..HOME_COUNT], earlier);
@@ -569,7 +564,6 @@ fn count_archive_lines(relay: &gust_swarm::Relay) -> usize {
 #[test]
 fn archive_state_stops_growing_after_the_retention() {
     let mut network = VirtualNetwork::start(0);
-    network.added_fields = gust_wire::describe_build();
     network.retention = std::time::Duration::from_secs(100);
     network.add_relays(30, u64::MAX);
     let order = network.get_order();

@@ -5,15 +5,14 @@ use std::ops::RangeInclusive;
 
 use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, Delegated, Hash, Rejection, SecretKey, Signed};
 use gust_wire::{
-    ArchiveMessage, BlockManifest, Capabilities, ConnectionId, Instant, Message, SHARD_COUNT,
-    Shard, ShardMessage, ShardReceipt, ShardSummary,
+    BlockManifest, ConnectionId, Instant, SHARD_COUNT, Shard, ShardMessage, ShardReceipt,
+    ShardSummary,
 };
 
 use super::audit::compute_repaired_range;
 use super::index::ShardEntry;
 use crate::archive::disk_queue::DiskClass;
 use crate::archive::environment::Environment;
-use crate::archive::placement::SHORT_ORDER_LENGTH;
 use crate::archive::scrub::Scrubber;
 use crate::archive::settings::ROUND_INTERVAL;
 use crate::archive::{DiskError, DiskRequest, Location};
@@ -141,7 +140,6 @@ impl Holder {
             token,
             clock_seconds,
             shard: Box::new(shard),
-            is_evictable: !may_release_copies(environment, channel),
         };
         environment
             .catalog
@@ -167,9 +165,7 @@ impl Holder {
                 location,
                 is_recovered: false,
             });
-        } else if result == Err(DiskError::Reserved)
-            && !may_release_copies(environment, summary.channel)
-        {
+        } else if result == Err(DiskError::Reserved) {
             environment
                 .catalog
                 .record_space_shortage(environment.now.instant);
@@ -287,17 +283,6 @@ impl Holder {
 /// Returns whether the relay spreads the block of the unverified `manifest`.
 pub fn is_acceptable(environment: &mut Environment, manifest: &Delegated<BlockManifest>) -> bool {
     !is_revoked(environment, manifest) && is_storable(environment, manifest)
-}
-
-/// Returns whether a relay of version 0.5.0 may hold `channel`. It deletes plain copies once their shards have receipts.
-pub fn may_release_copies(environment: &mut Environment, channel: ChannelId) -> bool {
-    let later_type = Message::from(ArchiveMessage::Expedite).message_type();
-    let roster = environment.control.records().roster();
-    let order = environment
-        .placement
-        .get_order(roster, channel, SHORT_ORDER_LENGTH);
-    (order.iter().take(SHORT_ORDER_LENGTH))
-        .any(|relay| !Capabilities::from_relay(relay).contains(later_type))
 }
 
 fn is_revoked(environment: &Environment, manifest: &Delegated<BlockManifest>) -> bool {

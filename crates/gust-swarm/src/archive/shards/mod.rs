@@ -141,7 +141,7 @@ impl Shards {
                         })
                         .collect(),
                     has_capacity: self.holder.has_capacity(environment),
-                    plain_masks: list_plain_masks(environment, channel).unwrap_or_default(),
+                    plain_masks: list_plain_masks(environment, channel),
                 };
                 environment.outbox.send_control(connection, listing);
             }

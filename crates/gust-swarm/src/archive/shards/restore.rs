@@ -1,5 +1,5 @@
-//! Stores a plain copy of the segments of which only shards remain, as after version 0.5.0 released
-//! them. Ordinary repair then makes five of it.
+//! Stores a plain copy of the segments of which only shards remain. Ordinary
+//! repair then makes five of it.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use gust_log::{ChannelId, Hash};
 use gust_wire::SegmentId;
 
 use super::audit::compute_repaired_range;
-use super::holder::{Holder, may_release_copies};
+use super::holder::Holder;
 use super::rebuild::{Progress, Rebuilder};
 use crate::WorkClass;
 use crate::archive::WriteClass;
@@ -34,9 +34,7 @@ impl Restorer {
         channel: ChannelId,
         plain_masks: impl Iterator<Item = (u64, u64)>,
     ) {
-        let Some(own_masks) = list_plain_masks(environment, channel) else {
-            return;
-        };
+        let own_masks = list_plain_masks(environment, channel);
         let mut masks = BTreeMap::<u64, u64>::new();
         for (first_sequence, mask) in plain_masks.chain(own_masks) {
             *masks.entry(first_sequence).or_default() |= mask;
@@ -102,23 +100,15 @@ impl Restorer {
     }
 }
 
-/// Returns the sequences of this relay's plain copies, or `None` while a home would release them again.
-pub fn list_plain_masks(
-    environment: &mut Environment,
-    channel: ChannelId,
-) -> Option<Vec<(u64, u64)>> {
-    if may_release_copies(environment, channel) {
-        return None;
-    }
+/// Returns the sequences of this relay's plain copies as the first sequence and mask of each inventory block.
+pub fn list_plain_masks(environment: &Environment, channel: ChannelId) -> Vec<(u64, u64)> {
     let entries = environment.catalog.index().get_entries(channel).iter();
     // A relay may hold only the prefix that it stored while the publisher paused.
     let ids = (entries.map(|entry| entry.id))
         .filter(|&id| environment.catalog.has_signed_end(channel, id));
     let blocks = summarize_inventory(ids, std::iter::empty());
-    Some(
-        blocks
-            .iter()
-            .map(|block| (block.first_sequence, block.sequence_mask))
-            .collect(),
-    )
+    blocks
+        .iter()
+        .map(|block| (block.first_sequence, block.sequence_mask))
+        .collect()
 }

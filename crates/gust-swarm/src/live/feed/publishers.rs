@@ -16,12 +16,11 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(600);
 #[derive(Debug)]
 struct Publisher {
     connection: ConnectionId,
-    /// The serial of the unrevoked key that the connection has proved.
+    /// The serial of the key that the connection has proved, unless it is revoked.
     key_serial: Option<u64>,
     /// Whether its last unrequested message was a part rather than a header.
     is_pushing: bool,
-    /// The highest header that it has delivered. Anyone can send `Publish`, so a link has
-    /// **standing** only once it has delivered one.
+    /// The highest header that it has delivered. A link has **standing** only once it has delivered one.
     head: Option<VerifiedHeader>,
     /// From its claim to start a broadcast until that claim expires.
     claim: Range<Instant>,
@@ -86,7 +85,7 @@ impl Publishers {
         self.request_count * u8::from(now - self.requested_at < REQUEST_INTERVAL)
     }
 
-    /// Adds a link. At the limit it returns the link with the oldest key, or none, and then the lowest
+    /// Adds a link. At the limit it returns the link with the oldest key, and then the lowest
     /// head. That is `connection` itself if every other link has proved a newer key.
     pub fn insert(
         &mut self,

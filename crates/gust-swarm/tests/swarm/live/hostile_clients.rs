@@ -330,20 +330,10 @@ fn only_a_key_of_the_channel_displaces_an_authenticated_publisher() {
 }
 
 #[test]
-fn only_a_current_claim_with_a_key_delays_another_encoder() {
+fn only_a_current_claim_delays_another_encoder() {
     let mut network = TestNetwork::new(3);
-    let [keyless, first, second, third] = [false, true, true, true].map(|has_key| {
-        let (link, relay) = (
-            network.connect_client(0),
-            network.relays[0].advertisement().id(),
-        );
-        if has_key {
-            let proof = network.create_key(5).sign_publisher_proof(relay);
-            network.send_message(link, IngestMessage::Authenticate(proof));
-        }
-        network.send_message(link, IngestMessage::Publish(network.channel));
-        link
-    });
+    let key = network.create_key(5);
+    let [first, second, third] = [(); 3].map(|()| network.connect_publisher(0, &key));
     network.run_for(CLAIM_LIFETIME);
     let assert_index = |network: &mut TestNetwork, link, index, other_link_count| {
         let (channel, message_count) = (network.channel, network.get_messages(link).len());
@@ -360,41 +350,15 @@ fn only_a_current_claim_with_a_key_delays_another_encoder() {
             "index {index}"
         );
     };
-    for (link, index, other_link_count) in [
-        (keyless, 0, 3),
-        (second, 0, 2),
-        (first, 1, 1),
-        (third, 2, 0),
-        (second, 0, 0),
-    ] {
+    for (link, index, other_link_count) in
+        [(second, 0, 2), (first, 1, 1), (third, 2, 0), (second, 0, 0)]
+    {
         assert_index(&mut network, link, index, other_link_count);
     }
     network.close_client(second);
     assert_index(&mut network, third, 1, 0);
     network.run_for(CLAIM_LIFETIME);
     assert_index(&mut network, third, 0, 1);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_link_of_a_publisher_that_proves_no_key_does_not_delay_a_standby() {
-    let mut network = TestNetwork::new(3);
-    let mut primary = network.add_encoder([0], 0);
-    network.stream_for(&mut primary, 3);
-    let (standby, channel) = (network.connect_client(0), network.channel);
-    network.send_message(standby, IngestMessage::Publish(channel));
-    network.run_for(Duration::from_secs(5));
-    network.send_message(standby, IngestMessage::Claim(channel));
-    network.run_for(CLAIM_LIFETIME / 10);
-    let find_count = |message: &Message| match message {
-        Message::Ingest(IngestMessage::Claimed {
-            other_link_count, ..
-        }) => Some(*other_link_count),
-        _ => None,
-    };
-    let link_count = network.get_messages(standby).iter().find_map(find_count);
-    assert!(network.is_connected(primary.links[0]));
-    assert_eq!(link_count.unwrap(), 1, "known issue");
 }
 
 #[test]

@@ -164,17 +164,25 @@ impl TestNetwork {
         self.subscribe_client(rank, SubscriptionMode::Push, Start::Keyframe, true)
     }
 
+    /// Connects to the relay at `rank`, proves `key` and sends `Publish`.
+    pub fn connect_publisher(&mut self, rank: usize, key: &SessionKey) -> Client {
+        let link = self.connect_client(rank);
+        let proof = key.sign_publisher_proof(self.relays[rank].advertisement().id());
+        self.send_message(link, IngestMessage::Authenticate(proof));
+        self.send_message(link, IngestMessage::Publish(key.delegation.channel));
+        link
+    }
+
     /// Creates an encoder whose broadcast starts now. Encoders with different `variant`s conflict.
     pub fn add_encoder(&mut self, ranks: impl IntoIterator<Item = usize>, variant: u8) -> Encoder {
-        let links: Vec<_> = ranks
-            .into_iter()
-            .map(|rank| self.connect_client(rank))
-            .collect();
-        for &link in &links {
-            self.send_message(link, IngestMessage::Publish(self.channel));
-        }
+        let key = self.create_key(1);
+        let links = Vec::from_iter(
+            ranks
+                .into_iter()
+                .map(|rank| self.connect_publisher(rank, &key)),
+        );
         Encoder {
-            key: self.create_key(1),
+            key,
             writer: create_writer(self.now.unix_ms / 1000),
             links,
             parts: Vec::new(),

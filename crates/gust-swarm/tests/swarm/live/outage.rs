@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::fixtures::derive_key;
+use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{ChannelId, Position};
 use gust_wire::{
     IngestMessage, LiveMessage, Message, PartRange, ReferralReason, Start, Subscription,
@@ -128,10 +128,10 @@ fn publishers_beyond_the_capacity_are_refused_and_the_earlier_channel_stays_whol
     let viewer = network.add_viewer(1);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 4);
-    let publishers: Vec<_> = (0..60).map(|_| network.connect_client(1)).collect();
-    for (&publisher, index) in publishers.iter().zip(0..) {
-        network.send_message(publisher, IngestMessage::Publish(create_channel(index)));
-    }
+    let publishers = Vec::from_iter((0..60).map(|index| {
+        let key = create_session_key(&derive_key("other channel", index), 1, 0..=0);
+        network.connect_publisher(1, &key)
+    }));
     network.stream_for(&mut encoder, 2);
     let is_refused = |&&publisher: &&Client| {
         network.get_messages(publisher).iter().any(|message| {

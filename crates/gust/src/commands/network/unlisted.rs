@@ -34,7 +34,7 @@ pub async fn import_unlisted(
     }
     let query = async { anyhow::Ok(query_membership(&add_known_peers(network).await?).await?) };
     let records = query.await.context(
-        "cannot compare the ledger with the relays, which must be newer than 0.5.0; \
+        "cannot compare the ledger with the relays; \
          if the ledger is complete, pass --unlisted drop",
     )?;
     select_unlisted(&records, ledger, policy)
@@ -58,9 +58,7 @@ pub async fn import_unlisted_for_renewal(
             .context("no relay answered")?;
         anyhow::Ok(query_membership(&network).await?)
     };
-    match (query.await)
-        .context("cannot compare the ledger with the relays, which must be newer than 0.5.0")
-    {
+    match (query.await).context("cannot compare the ledger with the relays") {
         Ok(mut records) => {
             records.retain(|_, record| record.authority() == Some(authority));
             select_unlisted(&records, ledger, policy)
