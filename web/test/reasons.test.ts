@@ -100,7 +100,8 @@ describeSuite("reasons for no video", () => {
 
   testPlayer("removes the picture and title at a denial", async ({ cluster, player, openLink }) => {
     const channel = await cluster.generateIdentity();
-    const { link, rtmpUrl } = await cluster.startPublisher("--identity identity.key --title Show");
+    const options = "--identity identity.key --title Show";
+    const { link, rtmpUrl, publisher } = await cluster.startPublisher(options);
     cluster.startEncoder(await cluster.encodeClip(), rtmpUrl);
     await openLink(link);
     await player.waitForFrames();
@@ -111,8 +112,11 @@ describeSuite("reasons for no video", () => {
     assert.equal(await player.page.textContent("#title"), "");
     const hasPicture = (video: HTMLVideoElement) => video.readyState >= video.HAVE_CURRENT_DATA;
     assert.equal(await player.page.locator("video").evaluate(hasPicture), false);
+    await publisher.stop("SIGKILL");
     await cluster.runCommand(`${deny} --undo`);
-    await player.waitForFrames();
+    const restarted = await cluster.startPublisher(options);
+    cluster.startEncoder(await cluster.encodeClip({ clipId: 2 }), restarted.rtmpUrl);
+    await player.waitForFrames({ clipId: 2 });
   });
 
   testPlayer("names a wrong clock", async ({ cluster, player, openLink }) => {
