@@ -3,6 +3,11 @@
 //! The encoding is deterministic. A publisher therefore uploads only a signed manifest, and a home
 //! that holds the segments produces the same shards. `journal/wide-storage.md` derives the numbers.
 
+#[cfg(feature = "fixtures")]
+mod sized;
+
+use std::sync::Arc;
+
 use bytes::Bytes;
 use gust_log::{
     ChannelId, Delegated, Hash, MAX_SEQUENCE, NetworkId, NonceTree, Part, PathStep, Record,
@@ -55,7 +60,7 @@ pub struct BlockManifest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockContent {
     /// In ascending order of sequence.
-    pub segments: Vec<SegmentId>,
+    pub segments: Arc<[SegmentId]>,
     /// Index of the stripe.
     pub stripe: u8,
     /// 1, unless the run is longer than [`MAX_BLOCK_LENGTH`].
@@ -70,7 +75,7 @@ pub struct Shard {
     /// Below [`SHARD_COUNT`].
     pub index: u8,
     /// From its leaf to the manifest's root.
-    pub path: Vec<PathStep>,
+    pub path: Arc<[PathStep]>,
     /// The coded bytes.
     pub data: Bytes,
 }
@@ -152,10 +157,25 @@ impl BlockContent {
 #[derive(Clone, Debug)]
 pub struct Block {
     manifest: Delegated<BlockManifest>,
-    bytes: Bytes,
+    stripe: Stripe,
+}
+
+/// At most [`MAX_BLOCK_LENGTH`] bytes of the encoding of a run of segments.
+#[derive(Clone, Debug)]
+enum Stripe {
+    Encoded(Bytes),
+    #[cfg(feature = "fixtures")]
+    Sized(Arc<sized::SizedStripe>),
 }
 
 impl Block {
+    /// Makes blocks and shards on this thread skip the erasure code and share their bytes, for
+    /// simulations. Such a shard has its true length, and does not verify once it is serialized.
+    #[cfg(feature = "fixtures")]
+    pub fn elide_coding_on_this_thread() {
+        sized::IS_ENABLED.set(true);
+    }
+
     /// Signs the blocks of a run of whole `segments`, for `holders`. The first carries `statements`.
     pub fn sign_blocks(
         key: &SessionKey,
@@ -164,26 +184,26 @@ impl Block {
         mut statements: Vec<Statement>,
     ) -> Vec<Self> {
         let last_parts = segments.iter().filter_map(|parts| parts.last());
-        let ids: Vec<_> = last_parts
+        let ids: Arc<[_]> = last_parts
             .map(|part| SegmentId::from_last_header(&part.header))
             .collect();
         let stripes = encode_stripes(segments);
-        let sign_block = |(stripe, bytes): (u8, &Bytes)| Self {
+        let sign_block = |(index, stripe): (u8, &Stripe)| Self {
             manifest: key.sign_record(BlockManifest {
                 channel: key.delegation.channel,
                 delegation_hash: key.delegation.hash(),
                 delegated_sequence: key.delegation.first_sequence,
                 content: BlockContent {
                     segments: ids.clone(),
-                    stripe,
+                    stripe: index,
                     stripe_count: stripes.len() as u8,
                 },
                 holders: holders.to_vec(),
                 statements: std::mem::take(&mut statements),
-                length: bytes.len() as u32,
-                root: encode_shards(bytes, |_, _| {}).root(),
+                length: stripe.get_length() as u32,
+                root: stripe.compute_root(),
             }),
-            bytes: bytes.clone(),
+            stripe: stripe.clone(),
         };
         (0..).zip(&stripes).map(sign_block).collect()
     }
@@ -194,15 +214,20 @@ impl Block {
         segments: &[Vec<Part>],
     ) -> Option<Self> {
         let stripes = encode_stripes(segments);
-        let bytes = stripes.get(usize::from(manifest.content.stripe))?.clone();
+        let stripe = stripes.get(usize::from(manifest.content.stripe))?.clone();
         let is_described = stripes.len() == usize::from(manifest.content.stripe_count)
-            && bytes.len() == manifest.length as usize;
-        is_described.then_some(Self { manifest, bytes })
+            && stripe.get_length() == manifest.length as usize;
+        is_described.then_some(Self { manifest, stripe })
     }
 
     /// Restores a block from at least [`DATA_SHARD_COUNT`] of its verified shards, all different.
     pub fn from_shards(shards: &[Shard]) -> Option<Self> {
         let manifest = shards.first()?.manifest.clone();
+        #[cfg(feature = "fixtures")]
+        if sized::IS_ENABLED.get() {
+            let stripe = Stripe::Sized(sized::SizedStripe::from_shards(shards)?);
+            return Some(Self { manifest, stripe });
+        }
         let indexed = shards
             .iter()
             .map(|shard| (usize::from(shard.index), &*shard.data));
@@ -223,7 +248,7 @@ impl Block {
         bytes.truncate(manifest.length as usize);
         Some(Self {
             manifest,
-            bytes: bytes.into(),
+            stripe: Stripe::Encoded(bytes.into()),
         })
     }
 
@@ -234,23 +259,67 @@ impl Block {
 
     /// Returns all shards in order, or `None` if the manifest commits to other bytes.
     pub fn to_shards(&self) -> Option<Vec<Shard>> {
-        let mut pieces = Vec::new();
-        let tree = encode_shards(&self.bytes, |data, shared| {
-            pieces.push(shared.unwrap_or_else(|| Bytes::copy_from_slice(data)))
-        });
-        let to_shard = |(index, data)| Shard {
+        let (root, pieces) = self.stripe.encode_pieces();
+        let to_shard = |(index, (path, data))| Shard {
             manifest: self.manifest.clone(),
             index,
-            path: tree.path(usize::from(index)).collect(),
+            path,
             data,
         };
-        (tree.root() == self.manifest.root).then(|| (0..).zip(pieces).map(to_shard).collect())
+        (root == self.manifest.root).then(|| (0..).zip(pieces).map(to_shard).collect())
     }
 
     /// Returns the unverified segments in `blocks`, which are all the stripes of one run, in order.
     pub fn decode_segments(blocks: &[Self]) -> Option<Vec<Vec<Part>>> {
-        let stripes: Vec<_> = blocks.iter().map(|block| &*block.bytes).collect();
-        postcard::from_bytes_exact(&stripes.concat()).ok()
+        let mut encoding = Vec::new();
+        for block in blocks {
+            match &block.stripe {
+                Stripe::Encoded(bytes) => encoding.extend_from_slice(bytes),
+                #[cfg(feature = "fixtures")]
+                Stripe::Sized(stripe) => {
+                    let is_whole = blocks.len() == usize::from(block.manifest.content.stripe_count);
+                    return is_whole.then(|| stripe.get_segments().to_vec());
+                }
+            }
+        }
+        postcard::from_bytes_exact(&encoding).ok()
+    }
+}
+
+/// The path and the data of one shard.
+type Piece = (Arc<[PathStep]>, Bytes);
+
+impl Stripe {
+    fn get_length(&self) -> usize {
+        match self {
+            Self::Encoded(bytes) => bytes.len(),
+            #[cfg(feature = "fixtures")]
+            Self::Sized(stripe) => stripe.get_length(),
+        }
+    }
+
+    fn compute_root(&self) -> Hash {
+        match self {
+            Self::Encoded(bytes) => encode_shards(bytes, |_, _| {}).root(),
+            #[cfg(feature = "fixtures")]
+            Self::Sized(stripe) => stripe.get_root(),
+        }
+    }
+
+    /// Returns the root, and the shards in order.
+    fn encode_pieces(&self) -> (Hash, Vec<Piece>) {
+        match self {
+            Self::Encoded(bytes) => {
+                let mut shards = Vec::new();
+                let tree = encode_shards(bytes, |data, shared| {
+                    shards.push(shared.unwrap_or_else(|| Bytes::copy_from_slice(data)))
+                });
+                let paths = (0..SHARD_COUNT).map(|index| tree.path(index).collect());
+                (tree.root(), paths.zip(shards).collect())
+            }
+            #[cfg(feature = "fixtures")]
+            Self::Sized(stripe) => (stripe.get_root(), stripe.to_pieces()),
+        }
     }
 }
 
@@ -262,7 +331,7 @@ impl Shard {
         let is_valid = usize::from(self.index) < SHARD_COUNT
             && self.path.len() <= SHARD_COUNT.next_power_of_two().ilog2() as usize
             && self.data.len() == measure_shard(self.manifest.length as usize)
-            && compute_root(hash_leaf(self.index, &self.data), &self.path) == self.manifest.root;
+            && self.is_committed();
         is_valid.then_some(()).ok_or(Rejection::Malformed(
             "the shard does not match its manifest",
         ))
@@ -278,15 +347,28 @@ impl Shard {
             content: self.manifest.content.clone(),
         }
     }
+
+    fn is_committed(&self) -> bool {
+        #[cfg(feature = "fixtures")]
+        if sized::IS_ENABLED.get() {
+            return sized::is_committed(self);
+        }
+        compute_root(hash_leaf(self.index, &self.data), &self.path) == self.manifest.root
+    }
 }
 
-fn encode_stripes(segments: &[Vec<Part>]) -> Vec<Bytes> {
+fn encode_stripes(segments: &[Vec<Part>]) -> Vec<Stripe> {
+    #[cfg(feature = "fixtures")]
+    if sized::IS_ENABLED.get() {
+        let stripes = sized::SizedStripe::from_segments(segments);
+        return stripes.into_iter().map(Stripe::Sized).collect();
+    }
     let mut bytes = Vec::with_capacity(postcard::serialized_size(segments).unwrap_or(0));
     postcard::to_extend(segments, &mut bytes)
         .expect("parts contain only types that postcard encodes");
     let bytes = Bytes::from(bytes);
     let stripes = bytes.chunks(MAX_BLOCK_LENGTH);
-    stripes.map(|stripe| bytes.slice_ref(stripe)).collect()
+    stripes.map(|stripe| Stripe::Encoded(bytes.slice_ref(stripe))).collect()
 }
 
 /// The code's output is the same in all its versions only for multiples of 64 bytes.

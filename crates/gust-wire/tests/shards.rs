@@ -2,7 +2,7 @@
 
 use gust_log::Part;
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
-use gust_wire::{Block, DATA_SHARD_COUNT, SHARD_COUNT, Shard};
+use gust_wire::{Block, DATA_SHARD_COUNT, SHARD_COUNT, Shard, ShardMessage, measure_frame};
 
 fn create_block() -> (Vec<Vec<Part>>, Block) {
     let key = create_session_key(&derive_key("identity", 0), 1, 1..=100);
@@ -46,7 +46,7 @@ fn altered_shards_are_rejected() {
         |shard| shard.index ^= 1,
         |shard| shard.data = shard.data.iter().map(|byte| byte ^ 1).collect(),
         |shard| shard.data.truncate(64),
-        |shard| shard.path.clear(),
+        |shard| shard.path = [].into(),
         |shard| {
             shard.manifest.delegation =
                 create_session_key(&derive_key("thief", 0), 1, 1..=100).delegation
@@ -60,4 +60,23 @@ fn altered_shards_are_rejected() {
             assert!(altered.verify(network).is_err());
         }
     }
+}
+
+#[test]
+fn sized_shards_have_the_true_lengths_and_pass_the_same_tests() {
+    let measure_shards = || -> Vec<_> {
+        let shards = create_block().1.to_shards().unwrap().into_iter();
+        let messages = shards.map(|shard| ShardMessage::Put(Box::new(shard)).into());
+        messages.map(|message| measure_frame(&message)).collect()
+    };
+    let (true_lengths, true_root) = (measure_shards(), create_block().1.manifest().root);
+    let test_sized_shards = || {
+        Block::elide_coding_on_this_thread();
+        assert_ne!(create_block().1.manifest().root, true_root);
+        assert_eq!(measure_shards(), true_lengths);
+        any_eight_shards_restore_the_segments_and_seven_do_not();
+        a_home_encodes_the_same_shards_and_none_from_other_segments();
+        altered_shards_are_rejected();
+    };
+    std::thread::scope(|scope| drop(scope.spawn(test_sized_shards)));
 }

@@ -68,8 +68,6 @@ pub struct Environment {
     pub authorities: Arc<[PublicKey]>,
     /// Roster entries with the lowest serial, by [`RelayIndex`].
     pub advertisements: Vec<Advertisement>,
-    /// Streamers have their segments spread as shards, as the product does by default.
-    pub uses_wide_storage: bool,
     relay_indices: FxHashMap<RelayId, RelayIndex>,
     seed_contacts: Arc<[Contact]>,
     channel_ids: Vec<ChannelId>,
@@ -103,7 +101,6 @@ impl Environment {
                 .iter()
                 .map(|&relay| Contact::from_relay(&advertisements[relay as usize]))
                 .collect(),
-            uses_wide_storage: plan.scenario.wide_storage.unwrap_or(true),
             relay_indices: advertisements
                 .iter()
                 .map(|relay| relay.id())

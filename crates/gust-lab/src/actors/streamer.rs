@@ -65,7 +65,7 @@ impl Streamer {
         let credentials = Credentials::Identity(derive_key(&environment.plan, party));
         let config = PublisherConfig {
             key_lifetime: Duration::from_secs_f64(environment.plan.scenario.key_lifetime_s),
-            uses_wide_storage: environment.uses_wide_storage,
+            uses_wide_storage: environment.plan.scenario.wide_storage.unwrap_or(true),
             ..PublisherConfig::new(environment.build_network(party), credentials)
         };
         let seed = environment.derive_seed(party, convert_to_time(now.instant));

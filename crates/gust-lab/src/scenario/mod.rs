@@ -51,7 +51,7 @@ pub struct Scenario {
     pub retention_s: f64,
     #[serde(default = "get_default::<600, _>")]
     pub key_lifetime_s: f64,
-    /// `None` is on, as in the product, unless the simulator cannot hold the shards.
+    /// `None` is on, as in the product.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wide_storage: Option<bool>,
     #[serde(default)]

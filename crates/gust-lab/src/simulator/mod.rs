@@ -21,7 +21,6 @@ use anyhow::Context;
 use gust_check::{FaultKind, History, Record, RelayIndex, SECOND, Time};
 use gust_log::ControlRecord;
 use gust_swarm::control::RecordSet;
-use gust_wire::{DATA_SHARD_COUNT, SHARD_COUNT};
 use indicatif::{ProgressBar, ProgressStyle};
 use rand::prelude::*;
 use rayon::prelude::*;
@@ -44,12 +43,9 @@ const SESSIONS_PER_THREAD: usize = 5_000;
 /// Several shards per thread even out the work within a window.
 const SHARDS_PER_THREAD: usize = 4;
 
-/// Shards are real bytes, unlike shared payloads. Beyond this size a scenario must ask for them.
-const MAX_SHARD_GB: f64 = 8.0;
-
 const NOTE: &str = "Simulated in virtual time. Nodes share rosters and payload bytes, and each payload hash is \
     computed once for all of them. A record remembers its signing key in place of an Ed25519 signature. Messages \
-    are measured but not encoded.";
+    are measured but not encoded. Shards have their true sizes, but are not erasure-coded.";
 
 /// How to run a simulation. No option changes its result.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -81,7 +77,10 @@ pub fn run(plan: &Arc<Plan>, options: &SimulatorOptions) -> anyhow::Result<Histo
     };
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
-        .start_handler(|_| gust_log::fixtures::elide_signing_on_this_thread())
+        .start_handler(|_| {
+            gust_log::fixtures::elide_signing_on_this_thread();
+            gust_wire::Block::elide_coding_on_this_thread();
+        })
         .build()?;
     let diagnosis_writer = (options.diagnose.as_ref())
         .map(|directory| {
@@ -90,21 +89,6 @@ pub fn run(plan: &Arc<Plan>, options: &SimulatorOptions) -> anyhow::Result<Histo
         })
         .transpose()?;
     pool.install(|| Simulation::new(plan, options, shard_count).run_to_end(diagnosis_writer))
-}
-
-/// Returns whether wide storage would take too much memory, and the scenario does not decide it.
-fn exceeds_shard_memory(plan: &Plan) -> bool {
-    let scenario = &plan.scenario;
-    let segment_count = scenario.duration_s * 1000.0 / f64::from(scenario.channels.segment_ms);
-    let segment_bytes: f64 = plan
-        .channels
-        .iter()
-        .map(|channel| channel.mean_segment_bytes)
-        .sum();
-    let expansion = SHARD_COUNT as f64 / DATA_SHARD_COUNT as f64;
-    scenario.wide_storage.is_none()
-        && plan.relays.len() >= SHARD_COUNT
-        && segment_count * segment_bytes * expansion > MAX_SHARD_GB * 1e9
 }
 
 /// What every shard reads during a window.
@@ -134,8 +118,7 @@ impl Simulation {
         let addresses: Vec<_> = (0..plan.relays.len() as HostId)
             .map(format_address)
             .collect();
-        let mut environment = Environment::new(plan.clone(), &addresses).with_shared_payloads();
-        environment.uses_wide_storage &= !exceeds_shard_memory(plan);
+        let environment = Environment::new(plan.clone(), &addresses).with_shared_payloads();
         let initial_records = (plan.relays.iter().zip(&environment.advertisements))
             .filter(|(relay, _)| relay.start_time == 0)
             .map(|(_, advertisement)| ControlRecord::Advertisement(advertisement.clone()))
@@ -248,12 +231,6 @@ impl Simulation {
     fn into_history(self) -> History {
         let mut history = self.director.finish(self.end_time);
         history.record(0, Record::Note { text: NOTE.into() });
-        if exceeds_shard_memory(&self.world.environment.plan) {
-            let text = format!(
-                "Wide storage is off, which the product has on: its shards would take over {MAX_SHARD_GB} GB of memory."
-            );
-            history.record(0, Record::Note { text });
-        }
         for shard in self.shards {
             history.merge(shard.results.history);
         }
