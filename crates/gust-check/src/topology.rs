@@ -14,6 +14,8 @@ use crate::{
 pub const SAVE_DOMAIN_COUNT: usize = 3;
 /// An honest path needs a link of this many times the channel's rate.
 const LINK_HEADROOM: f64 = 1.5;
+/// A change of the roster reaches every relay within this time.
+const ROSTER_SPREAD_TIME: Time = 10 * crate::SECOND;
 
 pub struct Topology {
     pub relays: Vec<RelayStatus>,
@@ -30,6 +32,10 @@ pub struct RelayStatus {
     pub is_honest: bool,
     /// When it is started, not crashed and not paused.
     pub running: IntervalSet,
+    /// When it runs and can be dialled at the address in the roster.
+    pub listening: IntervalSet,
+    /// When its address changed, in ascending order.
+    move_times: Vec<Time>,
     pub crashes: Vec<(Time, CrashMode)>,
     pub disk_full: IntervalSet,
 }
@@ -50,6 +56,8 @@ impl Topology {
             site: relay.site,
             is_honest: true,
             running: (relay.start_time..END_OF_TIME).into(),
+            listening: IntervalSet::all(),
+            move_times: Vec::new(),
             crashes: Vec::new(),
             disk_full: IntervalSet::default(),
         });
@@ -66,10 +74,13 @@ impl Topology {
             topology.apply_network_fault(period.clone(), &fault.kind);
             topology.apply_viewer_fault(period, &fault.kind);
         }
+        for relay in &mut topology.relays {
+            relay.listening = relay.listening.intersect(&relay.running);
+        }
         let compute_seed_access = |site| {
             let mut access = IntervalSet::default();
             for &relay in &setup.seed_relays {
-                access.extend(topology.compute_reachability(site, relay).iter());
+                access.extend(topology.compute_listed_reachability(site, relay).iter());
             }
             access
         };
@@ -91,6 +102,22 @@ impl Topology {
                     }
                 }
             }
+            FaultKind::Sleep { relays } => relays.iter().for_each(|&relay| {
+                let relay = &mut self.relays[relay as usize];
+                relay.running = relay.running.subtract(&period.clone().into());
+            }),
+            FaultKind::Firewall { relays } => relays.iter().for_each(|&relay| {
+                let relay = &mut self.relays[relay as usize];
+                relay.listening = relay.listening.subtract(&period.clone().into());
+            }),
+            FaultKind::Move { relays } => relays.iter().for_each(|&relay| {
+                let (relay, time) = (&mut self.relays[relay as usize], period.start);
+                relay.running = relay.running.subtract(&(time..time + 1).into());
+                relay.listening =
+                    (relay.listening).subtract(&(time..time + ROSTER_SPREAD_TIME).into());
+                relay.crashes.push((time, CrashMode::Kill));
+                relay.move_times.push(time);
+            }),
             FaultKind::DiskFull { relays } => relays
                 .iter()
                 .for_each(|&relay| self.relays[relay as usize].disk_full.insert(period.clone())),
@@ -170,10 +197,16 @@ impl Topology {
     pub fn compute_reachability(&self, site: SiteIndex, relay: RelayIndex) -> IntervalSet {
         let relay = self.get_relay(relay);
         if relay.is_honest {
-            relay.running.intersect(self.get_link(site, relay.site))
+            relay.listening.intersect(self.get_link(site, relay.site))
         } else {
             IntervalSet::default()
         }
+    }
+
+    /// The same at its first address, which links, seeds and network files name.
+    pub fn compute_listed_reachability(&self, site: SiteIndex, relay: RelayIndex) -> IntervalSet {
+        let move_time = self.get_relay(relay).find_next_move(-END_OF_TIME);
+        (self.compute_reachability(site, relay)).clip(-END_OF_TIME..move_time)
     }
 
     /// Returns when, within `period`, the viewer can reach an honest relay that it was given or has used.
@@ -182,11 +215,15 @@ impl Topology {
             .info
             .bootstrap_relays
             .iter()
-            .map(|&relay| (period.start, relay));
+            .map(|&relay| (-END_OF_TIME, relay));
         let known = given.chain(session.sources.iter().copied());
         let mut access = self.unite_reachability(
             session,
-            known.map(|(time, relay)| (relay, time..period.end)),
+            |relay| &relay.listening,
+            known.map(|(time, relay)| {
+                let move_time = self.get_relay(relay).find_next_move(time);
+                (relay, time.max(period.start)..move_time.min(period.end))
+            }),
         );
         if session.info.follows_link {
             let stopped = &self.get_viewer_faults(session.info.session).stopped;
@@ -225,7 +262,7 @@ impl Topology {
             access = access.subtract(&malicious.subtract(&honest));
         }
         access.extend(
-            self.unite_reachability(session, connections)
+            self.unite_reachability(session, |relay| &relay.running, connections)
                 .iter_within(period),
         );
         access
@@ -236,26 +273,33 @@ impl Topology {
         let relays = self.iter_honest_relays();
         let eclipses = &self.get_viewer_faults(session.info.session).eclipses;
         let eclipsed = eclipses.iter().map(|(period, _)| period.clone()).collect();
-        self.unite_reachability(session, relays.map(|(relay, _)| (relay, 0..END_OF_TIME)))
-            .subtract(&eclipsed)
+        self.unite_reachability(
+            session,
+            |relay| &relay.listening,
+            relays.map(|(relay, _)| (relay, 0..END_OF_TIME)),
+        )
+        .subtract(&eclipsed)
     }
 
-    /// Returns when the viewer can reach any of `relays` during the period given with it.
+    /// Returns when the viewer can reach any of `relays` during the period given with it. An open
+    /// connection needs only a running relay, so `get_usable` selects when a relay counts.
     fn unite_reachability(
         &self,
         session: &SessionLog,
+        get_usable: fn(&RelayStatus) -> &IntervalSet,
         relays: impl Iterator<Item = (RelayIndex, Range<Time>)>,
     ) -> IntervalSet {
         let faults = self.get_viewer_faults(session.info.session);
         let mut access = IntervalSet::default();
-        for (relay, period) in relays {
+        for (relay, period) in relays.filter(|(relay, _)| self.get_relay(*relay).is_honest) {
+            let status = self.get_relay(relay);
             let eclipses = faults
                 .eclipses
                 .iter()
                 .filter(|(_, reachable)| !reachable.contains(&relay));
             let blocked = eclipses.map(|(period, _)| period.clone()).collect();
-            let reachable = self
-                .compute_reachability(session.info.site, relay)
+            let reachable = get_usable(status)
+                .intersect(self.get_link(session.info.site, status.site))
                 .subtract(&blocked);
             access.extend(reachable.iter_within(period));
         }
@@ -296,6 +340,12 @@ impl Topology {
 }
 
 impl RelayStatus {
+    /// Returns until when the address is valid that the relay has at `time`.
+    fn find_next_move(&self, time: Time) -> Time {
+        let mut move_times = self.move_times.iter().copied();
+        (move_times.find(|&move_time| move_time >= time)).unwrap_or(END_OF_TIME)
+    }
+
     /// Returns the period between the crashes that surround `time`.
     pub fn find_incarnation(&self, time: Time) -> Range<Time> {
         let crash_times = || self.crashes.iter().map(|&(crash_time, _)| crash_time);

@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Context;
-use gust_check::{ChannelInfo, ChannelRank, History, RelayIndex, RelayInfo, Report, Setup, Time};
-use gust_log::{HOME_COUNT, RankKey, SEARCHED_RANK_COUNT, compute_storage_order};
+use gust_check::{ChannelInfo, History, RelayIndex, RelayInfo, Report, Setup, Time};
+use gust_log::{ChannelId, HOME_COUNT, RankKey, SEARCHED_RANK_COUNT, compute_storage_order};
+use rayon::prelude::*;
 
 use crate::actors::{derive_certificate, derive_key};
 use crate::scenario::{convert_milliseconds, convert_seconds};
@@ -34,15 +35,20 @@ pub fn check_run(
     let rank_keys: Vec<_> = (0..plan.relays.len() as RelayIndex)
         .map(|index| RankKey::from(derive_certificate(plan, index).content()))
         .collect();
-    let channels = plan.channels.iter().map(|channel| ChannelInfo {
-        site: channel.site,
-        mbit_s: channel.mbit_s,
-        witnesses: if channel.is_contested {
-            list_witnesses(plan, &rank_keys, channel.rank)
-        } else {
-            Vec::new()
-        },
-        searched_relays: list_searched_relays(plan, &rank_keys, channel.rank),
+    let channels = plan.channels.par_iter().map(|channel| {
+        let id = derive_key(plan, Party::Streamer(channel.rank))
+            .public_key()
+            .into();
+        ChannelInfo {
+            site: channel.site,
+            mbit_s: channel.mbit_s,
+            witnesses: if channel.is_contested {
+                list_witnesses(plan, &rank_keys, id)
+            } else {
+                Vec::new()
+            },
+            searched_relays: list_searched_relays(plan, &rank_keys, id),
+        }
     });
     let setup = Setup {
         name: scenario.name.clone(),
@@ -74,25 +80,31 @@ pub fn check_run(
 }
 
 /// Returns the relays that are homes of a channel both at the start and once every relay has joined.
-fn list_witnesses(plan: &Plan, rank_keys: &[RankKey], rank: ChannelRank) -> Vec<RelayIndex> {
+fn list_witnesses(plan: &Plan, rank_keys: &[RankKey], channel: ChannelId) -> Vec<RelayIndex> {
     let [mut initial, last] =
-        [0, Time::MAX].map(|time| list_first_ranks(plan, rank_keys, rank, HOME_COUNT, time));
+        [0, Time::MAX].map(|time| list_first_ranks(plan, rank_keys, channel, HOME_COUNT, time));
     initial.retain(|relay| last.contains(relay));
     initial
 }
 
-/// Returns the relays that have a searched rank of a channel, for each period between changes of the roster.
+/// Returns the relays that have a searched rank of a channel, each with the period in which it has one.
 fn list_searched_relays(
     plan: &Plan,
     rank_keys: &[RankKey],
-    rank: ChannelRank,
+    channel: ChannelId,
 ) -> Vec<(RelayIndex, Range<Time>)> {
     let start_times = plan.relays.iter().map(|relay| relay.start_time);
     let end_times = BTreeSet::from_iter(start_times.filter(|&time| time > 0).chain([Time::MAX]));
-    let (mut searched, mut start_time) = (Vec::new(), Time::MIN);
+    let (mut searched, mut start_time) = (Vec::<(RelayIndex, Range<Time>)>::new(), Time::MIN);
     for end_time in end_times {
-        let relays = list_first_ranks(plan, rank_keys, rank, SEARCHED_RANK_COUNT, end_time - 1);
-        searched.extend(relays.iter().map(|&relay| (relay, start_time..end_time)));
+        let relays = list_first_ranks(plan, rank_keys, channel, SEARCHED_RANK_COUNT, end_time - 1);
+        for relay in relays {
+            let mut entries = searched.iter_mut();
+            match entries.find(|(other, period)| *other == relay && period.end == start_time) {
+                Some((_, period)) => period.end = end_time,
+                None => searched.push((relay, start_time..end_time)),
+            }
+        }
         start_time = end_time;
     }
     searched
@@ -102,11 +114,10 @@ fn list_searched_relays(
 fn list_first_ranks(
     plan: &Plan,
     rank_keys: &[RankKey],
-    rank: ChannelRank,
+    channel: ChannelId,
     count: usize,
     time: Time,
 ) -> Vec<RelayIndex> {
-    let channel = derive_key(plan, Party::Streamer(rank)).public_key().into();
     let (relays, keys): (Vec<RelayIndex>, Vec<RankKey>) = (0..)
         .zip(&plan.relays)
         .filter(|(_, relay)| relay.start_time <= time)

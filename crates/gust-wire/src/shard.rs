@@ -368,7 +368,9 @@ fn encode_stripes(segments: &[Vec<Part>]) -> Vec<Stripe> {
         .expect("parts contain only types that postcard encodes");
     let bytes = Bytes::from(bytes);
     let stripes = bytes.chunks(MAX_BLOCK_LENGTH);
-    stripes.map(|stripe| Stripe::Encoded(bytes.slice_ref(stripe))).collect()
+    stripes
+        .map(|stripe| Stripe::Encoded(bytes.slice_ref(stripe)))
+        .collect()
 }
 
 /// The code's output is the same in all its versions only for multiples of 64 bytes.

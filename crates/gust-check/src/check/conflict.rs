@@ -178,7 +178,7 @@ fn compute_meeting_times(
     ];
     for witness in witnesses.iter().map(|&relay| topology.get_relay(relay)) {
         let reachable = witness
-            .running
+            .listening
             .intersect(topology.get_link(site, witness.site));
         for count in (1..outages.len()).rev() {
             let added = outages[count - 1].subtract(&reachable);
@@ -191,7 +191,7 @@ fn compute_meeting_times(
         .filter(|(_, relay)| relay.site == site)
     {
         let outage = &outages[if witnesses.contains(&index) { 0 } else { 3 }];
-        times.extend(relay.running.intersect(outage).iter());
+        times.extend(relay.listening.intersect(outage).iter());
     }
     times
 }

@@ -209,7 +209,7 @@ impl<'a> Context<'a> {
         for &relay in &revocation.bootstrap_relays {
             access.extend(
                 self.topology
-                    .compute_reachability(revocation.site, relay)
+                    .compute_listed_reachability(revocation.site, relay)
                     .iter_within(revocation.time..END_OF_TIME),
             );
         }

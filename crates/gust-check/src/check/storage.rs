@@ -185,7 +185,7 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     let is_lost = |(&relay, &time): (&RelayIndex, &Time)| {
         let status = context.topology.get_relay(relay);
         status.is_honest
-            && !(status.running.covers(window.clone())
+            && !(status.listening.covers(window.clone())
                 && has_copy(context, relay, time..window.end))
     };
     summary.mark_exercised(Check::Fetch, true);
@@ -368,7 +368,7 @@ fn is_rebuild_promised(
     let usable = holders
         .iter()
         .filter(|&&relay| is_reachable(relay) && has_copy(context, relay, period.clone()));
-    bootstrap_relays.iter().any(|&relay| is_reachable(relay)) && usable.count() >= DATA_SHARD_COUNT
+    can_bootstrap(context, site, bootstrap_relays, &window) && usable.count() >= DATA_SHARD_COUNT
 }
 
 /// Returns whether an unrevoked vouch for the segment that ends in `header` has had the time of a
@@ -422,11 +422,23 @@ fn is_fetch_promised(
         .map(|(&relay, &time)| (relay, time))
         .filter(|&(relay, _)| topology.get_relay(relay).is_honest)
         .collect();
-    bootstrap_relays.iter().any(|&relay| is_reachable(relay))
+    can_bootstrap(context, site, bootstrap_relays, &window)
         && (honest.iter().any(|&(relay, time)| {
             is_reachable(relay) && has_copy(context, relay, time..window.end)
         }) || honest.len() >= SAVE_DOMAIN_COUNT
             && is_within_fault_budget(context, site, &honest, window.clone()))
+}
+
+/// Returns whether a client at `site` reaches an honest relay that it was given throughout `window`.
+fn can_bootstrap(
+    context: &Context,
+    site: SiteIndex,
+    bootstrap_relays: &[RelayIndex],
+    window: &Range<Time>,
+) -> bool {
+    bootstrap_relays.iter().any(|&relay| {
+        (context.topology.compute_listed_reachability(site, relay)).covers(window.clone())
+    })
 }
 
 /// Returns whether `relay` kept its disk through `period`, which starts at its ack.
@@ -449,7 +461,7 @@ fn is_within_fault_budget(
     let find_loss_time = |relay: RelayIndex, since: Time| {
         let status = context.topology.get_relay(relay);
         let reachable = status
-            .running
+            .listening
             .intersect(context.topology.get_link(site, status.site));
         let outages = IntervalSet::all().subtract(&reachable);
         let outage = outages

@@ -100,4 +100,10 @@ pub enum FaultKind {
     Starve { relays: Vec<RelayIndex>, share: f64 },
     /// `count` more channels start, with no viewers.
     GoLive { count: u32 },
+    /// `relays` freeze with their memory, and their hosts answer no packet.
+    Sleep { relays: Vec<RelayIndex> },
+    /// `relays` restart at a new address. The old one answers no packet.
+    Move { relays: Vec<RelayIndex> },
+    /// `relays` accept no new connection, and can still dial.
+    Firewall { relays: Vec<RelayIndex> },
 }

@@ -272,6 +272,9 @@ pub(super) fn describe_fault(setup: &Setup, kind: &FaultKind) -> String {
         FaultKind::Starve { relays, share } => {
             format!("{share} of the CPU: {}", describe_relays(relays))
         }
+        FaultKind::Sleep { relays } => format!("sleep: {}", describe_relays(relays)),
+        FaultKind::Move { relays } => format!("new address: {}", describe_relays(relays)),
+        FaultKind::Firewall { relays } => format!("firewall: {}", describe_relays(relays)),
         FaultKind::GoLive { count } => format!("{count} more channels"),
     }
 }

@@ -20,6 +20,8 @@ use crate::workload::{Offer, Party, Plan, derive_rng};
 const LOAD_START: Time = 3600 * SECOND;
 /// Distinct start offsets in the payload pool.
 const POOL_OFFSET_COUNT: usize = 4 << 20;
+/// A relay that has moved has a prefix and this separator before its first address.
+pub const MOVED_ADDRESS_SEPARATOR: &str = ".moved.";
 
 /// Converts harness time to the monotonic clock. Backends must give actors this clock.
 pub fn convert_to_instant(time: Time) -> Instant {
@@ -174,10 +176,12 @@ impl Environment {
     pub fn is_relay_address(&self, contact: &Contact) -> bool {
         let named = contact.id.and_then(|id| self.find_relay(id));
         let named = named.map(|relay| &self.advertisements[relay as usize]);
+        let moved = contact.address.split_once(MOVED_ADDRESS_SEPARATOR);
+        let address = moved.map_or(&*contact.address, |(_, first_address)| first_address);
         named
             .into_iter()
             .chain(&self.advertisements)
-            .any(|relay| *relay.address == *contact.address)
+            .any(|relay| *relay.address == *address)
     }
 
     /// Returns the index of the relay with this key.
@@ -223,7 +227,8 @@ impl Environment {
     }
 }
 
-fn derive_advertisement(plan: &Plan, relay: RelayIndex, address: &str) -> Advertisement {
+/// Signs the roster entry with which `relay` starts at `address`.
+pub fn derive_advertisement(plan: &Plan, relay: RelayIndex, address: &str) -> Advertisement {
     let advertisement = RelayAdvertisement {
         certificate: derive_certificate(plan, relay),
         serial: 1,

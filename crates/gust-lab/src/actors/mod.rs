@@ -27,8 +27,8 @@ use gust_log::{ConflictProof, Hash, Part, Position};
 
 pub use self::client::ClientActor;
 pub use self::environment::{
-    Environment, convert_to_instant, convert_to_time, derive_authority_key, derive_certificate,
-    derive_key,
+    Environment, MOVED_ADDRESS_SEPARATOR, convert_to_instant, convert_to_time,
+    derive_advertisement, derive_authority_key, derive_certificate, derive_key,
 };
 pub use self::relay::RelayActor;
 

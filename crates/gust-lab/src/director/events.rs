@@ -44,6 +44,17 @@ impl Director {
         let end_time = duration_s
             .filter(|_| !is_permanent)
             .map(|seconds| now + convert_seconds(seconds));
+        self.record_fault(now, index, fault, end_time);
+    }
+
+    /// Records a fault that has started, and schedules its end.
+    pub(super) fn record_fault(
+        &mut self,
+        now: Time,
+        index: EventIndex,
+        fault: FaultKind,
+        end_time: Option<Time>,
+    ) {
         if let Some(end_time) = end_time {
             self.schedule_task(end_time, Task::UndoEvent(index, Box::new(fault.clone())));
         }
@@ -125,7 +136,10 @@ impl Director {
             FaultKind::Pause { targets } => {
                 self.targets.record_outage(&targets.relays, is_starting)
             }
+            FaultKind::Sleep { relays } => self.targets.record_outage(relays, is_starting),
             FaultKind::Eclipse { .. }
+            | FaultKind::Move { .. }
+            | FaultKind::Firewall { .. }
             | FaultKind::Partition { .. }
             | FaultKind::Degrade { .. }
             | FaultKind::Starve { .. }
@@ -187,6 +201,9 @@ impl Director {
             },
             EventKind::Crash { mode, .. } => FaultKind::Crash { targets, mode },
             EventKind::Pause { .. } => FaultKind::Pause { targets },
+            EventKind::Sleep { .. } => FaultKind::Sleep { relays },
+            EventKind::Move { .. } => FaultKind::Move { relays },
+            EventKind::Firewall { .. } => FaultKind::Firewall { relays },
             EventKind::Partition { ref side, one_way } => FaultKind::Partition {
                 side: side
                     .iter()

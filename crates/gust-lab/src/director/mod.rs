@@ -3,6 +3,7 @@
 //! After each `handle_*` call the backend drains [`Director::poll_action`], then waits for an
 //! observation or for [`Director::poll_timeout`].
 
+mod churn;
 mod events;
 mod protocol;
 mod targets;
@@ -46,6 +47,8 @@ pub struct Director {
 enum Task {
     ArmEvent(EventIndex),
     UndoEvent(EventIndex, Box<FaultKind>),
+    /// The index is into [`Plan::churn`].
+    StartChurn(usize),
     StartRewind(SessionIndex),
     StartFetch(SegmentId),
 }
@@ -69,6 +72,9 @@ impl Director {
         };
         for (index, event) in (0..).zip(&plan.scenario.events) {
             director.schedule_task(convert_seconds(event.at_s), Task::ArmEvent(index));
+        }
+        for (index, change) in plan.churn.iter().enumerate() {
+            director.schedule_task(change.time, Task::StartChurn(index));
         }
         for (index, session) in (0..)
             .zip(&plan.sessions)
@@ -140,6 +146,7 @@ impl Director {
                     None => self.start_event(now, event),
                 },
                 Task::UndoEvent(event, fault) => self.emit_fault_actions(event, *fault, false),
+                Task::StartChurn(index) => self.start_churn(now, index),
                 Task::StartRewind(session) => self.start_rewind(session),
                 Task::StartFetch(segment) => self.spawn_auditor(now, segment),
             }

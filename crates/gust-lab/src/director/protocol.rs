@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::workload::Party;
 
-/// An event's index in the scenario.
+/// An event's index in the scenario. The changes of its churn follow the events.
 pub type EventIndex = u32;
 
 /// What an actor tells the director.
@@ -79,8 +79,7 @@ pub struct KeyExport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant documents its fields")]
 pub enum Action {
-    /// Applies an eclipse, relay crash, pause, partition, degradation, starvation, full disk or
-    /// clock step.
+    /// Applies a fault of the network, or of a host's power, address, CPU, disk or clock.
     StartFault { event: EventIndex, fault: FaultKind },
     /// Undoes the `StartFault` of `event`.
     EndFault { event: EventIndex, fault: FaultKind },

@@ -84,6 +84,21 @@ impl TargetResolver {
         relays
     }
 
+    /// Returns a random honest relay that is running, of `group` if that has one.
+    pub fn select_churned_relay(
+        &self,
+        now: Time,
+        event: EventIndex,
+        group: usize,
+    ) -> Option<RelayIndex> {
+        let mut rng = derive_rng(self.plan.scenario.seed, "target", event.into());
+        let relays = (0..self.plan.relays.len() as RelayIndex)
+            .filter(|&relay| self.is_running_and_honest(now, relay));
+        let members =
+            (relays.clone()).filter(|&relay| self.plan.relays[relay as usize].group == group);
+        members.choose(&mut rng).or_else(|| relays.choose(&mut rng))
+    }
+
     pub fn find_event(&self, id: &str) -> Option<EventIndex> {
         Some(self.plan.scenario.find_event(id)? as EventIndex)
     }

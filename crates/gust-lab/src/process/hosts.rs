@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use gust_check::{MILLISECOND, SiteIndex, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{EventKind, Scenario};
+use crate::scenario::{ChurnKind, EventKind, Scenario};
 use crate::workload::{Party, Plan};
 
 /// The properties allow no more slack than this.
@@ -123,6 +123,13 @@ impl Layout {
                     .iter()
                     .any(|event| changes_links(&event.kind)),
             "partition, eclipse and degrade events need emulate_links = true"
+        );
+        let mut events = plan.scenario.events.iter().map(|event| &event.kind);
+        let mut changes = plan.churn.iter().map(|change| change.kind);
+        ensure!(
+            !events.any(|kind| matches!(kind, EventKind::Move { .. } | EventKind::Firewall { .. }))
+                && !changes.any(|kind| matches!(kind, ChurnKind::Move | ChurnKind::Firewall)),
+            "move and firewall need --backend simulator"
         );
         Ok(())
     }

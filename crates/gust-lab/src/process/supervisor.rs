@@ -114,7 +114,7 @@ struct RelayProcess {
 impl Supervisor {
     fn record_action(&mut self, action: Action) {
         if let Some((event, fault, is_starting)) = self.get_own_fault(&action) {
-            let events = if matches!(fault, FaultKind::Pause { .. }) {
+            let events = if matches!(fault, FaultKind::Pause { .. } | FaultKind::Sleep { .. }) {
                 &mut self.pauses
             } else {
                 &mut self.crashes
@@ -134,6 +134,7 @@ impl Supervisor {
             FaultKind::Crash { targets, .. } | FaultKind::Pause { targets } => {
                 targets.relays.contains(&self.index)
             }
+            FaultKind::Sleep { relays } => relays.contains(&self.index),
             _ => false,
         })
     }

@@ -71,6 +71,18 @@ pub enum EventKind {
         #[serde(default)]
         target: Target,
     },
+    Sleep {
+        #[serde(default)]
+        target: Target,
+    },
+    Move {
+        #[serde(default)]
+        target: Target,
+    },
+    Firewall {
+        #[serde(default)]
+        target: Target,
+    },
     Partition {
         side: Vec<String>,
         #[serde(default)]
@@ -202,6 +214,9 @@ impl EventKind {
             | Self::Eclipse { target, .. }
             | Self::Crash { target, .. }
             | Self::Pause { target }
+            | Self::Sleep { target }
+            | Self::Move { target }
+            | Self::Firewall { target }
             | Self::Degrade { target, .. }
             | Self::Starve { target, .. }
             | Self::DiskFull { target }

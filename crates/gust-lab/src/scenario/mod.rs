@@ -4,14 +4,17 @@
     reason = "the fields mirror the file format, which docs/scenarios.md defines"
 )]
 
+mod churn;
 mod event;
 mod validate;
 
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use gust_check::{ChannelRank, Criteria, Goals, SiteIndex, Time};
 use serde::{Deserialize, Serialize};
 
+pub use churn::{Churn, ChurnKind};
 pub use event::{
     Behaviour, EquivocateMode, Event, EventKind, LeakMode, Pick, Role, StopMode, Target, Trigger,
     TriggerKind,
@@ -64,6 +67,8 @@ pub struct Scenario {
     pub viewers: Viewers,
     #[serde(default)]
     pub events: Vec<Event>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub churn: Vec<Churn>,
     #[serde(default)]
     pub pass: Criteria,
     #[serde(default)]
@@ -156,6 +161,9 @@ pub struct PinnedChannel {
     pub rank: ChannelRank,
     pub size_kb: Option<f64>,
     pub site: Option<String>,
+    /// Its share of the audience, in place of the one that its rank gives.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub audience_share: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,6 +182,9 @@ pub struct Viewers {
     pub bootstrap: Bootstrap,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub returning_share: Option<f64>,
+    /// The audience of the warm-up has peer caches, as if it had arrived over hours.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub steady_start: bool,
     pub link_mbit_s: Vec<f64>,
     pub link_rtt_ms: Vec<f64>,
     pub link_weights: Vec<f64>,
@@ -203,6 +214,19 @@ impl Channels {
         sizes.sort_by(|left, right| right.total_cmp(left));
         sizes.resize(sizes.len().max(1), 1.0);
         sizes
+    }
+
+    /// Returns each channel's weight in the choice of a viewer, in rank order.
+    pub fn list_popularities(&self) -> Vec<f64> {
+        let ranks = 1..=self.count;
+        let mut weights = Vec::from_iter(ranks.map(|rank| f64::from(rank).powf(-self.zipf_s)));
+        let shares = (self.pinned.iter())
+            .filter_map(|pinned| Some((pinned.rank as usize - 1, pinned.audience_share?)));
+        shares.clone().for_each(|(index, _)| weights[index] = 0.0);
+        let other_share = 1.0 - shares.clone().map(|(_, share)| share).sum::<f64>();
+        let total_weight = weights.iter().sum::<f64>().max(f64::MIN_POSITIVE) / other_share;
+        shares.for_each(|(index, share)| weights[index] = share * total_weight);
+        weights
     }
 }
 
@@ -236,6 +260,19 @@ impl Scenario {
     /// Returns whether any `malicious` event has `behaviour`.
     pub fn has_behaviour(&self, behaviour: Behaviour) -> bool {
         self.events.iter().any(|event| matches!(&event.kind, EventKind::Malicious { behaviours, .. } if behaviours.contains(&behaviour)))
+    }
+
+    /// Returns the seconds during which `churn` acts.
+    pub fn get_churn_period(&self, churn: &Churn) -> RangeInclusive<f64> {
+        churn.start_s.unwrap_or(self.warmup_s)..=churn.end_s.unwrap_or(self.duration_s)
+    }
+
+    /// Returns the whole number of changes that `churn` makes.
+    pub fn count_changes(&self, churn: &Churn) -> f64 {
+        let (start_s, end_s) = self.get_churn_period(churn).into_inner();
+        let groups = self.relays.iter().filter(|group| group.start_s == 0.0);
+        let relay_count: f64 = groups.map(|group| f64::from(group.count)).sum();
+        (relay_count * churn.share_per_hour * (end_s - start_s) / 3600.0).round()
     }
 
     /// Returns the index of the event whose `id` is `id`.

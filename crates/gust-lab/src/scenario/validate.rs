@@ -4,7 +4,10 @@ use std::ops::RangeInclusive;
 
 use gust_check::ChannelRank;
 
-use super::{Behaviour, Event, EventKind, LeakMode, Pick, Role, Scenario, ScenarioError, Target};
+use super::{
+    Behaviour, Churn, ChurnKind, Event, EventKind, LeakMode, Pick, Role, Scenario, ScenarioError,
+    Target,
+};
 
 type Validation = Result<(), ScenarioError>;
 
@@ -41,6 +44,9 @@ impl Scenario {
         self.validate_relays()?;
         self.validate_channels()?;
         self.validate_viewers()?;
+        for (index, churn) in self.churn.iter().enumerate() {
+            add_prefix(&format!("churn[{index}]"), self.validate_churn(churn))?;
+        }
         self.events
             .iter()
             .enumerate()
@@ -137,7 +143,34 @@ impl Scenario {
             check_each("channels.pinned.size_kb", &pinned.size_kb, SIZE_KB)?;
             self.check_sites("channels.pinned.site", &pinned.site)?;
         }
-        Ok(())
+        let shares = (channels.pinned.iter()).flat_map(|pinned| &pinned.audience_share);
+        check_each(
+            "channels.pinned.audience_share",
+            shares.clone(),
+            0.001..=1.0,
+        )?;
+        check_range(
+            "channels.pinned.audience_share (sum)",
+            shares.sum::<f64>(),
+            0.0..=0.999,
+        )
+    }
+
+    fn validate_churn(&self, churn: &Churn) -> Validation {
+        let (start_s, end_s) = self.get_churn_period(churn).into_inner();
+        check_range("start_s", start_s, 0.0..=self.duration_s)?;
+        check_range("end_s", end_s, start_s..=self.duration_s)?;
+        check_each("for_s", &churn.for_s, SECONDS)?;
+        match churn.kind {
+            ChurnKind::Sleep => require(churn.for_s.is_some(), "for_s", "is required with `sleep`"),
+            ChurnKind::Move => require(churn.for_s.is_none(), "for_s", "cannot undo `move`"),
+            ChurnKind::Replace | ChurnKind::Firewall => Ok(()),
+        }?;
+        check_range(
+            "share_per_hour (resulting changes)",
+            self.count_changes(churn),
+            RELAY_COUNT,
+        )
     }
 
     fn validate_viewers(&self) -> Validation {
@@ -267,6 +300,7 @@ impl Scenario {
                 check_each("mbit_s", mbit_s, MBIT_S)?;
                 check_range("delay_ms", *delay_ms, MILLISECONDS)
             }
+            EventKind::Move { .. } => require(event.for_s.is_none(), "for_s", "cannot undo `move`"),
             EventKind::Starve { share, .. } => check_range("share", *share, 0.001..=1.0),
             EventKind::GoLive { count } => {
                 require(event.trigger.is_none(), "when", "cannot delay `go_live`")?;

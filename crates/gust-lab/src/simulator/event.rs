@@ -56,6 +56,8 @@ pub(super) enum HostControl {
     Crash(CrashMode),
     /// Processes the events that arrived during a pause.
     Resume,
+    /// Restarts a relay at its new address.
+    Move,
     StepClock(Time),
     SetDiskFull(bool),
     Relay(RelayAction),

@@ -18,7 +18,8 @@ use super::topology::HostId;
 use super::trace::{describe_command, describe_input, list_connections};
 use super::transport::{Transport, TransportEvent};
 use crate::actors::{
-    ClientActor, Output, RelayActor, convert_to_instant, convert_to_time, derive_key,
+    ClientActor, Output, RelayActor, convert_to_instant, convert_to_time, derive_advertisement,
+    derive_key,
 };
 use crate::director::RelayAction;
 use crate::prefetch::prefetch_value;
@@ -310,6 +311,11 @@ impl Host {
                 self.start_client(ClientActor::start_task(environment, party, task, now));
             }
             (HostControl::Crash(mode), ..) => self.stop_actor(context, mode),
+            (HostControl::Move, Party::Relay(index), Some(_)) => {
+                self.transport.abandon_connections(context.scheduler);
+                self.stop_actor(context, CrashMode::Kill);
+                self.start_relay(context, now, index)
+            }
             (HostControl::Resume, ..) => {
                 for (source, kind) in std::mem::take(&mut self.deferred_events) {
                     self.handle_event(context, source, kind);
@@ -351,9 +357,14 @@ impl Host {
                 .schedule_local(time + SECOND, EventKind::Sample);
             Box::new(Disk::new(context.world, index))
         });
+        let address = context.world.topology.get_address(index);
+        let advertisement = match address.move_count {
+            0 => environment.advertisements[index as usize].clone(),
+            _ => derive_advertisement(&environment.plan, index, &address.to_string()),
+        };
         let mut settings = RelaySettings::new(
             derive_key(&environment.plan, self.party),
-            environment.advertisements[index as usize].clone(),
+            advertisement,
             environment.build_network(self.party),
             SeededRng::from_seed(environment.derive_seed(self.party, time)).random(),
         );

@@ -29,7 +29,7 @@ use rustc_hash::FxHashMap;
 use self::diagnosis::DiagnosisWriter;
 use self::event::{Event, EventKey, EventKind, HostControl};
 use self::shard::{Inbox, Shard};
-use self::topology::{HostId, Topology, format_address};
+use self::topology::{HostId, Topology};
 pub use self::trace::TraceFilter;
 use crate::actors::Environment;
 use crate::director::{Action, Director, EventIndex, RelayAction};
@@ -115,15 +115,15 @@ struct Simulation {
 
 impl Simulation {
     fn new(plan: &Arc<Plan>, options: &SimulatorOptions, shard_count: usize) -> Self {
+        let topology = Topology::new(plan.clone());
         let addresses: Vec<_> = (0..plan.relays.len() as HostId)
-            .map(format_address)
+            .map(|host| topology.get_address(host).to_string())
             .collect();
         let environment = Environment::new(plan.clone(), &addresses).with_shared_payloads();
         let initial_records = (plan.relays.iter().zip(&environment.advertisements))
             .filter(|(relay, _)| relay.start_time == 0)
             .map(|(_, advertisement)| ControlRecord::Advertisement(advertisement.clone()))
             .collect();
-        let topology = Topology::new(plan.clone());
         let mut simulation = Self {
             world: World {
                 environment: Arc::new(environment),
@@ -296,6 +296,8 @@ impl Simulation {
             }
             (FaultKind::Crash { targets, .. }, false) => (list_hosts(targets), HostControl::Start),
             (FaultKind::Pause { targets }, false) => (list_hosts(targets), HostControl::Resume),
+            (FaultKind::Sleep { relays }, false) => (relays.clone(), HostControl::Resume),
+            (FaultKind::Move { relays }, true) => (relays.clone(), HostControl::Move),
             (FaultKind::DiskFull { relays }, _) => {
                 (relays.clone(), HostControl::SetDiskFull(is_starting))
             }

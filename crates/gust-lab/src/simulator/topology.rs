@@ -7,6 +7,7 @@ use gust_check::{CrashMode, FaultKind, MILLISECOND, SessionIndex, SiteIndex, Tar
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 
+use crate::actors::MOVED_ADDRESS_SEPARATOR;
 use crate::director::EventIndex;
 use crate::scenario::convert_milliseconds;
 use crate::workload::{Party, Plan};
@@ -35,6 +36,15 @@ pub(crate) struct Link {
     pub is_offline: bool,
     pub is_paused: bool,
     is_eclipsed: bool,
+    is_firewalled: bool,
+}
+
+/// One of the addresses that a relay has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Address {
+    pub host: HostId,
+    /// How often the relay had moved before.
+    pub move_count: u32,
 }
 
 /// Whether packets travel from one host to another.
@@ -74,6 +84,8 @@ pub(crate) struct Topology {
     cuts: Vec<(SiteIndex, SiteIndex)>,
     eclipses: FxHashMap<HostId, Eclipse>,
     faults: BTreeMap<EventIndex, FaultKind>,
+    /// How often each relay has moved.
+    move_counts: Vec<u32>,
     loss: f32,
     pub jitter: Time,
 }
@@ -88,13 +100,18 @@ impl Link {
             is_offline: false,
             is_paused: false,
             is_eclipsed: false,
+            is_firewalled: false,
         }
     }
 }
 
-/// Returns the address under which the relay on `host` listens.
-pub(crate) fn format_address(host: HostId) -> String {
-    format!("relay-{host}:4100")
+impl std::fmt::Display for Address {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.move_count > 0 {
+            write!(formatter, "{}{MOVED_ADDRESS_SEPARATOR}", self.move_count)?;
+        }
+        write!(formatter, "relay-{}:4100", self.host)
+    }
 }
 
 impl Topology {
@@ -131,6 +148,7 @@ impl Topology {
             cuts: Vec::new(),
             eclipses: FxHashMap::default(),
             faults: BTreeMap::new(),
+            move_counts: vec![0; plan.relays.len()],
             loss: (network.loss_percent / 100.0) as f32,
             jitter: convert_milliseconds(network.jitter_ms),
             plan,
@@ -191,14 +209,26 @@ impl Topology {
         })
     }
 
-    /// The inverse of [`format_address`].
-    pub fn resolve_address(&self, address: &str) -> Option<HostId> {
-        let host = address
-            .strip_prefix("relay-")?
-            .strip_suffix(":4100")?
-            .parse()
-            .ok()?;
-        ((host as usize) < self.plan.relays.len()).then_some(host)
+    /// Parses the text of an [`Address`].
+    pub fn resolve_address(&self, text: &str) -> Option<Address> {
+        let (move_count, name) = (text.split_once(MOVED_ADDRESS_SEPARATOR)).unwrap_or(("0", text));
+        let host = name.strip_prefix("relay-")?.strip_suffix(":4100")?;
+        let address = Address {
+            host: host.parse().ok()?,
+            move_count: move_count.parse().ok()?,
+        };
+        self.is_relay(address.host).then_some(address)
+    }
+
+    /// Returns the current address of the relay on `host`.
+    pub fn get_address(&self, host: HostId) -> Address {
+        let move_count = self.move_counts[host as usize];
+        Address { host, move_count }
+    }
+
+    /// Returns whether packets that open a connection pass to a host at `address`.
+    pub fn is_dialable(&self, address: Address) -> bool {
+        self.get_address(address.host) == address && !self.get_link(address.host).is_firewalled
     }
 
     pub fn list_hosts(&self, targets: &Targets) -> Vec<HostId> {
@@ -254,6 +284,9 @@ impl Topology {
 
     /// Starts the fault of `event`, or ends it if `fault` is `None`. Faults may overlap.
     pub fn set_fault(&mut self, event: EventIndex, fault: Option<FaultKind>) {
+        if let Some(FaultKind::Move { relays }) = &fault {
+            return (relays.iter()).for_each(|&relay| self.move_counts[relay as usize] += 1);
+        }
         let mut faults = std::mem::take(&mut self.faults);
         match fault {
             Some(fault) => faults.insert(event, fault),
@@ -275,6 +308,12 @@ impl Topology {
             }
             FaultKind::Pause { targets } => {
                 self.change_links(self.list_hosts(targets), |link| link.is_paused = true);
+            }
+            FaultKind::Sleep { relays } => self.change_links(relays.iter().copied(), |link| {
+                (link.is_paused, link.is_offline) = (true, true)
+            }),
+            FaultKind::Firewall { relays } => {
+                self.change_links(relays.iter().copied(), |link| link.is_firewalled = true);
             }
             FaultKind::Degrade {
                 targets,

@@ -96,12 +96,8 @@ impl Directory {
     }
 
     /// Returns the contacts of a party that is no viewer. Its driver has resolved the seeds.
-    pub fn draw_contacts(&self, party: Party) -> Contacts {
-        let listed = match self
-            .network
-            .as_ref()
-            .filter(|_| !matches!(party, Party::Relay(_)))
-        {
+    pub fn draw_contacts(&self, party: Party, has_network_file: bool) -> Contacts {
+        let listed = match self.network.as_ref().filter(|_| has_network_file) {
             Some(network) => {
                 let mut rng = self.derive_product_rng("contacts", party.to_index());
                 let contacts =

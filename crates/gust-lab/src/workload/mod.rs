@@ -6,6 +6,7 @@
 
 mod bootstrap;
 mod channel;
+mod churn;
 mod session;
 
 use gust_check::{ChannelRank, Digest, RelayIndex, SessionIndex, SessionInfo, SiteIndex, Time};
@@ -13,6 +14,7 @@ use rand::prelude::*;
 
 pub use bootstrap::Contacts;
 pub use channel::{ChannelPlan, Offer, STREAMER_LEAD_TIME};
+pub use churn::ChurnPlan;
 pub use session::SessionPlan;
 
 use self::bootstrap::Directory;
@@ -78,6 +80,8 @@ pub struct RelayPlan {
     pub disk_bytes: u64,
     /// When it first starts. With 0 it is ready before the load starts.
     pub start_time: Time,
+    /// It joins in place of a relay that has left.
+    pub is_replacement: bool,
 }
 
 /// Everything about a run that is fixed before it starts.
@@ -93,13 +97,16 @@ pub struct Plan {
     pub sessions: Vec<SessionPlan>,
     /// For each event, the sessions that its viewer target selects; empty for other events.
     pub viewer_targets: Vec<Vec<SessionIndex>>,
+    /// The changes that `scenario.churn` makes.
+    pub churn: Vec<ChurnPlan>,
     directory: Directory,
 }
 
 impl Plan {
     /// Draws the workload of a validated `scenario`.
     pub fn new(scenario: Scenario) -> Self {
-        let relays = plan_relays(&scenario);
+        let mut relays = plan_relays(&scenario);
+        let churn = churn::plan_churn(&scenario, &mut relays);
         let channels = channel::plan_channels(&scenario);
         let (sessions, viewer_targets) = session::plan_sessions(&scenario);
         Self {
@@ -109,6 +116,7 @@ impl Plan {
             channels,
             sessions,
             viewer_targets,
+            churn,
         }
     }
 
@@ -140,14 +148,23 @@ impl Plan {
     /// Returns the addresses that `party` starts with.
     pub fn draw_contacts(&self, party: Party) -> Contacts {
         let Party::Viewer(client) = party else {
-            return self.directory.draw_contacts(party);
+            // Any fixed list of relays may have gone by the time that a replacement starts.
+            let has_network_file = match party {
+                Party::Relay(index) => self.relays[index as usize].is_replacement,
+                _ => true,
+            };
+            return self.directory.draw_contacts(party, has_network_file);
         };
+        let session = &self.sessions[client as usize];
+        let is_established = self.scenario.viewers.steady_start
+            && !session.is_raider
+            && session.join_time < convert_seconds(self.scenario.warmup_s).max(1);
         let returning_share = self.scenario.viewers.returning_share.unwrap_or(0.0);
         self.directory.draw_viewer_contacts(
             client,
-            self.sessions[client as usize].channel,
+            session.channel,
             self.is_pinned(party),
-            self.is_in_share(party, "returning", returning_share),
+            is_established || self.is_in_share(party, "returning", returning_share),
         )
     }
 
@@ -246,6 +263,7 @@ fn plan_relays(scenario: &Scenario) -> Vec<RelayPlan> {
                     .unwrap_or((group.mbit_s / MBIT_S_PER_CORE).ceil()),
                 disk_bytes: group.disk_mib << 20,
                 start_time: convert_seconds(group.start_s),
+                is_replacement: false,
             };
             std::iter::repeat_n(relay, group.count as usize)
         })

@@ -80,8 +80,7 @@ impl<'a> Planner<'a> {
     fn new(scenario: &'a Scenario) -> Self {
         const VALIDATED: &str = "the scenario is validated";
         let viewers = &scenario.viewers;
-        let popularity = (1..=scenario.channels.count)
-            .map(|rank| f64::from(rank).powf(-scenario.channels.zipf_s));
+        let popularity = scenario.channels.list_popularities();
         Self {
             scenario,
             end_time: convert_seconds(scenario.duration_s),

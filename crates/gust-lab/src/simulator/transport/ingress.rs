@@ -61,6 +61,7 @@ impl Transport {
             match (packet, &mut self.receive_queue) {
                 (Packet::Reset, Some(queue)) => queue.abandon_handshake(remote),
                 (Packet::Reset | Packet::Throttle(_) | Packet::Busy, _) => {}
+                _ if (self.abandoned_connections).contains(&(remote.host, remote.token)) => {}
                 _ => Connection::new(now, remote).send_reset(scheduler, id),
             }
             return None;

@@ -7,7 +7,7 @@ mod ingress;
 mod receive;
 mod table;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ use self::receive::ReceiveQueue;
 use self::table::ConnectionTable;
 use super::diagnosis::Hop;
 use super::event::{EventKind, Scheduler};
-use super::topology::{HostId, Reachability};
+use super::topology::{Address, HostId, Reachability};
 use crate::actors::Environment;
 use crate::workload::SeededRng;
 
@@ -95,6 +95,7 @@ pub(super) struct Usage {
 
 struct Dial {
     connection: ConnectionId,
+    address: Address,
     start_time: Time,
     is_sent: bool,
 }
@@ -115,6 +116,8 @@ pub(super) struct Transport {
     downlink: Downlink,
     /// Allocated when input first has to wait.
     receive_queue: Option<Box<ReceiveQueue>>,
+    /// The tokens of the connections at former addresses, by peer. Nothing answers their packets.
+    abandoned_connections: BTreeSet<(HostId, u32)>,
     pub cpu: Cpu,
     rng: SeededRng,
     usage: Usage,
@@ -152,6 +155,7 @@ impl Transport {
             egress_idle_time: Time::MIN,
             downlink: Downlink::default(),
             receive_queue: None,
+            abandoned_connections: BTreeSet::new(),
             cpu: Cpu::new(is_relay),
             rng,
             usage: Usage::default(),
@@ -237,6 +241,14 @@ impl Transport {
         self.downlink = Downlink::default();
         self.receive_queue = None;
         self.is_egress_scheduled = false;
+    }
+
+    /// Drops every connection without a reset, now or later, as when the host's address has changed.
+    pub fn abandon_connections(&mut self, scheduler: &mut Scheduler) {
+        let connections = std::mem::take(&mut self.connections).into_entries();
+        let remotes = connections.map(|(_, Connection { remote, .. })| (remote.host, remote.token));
+        self.abandoned_connections.extend(remotes);
+        self.drop_connections(scheduler, false);
     }
 
     /// Processes an event from `source`, and returns what the node must be told.
@@ -344,27 +356,28 @@ impl Transport {
         id: ConnectionId,
         contact: &Contact,
     ) {
-        let host = scheduler.topology.resolve_address(&contact.address);
-        let host = host
-            .filter(|&host| contact.id.is_none() || contact.id == get_relay_id(environment, host));
+        let address = (scheduler.topology.resolve_address(&contact.address)).filter(|address| {
+            contact.id.is_none() || contact.id == get_relay_id(environment, address.host)
+        });
         let remote = Remote {
-            host: host.unwrap_or_default(),
+            host: address.map_or(0, |address| address.host),
             connection: id,
             token: scheduler.take_sequence(),
         };
         self.connections
             .insert(id, Connection::new(scheduler.now, remote));
-        if host.is_none() {
+        let Some(address) = address else {
             let failure = TransportEvent::Failed(id, CloseReason::ConnectFailed);
             return scheduler.schedule_transport(scheduler.now + MILLISECOND, failure);
-        }
+        };
         if self.dials.is_empty() {
             scheduler
                 .schedule_transport(scheduler.now + SYN_INTERVAL, TransportEvent::HandshakeTimer);
         }
-        let is_sent = send_open(scheduler, id, remote);
+        let is_sent = send_open(scheduler, id, address, remote.token);
         self.dials.push(Dial {
             connection: id,
+            address,
             start_time: scheduler.now,
             is_sent,
         });
@@ -381,8 +394,13 @@ impl Transport {
                 let failure = TransportEvent::Failed(dial.connection, CloseReason::ConnectFailed);
                 scheduler.schedule_transport(scheduler.now, failure);
             } else {
-                dial.is_sent =
-                    dial.is_sent || send_open(scheduler, dial.connection, connection.remote);
+                dial.is_sent = dial.is_sent
+                    || send_open(
+                        scheduler,
+                        dial.connection,
+                        dial.address,
+                        connection.remote.token,
+                    );
                 self.dials.push(dial);
             }
         }
@@ -488,13 +506,16 @@ impl Transport {
 fn send_open(
     scheduler: &mut Scheduler,
     connection: ConnectionId,
-    Remote { host, token, .. }: Remote,
+    address: Address,
+    token: u32,
 ) -> bool {
+    let host = address.host;
     let paths = [(scheduler.host, host), (host, scheduler.host)]
         .map(|(from, to)| scheduler.topology.get_path(from, to));
-    if paths
-        .iter()
-        .any(|path| path.reachability == Reachability::Blocked)
+    if !scheduler.topology.is_dialable(address)
+        || paths
+            .iter()
+            .any(|path| path.reachability == Reachability::Blocked)
     {
         return false;
     }
