@@ -71,7 +71,8 @@ pub use notice::{
 pub use part::{Part, Payload};
 pub use placement::{
     HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT,
-    compute_rank_order, compute_sample_rank, compute_storage_order, count_domains,
+    compute_rank_order, compute_sample_order, compute_sample_rank, compute_storage_order,
+    count_domains,
 };
 pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, ProfileError};
 pub use progress::{Progress, SaveState};

@@ -83,6 +83,28 @@ pub fn compute_sample_rank(key: u64, rank_salt: u64) -> u64 {
     mix_bits(key ^ rank_salt)
 }
 
+/// Returns the indices of the first `count` of `relays` that satisfy `is_eligible`, by [`compute_sample_rank`].
+pub fn compute_sample_order(
+    key: u64,
+    relays: &[RankKey],
+    count: usize,
+    is_eligible: impl Fn(usize) -> bool,
+) -> Vec<usize> {
+    let mut best: Vec<(u64, usize)> = Vec::with_capacity(count + 1);
+    for (index, relay) in relays.iter().enumerate() {
+        let entry = (compute_sample_rank(key, relay.salt), index);
+        if (best.len() < count || best.last().is_some_and(|last| entry < *last))
+            && is_eligible(index)
+        {
+            best.insert(best.partition_point(|other| *other < entry), entry);
+            best.truncate(count);
+        }
+    }
+    #[cfg(feature = "fixtures")]
+    crate::fixtures::record_ranking(relays.len(), best.len());
+    best.into_iter().map(|(_, index)| index).collect()
+}
+
 /// Returns the number of distinct failure domains in `domains`.
 pub fn count_domains<'a>(domains: impl Iterator<Item = &'a Arc<str>>) -> usize {
     let mut domains: SmallVec<[_; 16]> = domains.collect();

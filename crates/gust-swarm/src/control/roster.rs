@@ -1,8 +1,8 @@
 //! The relays that are certified, unexpired and not denied.
 
 use gust_log::{
-    Advertisement, ChannelId, RankKey, RelayId, TierShape, compute_rank_order, compute_sample_rank,
-    compute_storage_order,
+    Advertisement, ChannelId, RankKey, RelayId, TierShape, compute_rank_order,
+    compute_sample_order, compute_storage_order,
 };
 
 /// The current members of the network, sorted by ID. It says nothing about liveness.
@@ -90,17 +90,13 @@ impl Roster {
         count: usize,
         is_browser: bool,
     ) -> Vec<Advertisement> {
-        let mut best: Vec<(u64, usize)> = Vec::with_capacity(count + 1);
-        for (index, rank_key) in self.rank_keys.iter().enumerate() {
-            let entry = (compute_sample_rank(key, rank_key.salt()), index);
-            if (best.len() < count || best.last().is_some_and(|last| entry < *last))
-                && (!is_browser || self.relays[index].browser_url.is_some())
-            {
-                best.insert(best.partition_point(|other| *other < entry), entry);
-                best.truncate(count);
-            }
-        }
-        self.collect_relays(best.into_iter().map(|(_, index)| index).collect())
+        let is_eligible = |index: usize| !is_browser || self.relays[index].browser_url.is_some();
+        self.collect_relays(compute_sample_order(
+            key,
+            &self.rank_keys,
+            count,
+            is_eligible,
+        ))
     }
 
     /// Returns up to `count` distinct random entries that satisfy `is_eligible`.
