@@ -166,6 +166,7 @@ fn build_setup() -> Setup {
         ],
         seed_relays: Vec::new(),
         watched_channel_count: CHANNEL_COUNT as usize,
+        session_weights: Vec::new(),
         link_mbit_s: vec![20.0],
     }
 }

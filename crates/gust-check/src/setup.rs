@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{ChannelRank, Criteria, Goals, RelayIndex, SiteIndex, Time};
+use crate::{ChannelRank, Criteria, Goals, RelayIndex, SessionIndex, SiteIndex, Time};
 
 /// The fixed facts of a run.
 #[derive(Clone, Debug)]
@@ -43,6 +43,8 @@ pub struct Setup {
     pub watched_channel_count: usize,
     /// The capacity of each class of last mile.
     pub link_mbit_s: Vec<f64>,
+    /// The number of viewers that each session stands for. It is 1 for those not listed.
+    pub session_weights: Vec<u8>,
 }
 
 /// One relay of a [`Setup`].
@@ -72,6 +74,11 @@ pub struct ChannelInfo {
 }
 
 impl Setup {
+    pub(crate) fn get_session_weight(&self, session: SessionIndex) -> usize {
+        let weight = self.session_weights.get(session as usize);
+        weight.map_or(1, |&weight| weight.into())
+    }
+
     pub(crate) fn get_channel(&self, rank: ChannelRank) -> &ChannelInfo {
         &self.channels[rank as usize - 1]
     }

@@ -26,6 +26,14 @@ pub fn check_run(
         let text = "The scenario turns wide storage off, which the product has on.".into();
         history.record(0, gust_check::Record::Note { text });
     }
+    if let Some(weight @ 2..) = scenario.viewers.weight {
+        let text = format!(
+            "Each simulated viewer, except the raiders, stands for {weight} that use the same relays. Bytes, CPU time, \
+            connections and all figures count them {weight} times. Each relay sees the viewers of fewer channels, so \
+            fork comparison between relays has less load than it should."
+        );
+        history.record(0, gust_check::Record::Note { text });
+    }
     let relays = plan.relays.iter().map(|relay| RelayInfo {
         site: relay.site,
         domain: relay.domain.clone(),
@@ -74,6 +82,7 @@ pub fn check_run(
         seed_relays: plan.get_seed_relays().to_vec(),
         channels: channels.collect(),
         watched_channel_count: scenario.channels.count as usize,
+        session_weights: plan.sessions.iter().map(|session| session.weight).collect(),
         link_mbit_s: scenario.viewers.link_mbit_s.clone(),
     };
     gust_check::check_history(&setup, history)

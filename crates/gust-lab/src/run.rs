@@ -27,6 +27,9 @@ pub struct RunOptions {
     /// Use this seed instead of the scenario's.
     #[arg(long)]
     seed: Option<u32>,
+    /// Let one simulated viewer stand for this many, up to 4. Raiders stay single.
+    #[arg(long, value_name = "COUNT")]
+    viewer_weight: Option<u8>,
     /// Run on the hosts that this file lists, each started with `gust-lab host`.
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
@@ -46,6 +49,8 @@ enum Backend {
 pub fn run_scenario(options: &RunOptions) -> anyhow::Result<Report> {
     let mut scenario = Scenario::load(&options.scenario)?;
     scenario.seed = options.seed.map_or(scenario.seed, u64::from);
+    scenario.viewers.weight = options.viewer_weight.or(scenario.viewers.weight);
+    scenario.validate()?;
     let plan = Arc::new(Plan::new(scenario));
     std::fs::create_dir_all(&options.output)
         .with_context(|| format!("cannot create {:?}", options.output))?;

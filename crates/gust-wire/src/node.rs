@@ -31,6 +31,24 @@ pub trait Node {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct ConnectionId(pub u64);
 
+impl ConnectionId {
+    /// The highest two bits hold the weight, less one.
+    const WEIGHT_SHIFT: u32 = 62;
+
+    /// Returns the ID of a simulated connection that stands for `weight` equal ones, from 1 to 4.
+    #[cfg(feature = "fixtures")]
+    pub fn with_weight(self, weight: u8) -> Self {
+        assert!((1..=4).contains(&weight), "weight is {weight}");
+        Self(self.0 | u64::from(weight - 1) << Self::WEIGHT_SHIFT)
+    }
+
+    /// Returns the number of connections that this one stands for, which is 1 outside a simulation.
+    /// Code that counts viewers, or what they cost, multiplies by it.
+    pub fn get_weight(self) -> usize {
+        1 + usize::from(cfg!(feature = "fixtures")) * (self.0 >> Self::WEIGHT_SHIFT) as usize
+    }
+}
+
 /// What the driver tells a node. A node ignores input for a connection that it does not know.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant documents its fields")]

@@ -41,16 +41,17 @@ pub fn check_history(setup: &Setup, history: History) -> Report {
         grouper
             .work
             .add_join(session.info.client, session.info.join_time);
-        grouper
-            .get_channel(session.info.channel)
-            .sessions
-            .push(session);
+        // Every check and figure thus counts a weighted session as the viewers that it stands for.
+        let weight = setup.get_session_weight(session.info.session);
+        let sessions = &mut grouper.get_channel(session.info.channel).sessions;
+        sessions.extend(std::iter::repeat_n(session, weight));
     }
     let Grouper {
         mut channels,
         mut faults,
         summary,
         work,
+        ..
     } = grouper;
     faults.sort_by_key(|&(time, _)| time);
     channels.par_iter_mut().for_each(ChannelLog::build_indices);
@@ -285,20 +286,22 @@ fn format_time(time: Time) -> String {
 }
 
 /// Sorts records into channel logs, and sums those that belong to no channel.
-struct Grouper {
+struct Grouper<'a> {
+    setup: &'a Setup,
     channels: Vec<ChannelLog>,
     faults: Vec<(Time, Fault)>,
     summary: Summary,
     work: WorkLedger,
 }
 
-impl Grouper {
-    fn new(setup: &Setup) -> Self {
+impl<'a> Grouper<'a> {
+    fn new(setup: &'a Setup) -> Self {
         let mut channels = Vec::from_iter(setup.channels.iter().map(|_| ChannelLog::default()));
         (1..)
             .zip(&mut channels)
             .for_each(|(rank, channel)| channel.rank = rank);
         Self {
+            setup,
             channels,
             faults: Vec::new(),
             summary: Summary::new(setup),
@@ -462,7 +465,7 @@ impl Grouper {
                 usage.payload_bytes += payload_bytes;
                 usage.distinct_payload_bytes += distinct_payload_bytes;
             }
-            Record::Work(log) => self.work.add_log(*log),
+            Record::Work(log) => self.work.add_log(self.setup, *log),
             Record::RelayCpu { relay, cpu_time } => {
                 self.work.add_cpu_time(relay, time, cpu_time);
                 self.summary.get_bucket(time - 1).relay_cpu_time += cpu_time;

@@ -256,6 +256,7 @@ impl WorstCases {
                 .total_cmp(&left.duration_s)
                 .then(left.viewer.cmp(&right.viewer))
         });
+        self.0.dedup();
         self.0.truncate(MAX_WORST_CASES);
     }
 }
@@ -276,5 +277,7 @@ fn keep_earliest(kept: &mut Vec<Violation>, added: impl IntoIterator<Item = Viol
             .total_cmp(&right.time_s)
             .then_with(|| left.message.cmp(&right.message))
     });
+    // The copies of a weighted session are listed once.
+    kept.dedup_by(|left, right| left.viewer.is_some() && left == right);
     kept.truncate(MAX_LISTED_VIOLATIONS);
 }

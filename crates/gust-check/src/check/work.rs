@@ -38,6 +38,8 @@ pub struct WorkLedger {
 
 #[derive(Default)]
 struct NodeWork {
+    /// The number of nodes that it stands for.
+    weight: u64,
     first_second: i64,
     samples: Vec<WorkSample>,
     /// The seconds in which a viewer joined a channel.
@@ -53,7 +55,11 @@ struct Baseline {
 }
 
 impl WorkLedger {
-    pub fn add_log(&mut self, log: WorkLog) {
+    pub fn add_log(&mut self, setup: &Setup, log: WorkLog) {
+        let weight = match log.role {
+            NodeRole::Viewer => setup.get_session_weight(log.index) as u64,
+            _ => 1,
+        };
         let totals = self.messages.entry(log.role).or_default();
         for count in log.messages {
             if log.role == NodeRole::Relay && count.received > 0 {
@@ -62,11 +68,12 @@ impl WorkLedger {
             }
             let total = totals.entry(count.name).or_default();
             *total = [
-                total[0] + u64::from(count.sent),
-                total[1] + u64::from(count.received),
+                total[0] + weight * u64::from(count.sent),
+                total[1] + weight * u64::from(count.received),
             ];
         }
         let node = self.nodes.entry((log.role, log.index)).or_default();
+        node.weight = weight;
         node.insert_samples(log.first_second, log.samples);
     }
 
@@ -145,14 +152,20 @@ impl WorkLedger {
                         .then(left.node.cmp(&right.node))
                 })
             };
-            let samples = || nodes.iter().flat_map(|(_, node)| &node.samples);
+            let sum_counts = |get_count: fn(&WorkSample) -> u32| {
+                let counts = nodes.iter().flat_map(|(_, node)| {
+                    (node.samples.iter())
+                        .map(move |sample| node.weight * u64::from(get_count(sample)))
+                });
+                counts.sum()
+            };
             WorkResult {
                 role,
-                node_count: nodes.len(),
-                signature_check_count: samples()
-                    .map(|sample| u64::from(sample.signature_count + sample.background_counts[1]))
-                    .sum(),
-                dial_count: samples().map(|sample| u64::from(sample.dial_count)).sum(),
+                node_count: nodes.iter().map(|(_, node)| node.weight as usize).sum(),
+                signature_check_count: sum_counts(|sample| {
+                    sample.signature_count + sample.background_counts[1]
+                }),
+                dial_count: sum_counts(|sample| sample.dial_count),
                 message_ratio: find_worst(0),
                 signature_ratio: find_worst(1),
                 dial_ratio: find_worst(2),

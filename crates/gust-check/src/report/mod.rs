@@ -139,7 +139,7 @@ pub struct ExcusedTime {
 }
 
 /// One breach of a property.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Violation {
     /// The property.
     pub property: Property,
@@ -192,7 +192,7 @@ pub struct CohortResult {
 }
 
 /// An outage, join or latency of a viewer with an honest path.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct WorstCase {
     /// The viewer session.
     pub viewer: SessionIndex,

@@ -110,6 +110,7 @@ impl Run {
             ],
             seed_relays: Vec::new(),
             watched_channel_count: 2,
+            session_weights: Vec::new(),
             link_mbit_s: vec![20.0],
         };
         let viewer_info = SessionInfo {

@@ -3,7 +3,7 @@
 use gust_check::{MessageCount, NodeRole, Record, SECOND, Time, WorkLog, WorkSample};
 use gust_log::fixtures::count_signature_work;
 use gust_malicious::inspect::is_background_protocol;
-use gust_wire::{Command, Input, MessageType, Priority};
+use gust_wire::{Command, ConnectionId, Input, MessageType, Priority};
 
 pub(super) struct WorkMeter {
     role: NodeRole,
@@ -22,6 +22,7 @@ pub(super) struct WorkMeter {
 pub(super) struct Call {
     check_count: u64,
     is_background: bool,
+    weight: u32,
 }
 
 impl WorkMeter {
@@ -49,18 +50,20 @@ impl WorkMeter {
             self.current_end_time += SECOND;
         }
         let mut is_background = false;
+        let weight = input.map_or(1, |input| input.connection().get_weight() as u32);
         if let Some(Input::Message { message, .. }) = input {
-            self.get_counts(message.message_type())[1] += 1;
+            self.get_counts(message.message_type())[1] += weight;
             is_background = is_background_protocol(message);
         }
         Call {
             check_count: count_signature_work()[0],
             is_background,
+            weight,
         }
     }
 
     pub fn end_call(&mut self, call: Call) {
-        let check_count = (count_signature_work()[0] - call.check_count) as u32;
+        let check_count = (count_signature_work()[0] - call.check_count) as u32 * call.weight;
         match call.is_background {
             true => self.current.background_counts[1] += check_count,
             false => self.current.signature_count += check_count,
@@ -70,13 +73,15 @@ impl WorkMeter {
     pub fn count_command(&mut self, command: &Command) {
         let (message, priority, copy_count) = match command {
             Command::Send {
-                message, priority, ..
-            } => (message, *priority, 1),
+                connection,
+                message,
+                priority,
+            } => (message, *priority, connection.get_weight() as u32),
             Command::Broadcast {
                 connections,
                 message,
                 priority,
-            } => (message, *priority, connections.len() as u32),
+            } => (message, *priority, sum_weights(connections) as u32),
             Command::Connect { .. } => return self.current.dial_count += 1,
             Command::Close { .. } => return,
         };
@@ -133,4 +138,9 @@ impl WorkMeter {
         self.messages.swap(index, index / 2);
         &mut self.messages[index / 2].1
     }
+}
+
+/// Returns the number of connections that `connections` stand for.
+pub(super) fn sum_weights(connections: &[ConnectionId]) -> usize {
+    connections.iter().map(|id| id.get_weight()).sum()
 }

@@ -13,7 +13,7 @@ use gust_swarm::Relay;
 use gust_wire::{ArchiveMessage, Command, Input, Instant, LiveMessage, Message, Node, Now};
 use rustc_hash::FxHashSet;
 
-use super::meter::WorkMeter;
+use super::meter::{WorkMeter, sum_weights};
 use super::{
     Environment, Output, Recorder, convert_to_instant, convert_to_time, derive_key, digest_hash,
     digest_proof,
@@ -324,12 +324,16 @@ impl Node for RelayActor {
         let command = self.node.poll_command()?;
         self.meter.count_command(&command);
         let (message, copy_count) = match &command {
-            Command::Send { message, .. } => (message, 1),
+            Command::Send {
+                connection,
+                message,
+                ..
+            } => (message, connection.get_weight()),
             Command::Broadcast {
                 connections,
                 message,
                 ..
-            } => (message, connections.len()),
+            } => (message, sum_weights(connections)),
             _ => return Some(command),
         };
         if let Message::Archive(ArchiveMessage::Receipt(receipt)) = message {

@@ -124,6 +124,10 @@ impl Layout {
                     .any(|event| changes_links(&event.kind)),
             "partition, eclipse and degrade events need emulate_links = true"
         );
+        ensure!(
+            plan.scenario.viewers.weight <= Some(1),
+            "viewers.weight needs --backend simulator"
+        );
         let mut events = plan.scenario.events.iter().map(|event| &event.kind);
         let mut changes = plan.churn.iter().map(|change| change.kind);
         ensure!(

@@ -170,6 +170,9 @@ pub struct PinnedChannel {
 #[serde(deny_unknown_fields)]
 pub struct Viewers {
     pub count: u32,
+    /// How many of them one simulated viewer stands for. `None` is 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weight: Option<u8>,
     pub site_weights: Vec<f64>,
     pub stay_median_s: f64,
     #[serde(default)]

@@ -176,6 +176,16 @@ impl Scenario {
     fn validate_viewers(&self) -> Validation {
         let viewers = &self.viewers;
         check_range("viewers.count", viewers.count, VIEWER_COUNT)?;
+        check_range("viewers.weight", viewers.weight.unwrap_or(1), 1.0..=4.0)?;
+        let selects_viewers = |event: &Event| {
+            matches!(event.kind, EventKind::Raid { moved: 1.., .. })
+                || (event.kind.get_target()).is_some_and(|target| target.role == Role::Viewer)
+        };
+        require(
+            viewers.weight <= Some(1) || !self.events.iter().any(selects_viewers),
+            "viewers.weight",
+            "must be 1 if an event moves or targets viewers",
+        )?;
         check_weights(
             "viewers.site_weights",
             &viewers.site_weights,

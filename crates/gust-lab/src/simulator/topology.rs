@@ -32,6 +32,8 @@ pub(crate) struct Link {
     /// One-way delay of the last mile.
     delay: u32,
     pub site: SiteIndex,
+    /// The number of equal hosts that this one stands for.
+    pub weight: u8,
     /// The host has no power: it neither acknowledges nor resets.
     pub is_offline: bool,
     pub is_paused: bool,
@@ -97,6 +99,7 @@ impl Link {
             cores: CLIENT_CORES,
             delay: (convert_milliseconds(rtt_ms) / 2) as u32,
             site,
+            weight: 1,
             is_offline: false,
             is_paused: false,
             is_eclipsed: false,
@@ -130,11 +133,14 @@ impl Topology {
         });
         let clients = plan.sessions.iter().map(|session| {
             let class = session.link_class as usize;
-            Link::new(
-                session.site,
-                viewers.link_mbit_s[class],
-                viewers.link_rtt_ms[class],
-            )
+            Link {
+                weight: session.weight,
+                ..Link::new(
+                    session.site,
+                    viewers.link_mbit_s[class],
+                    viewers.link_rtt_ms[class],
+                )
+            }
         });
         let halve = |rtt_ms: &f64| (convert_milliseconds(*rtt_ms) / 2).max(MIN_DELAY);
         Self {

@@ -28,6 +28,8 @@ pub struct SessionPlan {
     pub site: SiteIndex,
     /// The client's index into `viewers.link_mbit_s` and `viewers.link_rtt_ms`.
     pub link_class: u8,
+    /// The number of equal viewers that the client stands for.
+    pub weight: u8,
     /// The session is part of a raid.
     pub is_raider: bool,
     /// The session starts when a raid notice arrives. Its predecessor's `leave_time` is the
@@ -98,9 +100,14 @@ impl<'a> Planner<'a> {
 
     fn add_steady_audience(&mut self) {
         let warmup = convert_seconds(self.scenario.warmup_s);
-        for _ in 0..self.scenario.viewers.count {
+        let (count, weight) = (
+            self.scenario.viewers.count,
+            self.scenario.viewers.weight.unwrap_or(1),
+        );
+        for first_viewer in (0..count).step_by(weight.into()) {
             let join_time = self.rng.random_range(0..warmup.max(1));
-            let session = self.draw_session(join_time);
+            let mut session = self.draw_session(join_time);
+            session.weight = (count - first_viewer).min(weight.into()) as u8;
             let index = self.add_session(session, None);
             self.slots.push(index);
         }
@@ -118,6 +125,7 @@ impl<'a> Planner<'a> {
                     break;
                 }
                 let mut session = self.draw_session(leave_time);
+                session.weight = self.sessions[leaver as usize].weight;
                 session.is_rewind =
                     self.rng.random_bool(viewers.rewind_share) && leave_time >= warmup;
                 let predecessor = self.rng.random_bool(viewers.switch_share).then_some(leaver);
@@ -247,6 +255,7 @@ impl<'a> Planner<'a> {
             channel: self.rng.sample(&self.channels) as ChannelRank + 1,
             site: self.rng.sample(&self.sites) as SiteIndex,
             link_class: self.rng.sample(&self.link_classes) as u8,
+            weight: 1,
             is_raider: false,
             follows_notice: false,
             is_rewind: false,

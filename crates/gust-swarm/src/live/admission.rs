@@ -66,7 +66,8 @@ pub(super) fn check_subscription(
         return Err(ReferralReason::NotCarried);
     }
     // A crowd from one link must not settle on the few relays that introduce it.
-    if is_new_viewer && peer.is_surplus && !is_insisting && scope.subscribers.len() > CROWD_SIZE {
+    let is_crowded = scope.subscribers.len() * peer.connection.get_weight() > CROWD_SIZE;
+    if is_new_viewer && peer.is_surplus && !is_insisting && is_crowded {
         return Err(ReferralReason::NotCarried);
     }
     if feed.is_some_and(|feed| feed.is_refused(scope)) {
@@ -157,6 +158,7 @@ pub(super) fn check_selection(
 ) -> Result<(), usize> {
     let (rates, old_rate) = (get_rates(feed), get_rate(scope, feed, peer));
     let fits = |rate: u64| {
+        let rate = rate * peer.connection.get_weight() as u64;
         rate <= old_rate
             || scope.load.has_room(rate - old_rate, UPGRADE_PERCENT)
                 && scope.load.forecast_cpu_percent() < UPGRADE_PERCENT
@@ -259,6 +261,7 @@ fn get_rate(scope: &Scope, feed: Option<&Feed>, peer: Peer) -> u64 {
     let rate = rates.get_rate(scope.subscribers.get_selection(peer.connection));
     let limit = rate.max(scope.load.get_capacity_share(50));
     (rates.compute_reservation(rate, scope.placement.is_home())).min(limit)
+        + rate * (peer.connection.get_weight() as u64 - 1)
 }
 
 fn is_sampled(scope: &Scope, peer: Peer) -> bool {

@@ -87,14 +87,16 @@ impl Balancer {
         let mut advised_count = 0;
         for (spare, relay) in carriers {
             // Other relays shed to the same peer.
-            let limit = (count - advised_count)
+            let limit = count
+                .saturating_sub(advised_count)
                 .min((spare / 3 / rate) as usize)
                 .min(MAX_BATCH_SIZE);
             advised_count += self.advise_move(scope, &relay, SubscriptionMode::Push, limit);
         }
         // A small excess is rounded up to a batch that is worth another stream.
-        let batch_size =
-            (count - advised_count).clamp(2 * MIN_CARRIER_VIEWER_COUNT, MAX_BATCH_SIZE);
+        let batch_size = count
+            .saturating_sub(advised_count)
+            .clamp(2 * MIN_CARRIER_VIEWER_COUNT, MAX_BATCH_SIZE);
         if advised_count * 2 < count
             && batch_size + advised_count <= viewer_count
             && let Some(relay) =
@@ -249,15 +251,19 @@ impl Balancer {
                     && is_eligible(subscriber)
                     && !self.advised_at.contains_key(&connection)
             });
+        let mut advised_count = 0;
         let connections: Vec<_> = viewers
-            .map(|(connection, _)| connection)
-            .take(limit)
+            .map_while(|(connection, _)| {
+                (advised_count < limit).then_some(())?;
+                advised_count += connection.get_weight();
+                Some(connection)
+            })
             .collect();
-        for &connection in &connections {
+        for connection in connections {
             self.advised_at.insert(connection, scope.now);
             scope.send_control(connection, message.clone());
         }
-        connections.len()
+        advised_count
     }
 }
 

@@ -290,7 +290,7 @@ impl Channel {
             (self.feed.as_deref(), Vec::new(), get_retry_after_ms(reason));
         if is_viewer && scope.context.control.is_admitted(channel) {
             if is_full {
-                scope.load.record_refusal();
+                scope.load.record_refusals(connection.get_weight());
                 relays = self.balancer.choose_alternatives(scope, feed);
             }
             if is_full

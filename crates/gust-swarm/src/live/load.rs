@@ -129,8 +129,8 @@ impl Load {
         self.burst_bytes += byte_count;
     }
 
-    pub fn record_refusal(&mut self) {
-        self.refusal_permille += 1000;
+    pub fn record_refusals(&mut self, viewer_count: usize) {
+        self.refusal_permille += 1000 * viewer_count as u64;
     }
 
     /// Returns whether so many viewers wait that they would take any room that a queue makes another

@@ -84,6 +84,8 @@ pub(super) struct Subscribers {
     early_selections: FxHashMap<ConnectionId, RenditionSet>,
     audiences: Vec<Audience>,
     viewer_count: u32,
+    /// The sum of [`ConnectionId::get_weight`] over the sampled viewers.
+    sample_weight: u32,
     peak_viewer_count: u32,
     demand_count: u32,
     pushed_home_count: u32,
@@ -245,7 +247,10 @@ impl Subscribers {
     /// Returns the sampled viewers in any mode, plus those that a surge will add.
     pub fn project_viewer_count(&mut self, now: Instant) -> usize {
         self.advance_period(now);
-        self.viewer_count as usize + self.count_surge_arrivals() * SURGE_FACTOR
+        let count = self.viewer_count as usize + self.count_surge_arrivals() * SURGE_FACTOR;
+        // The first viewer is no evidence of an audience, whatever its weight.
+        let weighted_count = count.saturating_sub(1) * self.sample_weight as usize;
+        count.min(1) + weighted_count / self.viewer_count.max(1) as usize
     }
 
     /// Returns whether arrivals exceeded the usual rate when they were last counted.
@@ -263,21 +268,21 @@ impl Subscribers {
         self.early_selections.remove(&connection);
         match self.entries.insert(connection, subscriber) {
             Some(previous) if previous == subscriber => return,
-            Some(previous) => self.update_counts(previous, -1),
+            Some(previous) => self.update_counts(connection, previous, -1),
             None if subscriber.is_sampled => {
                 self.advance_period(now);
                 self.arrival_counts[1] += 1;
             }
             None => {}
         }
-        self.update_counts(subscriber, 1);
+        self.update_counts(connection, subscriber, 1);
         self.peak_viewer_count = self.peak_viewer_count.max(self.viewer_count);
     }
 
     pub fn remove(&mut self, connection: ConnectionId) {
         self.early_selections.remove(&connection);
         if let Some(previous) = self.entries.remove(&connection) {
-            self.update_counts(previous, -1);
+            self.update_counts(connection, previous, -1);
             // Otherwise one client could fake a surge by subscribing repeatedly.
             self.arrival_counts = self
                 .arrival_counts
@@ -328,10 +333,13 @@ impl Subscribers {
         arrival_count.saturating_sub(ORDINARY_ARRIVAL_COUNT + self.viewer_count as usize / 16)
     }
 
-    fn update_counts(&mut self, subscriber: Subscriber, change: i32) {
+    fn update_counts(&mut self, connection: ConnectionId, subscriber: Subscriber, change: i32) {
         let apply = |count: &mut u32| *count = count.saturating_add_signed(change);
+        let weight = change * connection.get_weight() as i32;
+        let apply_weight = |sum: &mut u32| *sum = sum.saturating_add_signed(weight);
         if subscriber.is_sampled {
             apply(&mut self.viewer_count);
+            apply_weight(&mut self.sample_weight);
         }
         if subscriber.is_home && subscriber.mode == SubscriptionMode::Push {
             apply(&mut self.pushed_home_count);
@@ -351,7 +359,7 @@ impl Subscribers {
             });
             self.audiences.len() - 1
         });
-        apply(&mut self.audiences[index].size);
+        apply_weight(&mut self.audiences[index].size);
         self.audiences[index].connections = None;
         self.audiences.retain(|audience| audience.size > 0);
     }

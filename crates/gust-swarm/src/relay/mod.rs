@@ -356,7 +356,10 @@ impl Relay {
                 if context.rng.usize(..relay_count.max(1)) >= candidate_count.into() {
                     self.sessions.mark_surplus(connection);
                 }
-                if !self.introduction_budget.try_acquire(context.now.instant, 1) {
+                if !self
+                    .introduction_budget
+                    .try_acquire(context.now.instant, connection.get_weight() as u64)
+                {
                     context
                         .outbox
                         .send_control(connection, SessionMessage::Crowded);
@@ -405,7 +408,8 @@ impl Relay {
         match context.offer_input(input) {
             Some(Input::Accepted { connection, peer }) => {
                 self.sessions.insert(context.now.instant, connection, peer);
-                self.live.record_overhead(HANDSHAKE_BYTES);
+                self.live
+                    .record_overhead(HANDSHAKE_BYTES * connection.get_weight());
                 let welcome = Welcome {
                     advertisement: context.control.advertisement().clone(),
                     unix_ms: context.now.unix_ms,
@@ -637,12 +641,13 @@ impl Node for Relay {
         let command = self.context.outbox.poll_command()?;
         self.context.silent_relays.record_command(&command);
         if let Command::Send {
+            connection,
             message,
             priority: Priority::Control,
-            ..
         } = &command
         {
-            self.live.record_overhead(measure_frame(message));
+            self.live
+                .record_overhead(measure_frame(message) * connection.get_weight());
         }
         Some(command)
     }

@@ -27,7 +27,7 @@ const CODED_BYTE_COST: f32 = 0.000_8;
 const DISK_REQUEST_COST: f32 = 60.0;
 /// One group fsync, with the thread switches around it.
 const DISK_BATCH_COST: f32 = 400.0;
-/// Scoring one roster entry for a channel's rank order, and sorting one that is shortlisted.
+/// Scoring one roster entry for a channel's rank order or an introduction, and sorting one that is shortlisted.
 const SCAN_COST: f32 = 0.0022;
 const SORT_COST: f32 = 0.045;
 
@@ -38,6 +38,8 @@ const LOAD_TIME_CONSTANT: Time = 600 * MILLISECOND;
 pub(in crate::simulator) struct Cpu {
     cores: f32,
     is_deferrable: bool,
+    /// The number of connections that the work being charged is done for.
+    weight: f32,
     /// When all accepted work is done. Fractions of a microsecond add up.
     idle_time: f64,
     /// When the node's own work is done. It runs on one thread, whatever the number of cores.
@@ -57,6 +59,7 @@ impl Cpu {
         Self {
             cores: 1.0,
             is_deferrable: false,
+            weight: 1.0,
             idle_time: f64::MIN,
             node_idle_time: f64::MIN,
             used_time: 0.0,
@@ -70,7 +73,7 @@ impl Cpu {
 
     /// Starts an event on a host that now has `cores`.
     pub fn begin_event(&mut self, cores: f32) {
-        (self.cores, self.is_deferrable) = (cores, false);
+        (self.cores, self.is_deferrable, self.weight) = (cores, false, 1.0);
         self.signature_work = count_signature_work();
         self.verified_records.swap_with_thread();
     }
@@ -87,6 +90,11 @@ impl Cpu {
     /// Says whether the rest of this event takes only spare time, and so is not load.
     pub fn set_deferrable(&mut self, is_deferrable: bool) {
         self.is_deferrable = is_deferrable;
+    }
+
+    /// Multiplies the following charges by `weight`, that of the peer which causes them.
+    pub fn set_weight(&mut self, weight: usize) {
+        self.weight = weight as f32;
     }
 
     pub fn take_used_time(&mut self) -> Time {
@@ -122,12 +130,14 @@ impl Cpu {
     }
 
     /// Charges a frame of `length` bytes, and its write call unless it shares one.
-    pub fn charge_frame(&mut self, now: Time, length: u32, is_own_write: bool) {
+    pub fn charge_frame(&mut self, now: Time, length: u32, is_own_write: bool, weight: usize) {
+        let previous_weight = std::mem::replace(&mut self.weight, weight as f32);
         let write_cost = if is_own_write { WRITE_COST } else { 0.0 };
         self.charge_work(
             now,
             write_cost + ENCODING_COST + length as f32 * SENT_BYTE_COST,
         );
+        self.weight = previous_weight;
     }
 
     pub fn charge_coding(&mut self, now: Time, length: u32) {
@@ -167,7 +177,7 @@ impl Cpu {
 
     fn charge_node(&mut self, now: Time, cost: f32) {
         self.charge_work(now, cost);
-        self.node_idle_time = self.node_idle_time.max(now as f64) + f64::from(cost);
+        self.node_idle_time = self.node_idle_time.max(now as f64) + f64::from(cost * self.weight);
     }
 
     /// Charges work that any core can do.
@@ -176,6 +186,7 @@ impl Cpu {
             self.idle_time = now as f64;
             cost += WAKEUP_COST;
         }
+        cost *= self.weight;
         self.used_time += cost;
         self.idle_time += f64::from(cost / self.cores);
         if !self.is_deferrable {

@@ -249,17 +249,23 @@ impl Transport {
         };
         let is_own_write = connection.begin_write(scheduler.now, frame.length);
         self.cpu
-            .charge_frame(scheduler.now, frame.length, is_own_write);
+            .charge_frame(scheduler.now, frame.length, is_own_write, id.get_weight());
         if matches!(frame.content.0, Message::Shard(_)) {
             self.cpu.charge_coding(scheduler.now, frame.length);
         }
         if priority == Priority::Viewer {
             connection.record_media_write(scheduler.now);
         }
-        let start = self.egress_idle_time.max(self.cpu.get_idle_time());
+        let first_start = self.egress_idle_time.max(self.cpu.get_idle_time());
         let link = scheduler.topology.get_link(scheduler.host);
-        self.egress_idle_time = start + (frame.length as f32 / link.bytes_per_micro) as Time;
-        self.usage.sent_bytes += u64::from(frame.length);
+        // The copies for a weighted peer leave one after the other, and it gets the mean of their times.
+        let (duration, weight) = (
+            (frame.length as f32 / link.bytes_per_micro) as Time,
+            id.get_weight() as Time,
+        );
+        let start = first_start + duration * (weight - 1) / 2;
+        self.egress_idle_time = first_start + duration * weight;
+        self.usage.sent_bytes += u64::from(frame.length) * weight as u64;
         let packet_count = frame.length.div_ceil(PACKET_LENGTH) as i32;
         let is_lost =
             path.loss > 0.0 && self.rng.random::<f32>() >= (1.0 - path.loss).powi(packet_count);

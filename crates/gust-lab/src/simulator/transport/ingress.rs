@@ -37,6 +37,11 @@ impl Packet {
             _ => 0,
         }
     }
+
+    /// Returns the length of all the packets that this one stands for on connection `id`.
+    fn get_weighted_length(&self, id: ConnectionId) -> u64 {
+        self.get_length() * id.get_weight() as u64
+    }
 }
 
 impl Scheduler<'_> {
@@ -71,11 +76,11 @@ impl Transport {
             self.resume_connection(scheduler, id);
             return None;
         }
-        let (downlink, length) = (&mut self.downlink, packet.get_length());
+        let (downlink, length) = (&mut self.downlink, packet.get_weighted_length(id));
         let end_time = downlink.idle_time + scheduler.compute_receive_time(length);
         let is_idle = downlink.queue.is_empty();
         // A single packet on another connection waits only for the buffer, which is neglected.
-        let overtakes = length <= PACKET_LENGTH.into()
+        let overtakes = packet.get_length() <= PACKET_LENGTH.into()
             && connection.waiting_packet_count == 0
             && end_time <= now + INGRESS_BUFFER;
         if overtakes || (is_idle && end_time <= now) {
@@ -109,7 +114,7 @@ impl Transport {
         let downlink = &mut self.downlink;
         let mut delivered = None;
         while let Some(&(id, ref packet)) = downlink.queue.front() {
-            let length = packet.get_length();
+            let length = packet.get_weighted_length(id);
             let connection = self.connections.get_mut(&id);
             let end_time = downlink.idle_time + scheduler.compute_receive_time(length);
             if connection.is_some() && (delivered.is_some() || end_time > scheduler.now) {

@@ -176,7 +176,7 @@ impl Transport {
     }
 
     pub fn count_connections(&self) -> usize {
-        self.connections.len()
+        self.connections.sum_weights()
     }
 
     /// Returns the hop of the message that [`Self::handle_event`] last returned.
@@ -411,7 +411,8 @@ impl Transport {
     }
 
     fn accept(&mut self, scheduler: &mut Scheduler, remote: Remote) {
-        let id = ConnectionId(self.next_accepted);
+        let weight = scheduler.topology.get_link(remote.host).weight;
+        let id = ConnectionId(self.next_accepted).with_weight(weight);
         self.next_accepted += 2;
         let mut connection = Connection::new(scheduler.now, remote);
         let delay = scheduler
@@ -433,7 +434,7 @@ impl Transport {
     ) -> Option<Input> {
         match packet {
             Packet::Data(frame) => {
-                self.usage.received_bytes += u64::from(frame.length);
+                self.usage.received_bytes += u64::from(frame.length) * id.get_weight() as u64;
                 self.cpu.charge_decoding(scheduler.now);
                 if frame.is_invalid
                     && let Err(error) = decode_frame(&encode_invalid_frame(&frame.content.0)?)

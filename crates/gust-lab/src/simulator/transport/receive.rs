@@ -137,6 +137,7 @@ impl Transport {
                 matches!(&packet, Packet::Data(frame) if is_background_protocol(&frame.content.0));
             self.cpu
                 .set_deferrable(class.is_deferrable() || is_background);
+            self.cpu.set_weight(id.get_weight());
             self.cpu.charge_read(now, packet.get_length());
             self.cpu.charge_input(now);
             return self.deliver_packet(scheduler, environment, id, packet);
@@ -220,6 +221,7 @@ impl Transport {
         let (now, queue) = (scheduler.now, self.receive_queue.as_mut()?);
         let turn = queue.turn?;
         if let Some(input) = queue.openings.pop_front() {
+            self.cpu.set_weight(input.connection().get_weight());
             return Some(input);
         }
         while self.cpu.get_idle_time() < turn.delivery_end_time
@@ -238,6 +240,7 @@ impl Transport {
                     .header()
                     .and_then(|header| queue.hops.remove(&(*connection, header.hash())));
             }
+            self.cpu.set_weight(input.connection().get_weight());
             self.cpu.charge_input(now);
             return Some(input);
         }
@@ -270,7 +273,9 @@ impl Transport {
     }
 
     fn answer_hello(&mut self, scheduler: &mut Scheduler, remote: Remote, is_expired: bool) {
-        if is_expired || self.connections.len() >= MAX_CONNECTION_COUNT {
+        let weight = scheduler.topology.get_link(remote.host).weight;
+        self.cpu.set_weight(weight.into());
+        if is_expired || self.connections.sum_weights() >= MAX_CONNECTION_COUNT {
             self.cpu.charge_refusal(scheduler.now);
             let delay = scheduler
                 .topology
@@ -327,6 +332,7 @@ impl Transport {
         let (now, instant) = (scheduler.now, convert_to_instant(scheduler.now));
         let mut buffer = queue.buffers.remove(&id).unwrap_or_default();
         let mut length = 0;
+        self.cpu.set_weight(id.get_weight());
         while length < READ_BUFFER_LENGTH
             && self.connections.get(&id).is_some()
             && let Some(packet) = buffer.packets.pop_front()

@@ -13,12 +13,14 @@ const MIN_SLOT_COUNT: usize = 9;
 #[derive(Default)]
 pub(super) struct ConnectionTable {
     slots: Box<[Option<(ConnectionId, Connection)>]>,
-    length: usize,
+    length: u32,
+    total_weight: u32,
 }
 
 impl ConnectionTable {
-    pub fn len(&self) -> usize {
-        self.length
+    /// Returns the number of connections that the entries stand for.
+    pub fn sum_weights(&self) -> usize {
+        self.total_weight as usize
     }
 
     pub fn prefetch_entry(&self, id: ConnectionId) {
@@ -36,17 +38,21 @@ impl ConnectionTable {
     }
 
     pub fn insert(&mut self, id: ConnectionId, connection: Connection) {
-        if 8 * (self.length + 1) > 7 * self.slots.len() {
+        if 8 * (self.length as usize + 1) > 7 * self.slots.len() {
             self.resize_slots();
         }
         let replaced = self.slots[self.find_slot(id)].replace((id, connection));
-        self.length += usize::from(replaced.is_none());
+        if replaced.is_none() {
+            self.length += 1;
+            self.total_weight += id.get_weight() as u32;
+        }
     }
 
     pub fn remove(&mut self, id: &ConnectionId) -> Option<Connection> {
         let mut index = self.find_slot(*id);
         let (_, connection) = self.slots.get_mut(index)?.take()?;
         self.length -= 1;
+        self.total_weight -= id.get_weight() as u32;
         // The entries that follow may have been placed past the freed slot.
         loop {
             index = self.get_next_index(index);
@@ -56,7 +62,7 @@ impl ConnectionTable {
             let target = self.find_slot(entry.0);
             self.slots[target] = Some(entry);
         }
-        if self.slots.len() > MIN_SLOT_COUNT.max(7 * self.length / 4) {
+        if self.slots.len() > MIN_SLOT_COUNT.max(7 * self.length as usize / 4) {
             self.resize_slots();
         }
         Some(connection)
@@ -67,10 +73,18 @@ impl ConnectionTable {
     }
 
     fn resize_slots(&mut self) {
-        let slots = (0..MIN_SLOT_COUNT.max(4 * (self.length + 1) / 3))
+        let slots = (0..MIN_SLOT_COUNT.max(4 * (self.length as usize + 1) / 3))
             .map(|_| None)
             .collect();
-        for (id, connection) in std::mem::replace(self, Self { slots, length: 0 }).into_entries() {
+        for (id, connection) in std::mem::replace(
+            self,
+            Self {
+                slots,
+                ..Self::default()
+            },
+        )
+        .into_entries()
+        {
             self.insert(id, connection);
         }
     }
@@ -138,7 +152,7 @@ mod tests {
                     expected.remove(&id)
                 );
             }
-            assert_eq!(table.len(), expected.len());
+            assert_eq!(table.sum_weights(), expected.len());
         }
     }
 }

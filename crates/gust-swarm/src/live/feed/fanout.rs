@@ -277,7 +277,9 @@ impl Fanout {
         for index in window.find_indices(&positions) {
             if let Some(part) = window.select_part(window.slot(index).header().position, renditions)
             {
-                scope.load.record_burst(part.payload.len() as u64);
+                scope
+                    .load
+                    .record_burst((part.payload.len() * peer.connection.get_weight()) as u64);
                 self.budget
                     .record_bytes(peer.connection, part.payload.len() as u64);
                 scope.context.outbox.send(
@@ -334,7 +336,8 @@ fn skip_unaffordable(scope: &mut Scope, window: &Window, peer: Peer, first: Posi
     let Some(keyframe) = window.keyframe().filter(|&keyframe| first < keyframe) else {
         return first;
     };
-    let part_count = window.find_indices(&(first..=keyframe)).len() as u64;
+    let part_count =
+        (window.find_indices(&(first..=keyframe)).len() * peer.connection.get_weight()) as u64;
     let (is_recent, budgets) = (
         first.sequence + 1 >= keyframe.sequence,
         &mut scope.context.budgets,
