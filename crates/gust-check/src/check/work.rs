@@ -2,7 +2,8 @@
 //!
 //! Over any 10 s a node may do 1.5 times its healthy work, scaled by a relay's admitted load, plus
 //! one rejoin. Both are measured in the same run, before its first fault. Background work counts
-//! only while a relay has no spare CPU.
+//! only while a relay has no spare CPU. Part of a relay's work does not depend on its load, so one
+//! that starts later is credited with the healthy work of the median relay.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -51,6 +52,8 @@ struct Baseline {
     healthy: Range<i64>,
     rate: Quantities,
     join: Quantities,
+    /// The median relay's work each second in health, at its own load.
+    median_relay_rate: Quantities,
     role: NodeRole,
 }
 
@@ -233,7 +236,23 @@ impl Baseline {
             let p99 = totals.get(totals.len() * 99 / 100).copied().unwrap_or(0.0);
             (p99 - rate[quantity] * JOIN_SECONDS as f64).max(0.0)
         });
+        let median_relay_rate = std::array::from_fn(|quantity| {
+            let relays = nodes.iter().filter(|_| role == NodeRole::Relay);
+            let mut rates: Vec<f64> = relays
+                .map(|(_, node)| node.get_settled_samples(healthy.clone()))
+                .filter(|samples| !samples.is_empty())
+                .map(|samples| {
+                    let counts = samples
+                        .iter()
+                        .map(|sample| sample.get_quantities(false)[quantity]);
+                    counts.sum::<f64>() / samples.len() as f64
+                })
+                .collect();
+            rates.sort_by(f64::total_cmp);
+            rates.get(rates.len() / 2).copied().unwrap_or(0.0)
+        });
         Some(Self {
+            median_relay_rate,
             healthy,
             rate,
             join,
@@ -280,6 +299,11 @@ impl NodeWork {
     ) -> Option<WorkRatio> {
         let healthy = self.get_settled_samples(baseline.healthy.clone());
         let own_rate = compute_rate(healthy.iter()).map_or(0.0, |rate| rate[quantity]);
+        let min_rate = if healthy.is_empty() {
+            baseline.median_relay_rate[quantity]
+        } else {
+            0.0
+        };
         // An idle subscriber counts like one that is pushed to, so losing those must not lower the bound.
         let healthy_load = healthy.iter().map(|sample| sample.load).max().unwrap_or(0);
         let background_rate = healthy
@@ -317,8 +341,8 @@ impl NodeWork {
                     .filter(|second| joins.contains(second))
                     .count(),
             };
-            let allowed_rate =
-                HEALTHY_FACTOR * baseline.rate[quantity].max(own_rate) * f64::from(load);
+            let allowed_rate = HEALTHY_FACTOR
+                * min_rate.max(baseline.rate[quantity].max(own_rate) * f64::from(load));
             let bound = allowed_rate * WINDOW_SECONDS as f64
                 + baseline.join[quantity] * f64::from(load) * (1 + join_count) as f64
                 + [0.0, 0.0, get_retry_budget(baseline.role)][quantity];

@@ -131,6 +131,29 @@ fn work_may_grow_by_half_or_with_the_admitted_load() {
 }
 
 #[test]
+fn late_relay_may_do_the_work_of_the_median_relay_at_any_load() {
+    let build_run = |message_count| {
+        let mut run = build_relay_work(HEALTHY);
+        let sample = WorkSample {
+            message_count,
+            load: 1,
+            ..HEALTHY
+        };
+        let log = WorkLog {
+            role: NodeRole::Relay,
+            index: 1,
+            first_second: 35,
+            samples: vec![sample; 25],
+            messages: Vec::new(),
+        };
+        run.add_record(60 * SECOND, Record::Work(Box::new(log)));
+        run
+    };
+    build_run(150).assert_passes();
+    build_run(151).assert_violates(Resilience, "work_ratio");
+}
+
+#[test]
 fn work_that_malicious_relays_cause_is_judged() {
     let mut run = Run::new();
     run.setup.criteria.work_ratio_max = Some(1.0);

@@ -1,5 +1,6 @@
 //! Tests of the lab, with a module per topic.
 
+mod churn;
 mod compare;
 mod explore;
 mod known_issues;
@@ -9,4 +10,5 @@ mod scenario_file;
 mod simulator;
 mod test_doubles;
 mod viewer_paths;
+mod viewer_weight;
 mod workload;
