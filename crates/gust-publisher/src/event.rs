@@ -121,6 +121,8 @@ pub enum PublisherWarning {
         "too few relays answer to tell whether the other encoder has stopped; waiting for them. If it has stopped, restart this command"
     )]
     OtherEncoderUnobservable,
+    #[error("no reachable relay knows whether another encoder is live; waiting until one does")]
+    HeadUnknown,
     #[error(
         "another encoder with an unrevoked key is connected to this channel's relays; waiting up to 60 s for it to publish or disconnect"
     )]

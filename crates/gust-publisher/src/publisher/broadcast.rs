@@ -54,6 +54,7 @@ impl Publisher {
         let Phase::Starting(startup) = &mut self.phase else {
             return;
         };
+        startup.replace_uninformed_homes(now.instant, &mut self.homes, &mut self.output);
         let plan = startup.create_plan(
             now,
             &self.discovery,

@@ -126,6 +126,9 @@ impl Publisher {
                 self.homes
                     .handle_accepted(now.instant, connection, &mut self.output.outbox);
                 self.request_tick(now.instant);
+                if let Phase::Starting(startup) = &mut self.phase {
+                    (startup.answers).record_answer(connection, &head, &self.homes);
+                }
                 head.into_header()
                     .map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }

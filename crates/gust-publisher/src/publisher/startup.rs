@@ -14,6 +14,7 @@ use gust_wire::{IngestMessage, Instant, Now, Outbox};
 
 use super::OUTAGE_WARNING_DELAY;
 use super::claims::Claims;
+use super::head_answers::{HeadAnswers, UNKNOWN_TIMEOUT};
 use super::homes::Homes;
 use super::output::Output;
 use crate::clock::BroadcastClock;
@@ -33,8 +34,6 @@ const CONNECTED_ENCODER_TIMEOUT: Duration = Duration::from_secs(60);
 const HEAD_SETTLING_TIME: Duration = Duration::from_secs(1);
 /// A running encoder's sequences lag the clock by at most this much, clock error included.
 const MAX_SEQUENCE_LAG: u64 = 3;
-/// Wait for further relays after the first home accepts, if too few have answered.
-const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Wait for further clock samples before the local clock is overruled.
 const CORRECTION_DELAY: Duration = Duration::from_millis(500);
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -52,6 +51,9 @@ pub(super) struct StartPlan {
 #[derive(Debug)]
 pub(super) struct Startup {
     pub claims: Claims,
+    pub answers: HeadAnswers,
+    /// Since when relays have been responsive, of which none knows the head.
+    uninformed_since: Option<Instant>,
     started_at: Instant,
     /// The highest verified header of an unrevoked key.
     head: Option<SignedHeader>,
@@ -59,7 +61,7 @@ pub(super) struct Startup {
     is_own_head: bool,
     /// When the homes last could not have shown another encoder's parts.
     cut_off_at: Option<Instant>,
-    /// The relays that were responsive when the head last advanced.
+    /// The relays that were informed when the head last advanced.
     observers: Vec<RelayId>,
     /// When a head was first seen, and when it last advanced.
     head_times: Option<(Instant, Instant)>,
@@ -73,6 +75,8 @@ impl Startup {
     pub fn new(now: Instant) -> Self {
         Self {
             claims: Claims::default(),
+            answers: HeadAnswers::default(),
+            uninformed_since: None,
             started_at: now,
             head: None,
             is_own_head: false,
@@ -132,6 +136,26 @@ impl Startup {
         }
     }
 
+    /// Adds substitutes while no responsive relay knows the head, since all of them may be lying.
+    pub fn replace_uninformed_homes(
+        &mut self,
+        now: Instant,
+        homes: &mut Homes,
+        output: &mut Output,
+    ) {
+        let is_uninformed = homes.iter_responsive(now).next().is_some()
+            && self.answers.iter_informed(now, homes).next().is_none();
+        self.uninformed_since = is_uninformed.then(|| self.uninformed_since.unwrap_or(now));
+        if (self
+            .uninformed_since
+            .take_if(|since| now - *since >= UNKNOWN_TIMEOUT))
+        .is_some()
+        {
+            homes.add_extra_homes(now, None);
+            self.warn_once(PublisherWarning::HeadUnknown, output);
+        }
+    }
+
     /// Returns the plan once only the clock has to reach its first sequence.
     pub fn create_plan(
         &mut self,
@@ -145,8 +169,8 @@ impl Startup {
             .head_times
             .is_some_and(|(_, advanced_at)| advanced_at == now.instant)
         {
-            self.observers = homes
-                .iter_responsive(now.instant)
+            self.observers = (self.answers)
+                .iter_informed(now.instant, homes)
                 .map(|home| home.relay.id())
                 .collect();
         }
@@ -167,9 +191,8 @@ impl Startup {
                 .filter_map(|home| home.accepted_at())
                 .min()?;
         let quorum = SAVED_DOMAIN_COUNT.min(discovery.directory.order().len());
-        if !(discovery.is_complete() && homes.iter_responsive(now.instant).count() >= quorum)
-            && connected_for < QUORUM_TIMEOUT
-        {
+        let quorum = discovery.is_complete().then_some(quorum);
+        if !(self.answers).are_sufficient(now.instant, homes, quorum, connected_for) {
             return None;
         }
         let clock = self.choose_clock(now, discovery, connected_for, output)?;
@@ -296,16 +319,16 @@ impl Startup {
         homes: &Homes,
         output: &mut Output,
     ) -> bool {
-        let mut responsive = homes.iter_responsive(now);
         if !self.has_seen_running_encoder() {
-            return responsive.next().is_some();
+            return homes.iter_responsive(now).next().is_some();
         }
+        let informed = Vec::from_iter(self.answers.iter_informed(now, homes));
         let home_count = HOME_COUNT.min(discovery.directory.order().len());
-        let observers = responsive
-            .clone()
+        let observers = informed
+            .iter()
             .filter(|home| self.observers.contains(&home.relay.id()));
         let has_majority = observers.count() > self.observers.len().min(HOME_COUNT) / 2
-            || responsive.filter(|home| !home.is_substitute()).count() > home_count / 2;
+            || informed.iter().filter(|home| !home.is_substitute()).count() > home_count / 2;
         let is_still = self
             .head_times
             .is_some_and(|(_, advanced_at)| now - advanced_at >= RUNNING_ENCODER_TIMEOUT);

@@ -161,7 +161,7 @@ impl Channel {
             );
         }
         scope.subscribers.insert(now, connection, subscriber);
-        self.send_acceptance(scope, connection, subscriber);
+        let is_head_unknown = self.send_acceptance(scope, connection, subscriber);
         match (self.feed(), subscription.start) {
             (Some(feed), Start::Position(position) | Start::KeyframeFrom(position)) => {
                 feed.repeat_raid(scope, connection, Some(position))
@@ -178,6 +178,9 @@ impl Channel {
         // A relay that joins the swarm by its own estimate is about to become a source.
         let is_joining = is_random_arrival && self.feed.is_none();
         let feed = self.start_feed(scope);
+        if is_head_unknown && role != Role::Passive {
+            feed.mark_uninformed_subscriber();
+        }
         feed.update_renditions(scope);
         if mode == SubscriptionMode::Push {
             feed.start_push(scope, peer, subscription.start);
@@ -337,7 +340,13 @@ impl Channel {
         }
     }
 
-    fn send_acceptance(&self, scope: &mut Scope, connection: ConnectionId, subscriber: Subscriber) {
+    /// Sends `Subscribed`, and returns whether its head is [`Head::Unknown`].
+    fn send_acceptance(
+        &self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        subscriber: Subscriber,
+    ) -> bool {
         let (channel, mode) = (scope.channel, subscriber.mode);
         let feed = self
             .feed()
@@ -360,6 +369,14 @@ impl Channel {
                     .as_ref()
                     .is_none_or(|head| head.position < offered.position)
         });
+        let is_informed =
+            scope.placement.is_home() || feed.is_some_and(|feed| feed.is_informed(scope));
+        let head = match head {
+            Some(header) => Head::Known(header),
+            None if is_informed && offered.is_none() => Head::NoBroadcast,
+            None => Head::Unknown,
+        };
+        let is_head_unknown = head == Head::Unknown;
         let stored = scope
             .context
             .archive
@@ -371,13 +388,14 @@ impl Channel {
             LiveMessage::Subscribed {
                 channel,
                 mode,
-                head: head.map_or(Head::Unknown, Head::Known),
+                head,
                 oldest_sequence,
             },
         );
         if let Some(offered) = offered {
             scope.send_control(connection, LiveMessage::Header(offered));
         }
+        is_head_unknown
     }
 }
 

@@ -41,6 +41,8 @@ pub(super) struct Diagnosis {
     media_at: Option<Instant>,
     /// When a relay last declined for lack of capacity.
     busy_at: Option<Instant>,
+    /// A relay has said that no broadcast is running. Its silence alone may mean that it has no upstream.
+    has_absence_report: bool,
     /// When no relay was last responsive, and since when one has carried the channel.
     isolated_at: Instant,
     carried_since: Option<Instant>,
@@ -107,6 +109,10 @@ impl Diagnosis {
 
     pub fn record_part(&mut self, now: Instant, sequence: u64) {
         self.last_part = Some((now, sequence));
+    }
+
+    pub fn record_no_broadcast(&mut self) {
+        self.has_absence_report = true;
     }
 
     pub fn record_busy_relay(&mut self, now: Instant) {
@@ -344,7 +350,7 @@ impl Diagnosis {
             Some(newest) if is_confirmed && newest.flags.is_end => StallReason::Ended,
             Some(_) if is_confirmed => StallReason::StreamerOffline,
             None if is_confirmed && control.floor() > 0 => StallReason::Revoked,
-            None if is_confirmed => StallReason::NotLiveYet,
+            None if is_confirmed && self.has_absence_report => StallReason::NotLiveYet,
             _ if state == ViewerState::Starting => return None,
             // The relays have just connected or accepted, and have yet to show whether there is a broadcast.
             _ if has_records && count_refusals(ReferralReason::Full) < carrier_count

@@ -8,7 +8,7 @@ use gust_log::{
     SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
-    ControlMessage, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
+    ControlMessage, Head, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
 };
 
 use super::authenticator::{Authenticator, TrustChange};
@@ -521,12 +521,16 @@ impl Session {
                 let header = self.authenticator.verify_header(header, &self.timeline)?;
                 self.compare_header(context, &header, Relevance::Tip);
             }
+            LiveMessage::NoBroadcast(_) => self.diagnosis.record_no_broadcast(),
             LiveMessage::Subscribed {
                 mode,
                 head,
                 oldest_sequence,
                 ..
             } => {
+                if head == Head::NoBroadcast {
+                    self.diagnosis.record_no_broadcast();
+                }
                 let head = head.into_header();
                 if let Some(sequence) = oldest_sequence.filter(|_| !link.subscription.is_carrier())
                 {

@@ -10,7 +10,7 @@ pub enum Head {
     Unknown,
     /// The newest header that the relay holds. The broadcast may have ended since.
     Known(SignedHeader),
-    /// The relay would have received a running broadcast, and holds no header.
+    /// The relay would have received a running broadcast, and has no header to offer.
     NoBroadcast,
 }
 

@@ -18,7 +18,8 @@ define_messages! {
         /// another encoder repeats it to poll the head.
         Publish(ChannelId) = 0,
         /// Accepts `Publish`, after the channel's control records. `head` is the newest header that
-        /// the relay holds in memory or on disk.
+        /// the relay holds in memory or on disk, or [`Head::Unknown`] until it would have received a
+        /// running broadcast. A repeated `Publish` makes a relay that is no home subscribe to the homes.
         Accepted {
             channel: ChannelId,
             head: Head,

@@ -97,6 +97,8 @@ define_messages! {
         /// From a publisher's probe: fetch the parts for the next second, and so announce only those that
         /// arrive. A busy relay ignores it.
         Prefetch(ChannelId) = 35,
+        /// Follows a `Subscribed` with [`Head::Unknown`] once the relay knows that no broadcast is running.
+        NoBroadcast(ChannelId) = 36,
     }
 }
 
@@ -184,6 +186,7 @@ impl LiveMessage {
             | Self::Unsubscribe(channel)
             | Self::ThinHeaders(channel)
             | Self::Prefetch(channel)
+            | Self::NoBroadcast(channel)
             | Self::ResumeHeaders { channel, .. }
             | Self::Cancel(PartRange { channel, .. })
             | Self::Cancelled(PartRange { channel, .. })

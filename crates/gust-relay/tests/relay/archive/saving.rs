@@ -240,7 +240,7 @@ fn revoked_segment_is_stored_only_if_an_unrevoked_key_vouches_for_it() {
         assert_eq!(counts, [expected_count; 2], "{name}");
     }
     let replies = network.send_as_publisher(0, [IngestMessage::Publish(get_channel())]);
-    let (channel, head) = (get_channel(), Head::Unknown);
+    let (channel, head) = (get_channel(), Head::NoBroadcast);
     assert!(replies.contains(&IngestMessage::Accepted { channel, head }.into()));
 }
 

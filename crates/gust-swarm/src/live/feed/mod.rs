@@ -22,12 +22,12 @@ use gust_log::{
     VerifiedPart,
 };
 use gust_wire::schedule::Arrival;
-use gust_wire::{ConnectionId, Head, IngestMessage, Instant, LiveMessage, Start};
+use gust_wire::{ConnectionId, Head, IngestMessage, Instant, LiveMessage, Priority, Start};
 
 use super::admission::can_prefetch;
 use super::load::Usage;
 use super::scope::Scope;
-use super::subscribers::{Group, Peer};
+use super::subscribers::{Group, Peer, Role};
 use crate::Budgets;
 use crate::links::Links;
 use backlog::Backlog;
@@ -53,6 +53,14 @@ const MAX_BACKLOG_SEQUENCES: u64 = 2;
 const TAKEOVER_SEGMENT_COUNT: u64 = 3;
 /// Consecutive requests to the publisher after which a home looks for the substitute that is pushed to.
 const MAX_HOME_REQUEST_COUNT: u8 = 3;
+/// Time for every reachable home to answer a relay that subscribes for a waiting publisher. The first answer
+/// may be a lie.
+const HOME_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// If none has answered by then, the relay stands in for the homes: any encoder that it can reach has moved to
+/// substitutes too.
+const ABSENT_HOME_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same if an upstream is running but busy.
+const BUSY_HOME_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Feed {
@@ -68,6 +76,8 @@ pub(super) struct Feed {
     fetcher: Fetcher,
     raids: Raids,
     backlog: Backlog,
+    /// A subscriber has been told [`Head::Unknown`], and nothing since.
+    has_uninformed_subscriber: bool,
     /// The revocation floor that the state above reflects.
     floor: u64,
     /// Earlier parts were skipped after an outage.
@@ -94,6 +104,7 @@ impl Feed {
             fetcher: Fetcher::default(),
             raids: Raids::default(),
             backlog: Backlog::default(),
+            has_uninformed_subscriber: false,
             floor,
             push_start: Position::default(),
             delayed_at: Instant::default(),
@@ -172,6 +183,16 @@ impl Feed {
     /// Returns whether the channel enters the swarm here, or should.
     pub fn is_root(&self, scope: &Scope) -> bool {
         scope.placement.is_home() || self.has_publisher()
+    }
+
+    /// Returns whether a running broadcast would reach this relay.
+    pub fn is_informed(&self, scope: &Scope) -> bool {
+        self.is_root(scope) || self.upstreams.has_informed(scope)
+    }
+
+    /// Records that a subscriber has been told [`Head::Unknown`].
+    pub fn mark_uninformed_subscriber(&mut self) {
+        self.has_uninformed_subscriber = true;
     }
 
     pub fn iter_publishers(&self) -> impl Iterator<Item = ConnectionId> {
@@ -302,6 +323,7 @@ impl Feed {
                 return !self.publishers.is_empty();
             }
             self.review_fetching(scope);
+            self.announce_no_broadcast(scope);
             if let Some(end) = self.find_late_end(scope) {
                 self.fanout.announce_late_end(scope, end);
             }
@@ -343,6 +365,9 @@ impl Feed {
                 oldest_sequence,
                 ..
             } if self.upstreams.find(sender).is_some() => {
+                if head != Head::Unknown {
+                    self.upstreams.mark_informed(sender);
+                }
                 let head = head.into_header();
                 self.upstreams
                     .record_acceptance(sender, head.is_some(), oldest_sequence);
@@ -351,6 +376,11 @@ impl Feed {
                 let result = head.map_or(Ok(()), |head| self.handle_header(scope, sender, head));
                 self.health.advanced_at = advanced_at.unwrap_or(self.health.advanced_at);
                 result?;
+                self.announce_no_broadcast(scope);
+            }
+            LiveMessage::NoBroadcast(_) => {
+                self.upstreams.mark_informed(sender);
+                self.announce_no_broadcast(scope);
             }
             LiveMessage::Referral { reason, .. } => {
                 if let Some(upstream) = self.upstreams.find(sender) {
@@ -419,21 +449,59 @@ impl Feed {
     ) -> Option<ConnectionId> {
         let (context, channel) = (&scope.context, scope.channel);
         let key_serial = (context.publisher_keys).get_serial(&context.control, connection, channel);
+        let is_poll = self.publishers.record_poll(scope.now, connection);
         let evicted = self.publishers.insert(connection, key_serial);
         if evicted == Some(connection) {
             return evicted;
         }
         scope.context.archive.add_publisher(channel, connection);
-        let heads = [
-            self.head().map(VerifiedHeader::to_signed),
-            scope.context.get_stored_head(channel),
-        ];
-        let head = heads.into_iter().flatten().max_by_key(|head| head.position);
-        let head = head.map_or(Head::Unknown, Head::Known);
+        scope.rank_relays(HOME_COUNT);
+        let head = self.get_head_for_publisher(scope);
         scope.send_control(connection, IngestMessage::Accepted { channel, head });
-        self.fetch_payloads(scope, None);
+        if !is_poll {
+            self.fetch_payloads(scope, None);
+        }
         self.attach_upstreams(scope);
         evicted
+    }
+
+    /// A stored header may belong to an earlier broadcast, so it is withheld until a running one would have arrived.
+    fn get_head_for_publisher(&self, scope: &Scope) -> Head {
+        let timeout = if self.upstreams.has_informed(scope) {
+            HOME_ANSWER_TIMEOUT
+        } else if self.topology.has_busy_candidate() {
+            BUSY_HOME_TIMEOUT
+        } else {
+            ABSENT_HOME_TIMEOUT
+        };
+        let is_informed = self.is_root(scope)
+            || self.head().is_some_and(|head| !head.flags.is_end)
+            || self.publishers.measure_polling(scope.now) >= Some(timeout);
+        if !is_informed {
+            return Head::Unknown;
+        }
+        let heads = [
+            self.head().map(VerifiedHeader::to_signed),
+            scope.context.get_stored_head(scope.channel),
+        ];
+        let head = heads.into_iter().flatten().max_by_key(|head| head.position);
+        head.map_or(Head::NoBroadcast, Head::Known)
+    }
+
+    /// Completes the answer of the subscribers that were told [`Head::Unknown`], unless a header does.
+    fn announce_no_broadcast(&mut self, scope: &mut Scope) {
+        if !self.has_uninformed_subscriber || self.head().is_some() || !self.is_informed(scope) {
+            return;
+        }
+        self.has_uninformed_subscriber = false;
+        let connections = (scope.subscribers.iter())
+            .filter(|(_, subscriber)| {
+                subscriber.receives_media() && subscriber.role != Role::Passive
+            })
+            .map(|(connection, _)| connection)
+            .collect();
+        let message = LiveMessage::NoBroadcast(scope.channel);
+        (scope.context.outbox).broadcast(connections, message, Priority::Control);
     }
 
     pub fn handle_claim(&mut self, scope: &mut Scope, connection: ConnectionId) {
@@ -940,6 +1008,7 @@ impl Feed {
         scope.subscribers.has_demand()
             || self.is_expecting_viewers()
             || self.is_root(scope) && !self.publishers.is_empty()
+            || self.publishers.measure_polling(scope.now).is_some()
     }
 
     /// A root waits for an announcement, since its peers may be about to take parts from it.
@@ -953,7 +1022,7 @@ impl Feed {
 
     fn get_status(&self, scope: &Scope) -> FeedStatus {
         FeedStatus {
-            is_root: self.is_root(scope),
+            is_root: self.is_root(scope) || self.publishers.measure_polling(scope.now).is_some(),
             is_needed: self.is_needed(scope),
             has_ended: self.latest().is_some_and(|latest| latest.flags.is_end),
             head: self.head().map(|head| head.position).unwrap_or_default(),

@@ -24,6 +24,8 @@ struct Publisher {
     head: Option<VerifiedHeader>,
     /// From its claim to start a broadcast until that claim expires.
     claim: Range<Instant>,
+    /// From its first poll of the head until the latest one expires.
+    polling: Range<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -113,10 +115,26 @@ impl Publishers {
             is_pushing: false,
             head: None,
             claim: Range::default(),
+            polling: Range::default(),
         });
         self.entries
             .retain(|publisher| Some(publisher.connection) != evicted);
         evicted
+    }
+
+    /// Records a repeated `Publish`, and returns false if `connection` has sent none before.
+    pub fn record_poll(&mut self, now: Instant, connection: ConnectionId) -> bool {
+        let mut entries = self.entries.iter_mut();
+        let publisher = entries.find(|publisher| publisher.connection == connection);
+        (publisher.map(|publisher| renew_interval(&mut publisher.polling, now))).is_some()
+    }
+
+    /// Returns for how long a link with an unrevoked key has been polling the head, if one is.
+    pub fn measure_polling(&self, now: Instant) -> Option<Duration> {
+        (self.entries.iter())
+            .filter(|publisher| publisher.key_serial.is_some() && publisher.polling.contains(&now))
+            .map(|publisher| now - publisher.polling.start)
+            .max()
     }
 
     /// Records or renews the claim of `connection`, and tells it how many claims are older. Only links
@@ -128,12 +146,8 @@ impl Publishers {
         else {
             return;
         };
-        let claimed_at = if claim.contains(&now) {
-            claim.start
-        } else {
-            now
-        };
-        *claim = claimed_at..now + CLAIM_LIFETIME;
+        renew_interval(claim, now);
+        let claimed_at = claim.start;
         let authenticated = (self.entries.iter()).filter(|other| other.key_serial.is_some());
         let older = authenticated.clone().filter(|other| {
             other.claim.contains(&now)
@@ -219,4 +233,12 @@ impl Publishers {
             }
         }
     }
+}
+
+/// Extends `interval` by [`CLAIM_LIFETIME`] from `now`, or restarts it if it has expired.
+fn renew_interval(interval: &mut Range<Instant>, now: Instant) {
+    if !interval.contains(&now) {
+        interval.start = now;
+    }
+    interval.end = now + CLAIM_LIFETIME;
 }

@@ -245,6 +245,11 @@ impl Topology {
             })
     }
 
+    /// Returns whether a relay has refused for lack of capacity since the feed was last healthy.
+    pub fn has_busy_candidate(&self) -> bool {
+        self.capacity_refusal_count > 0
+    }
+
     /// Returns whether a lost upstream is replaced at once. After many refusals the search sets the pace.
     pub fn can_replace_immediately(&self) -> bool {
         self.refusal_count <= 2 * UPSTREAM_TARGET

@@ -41,6 +41,8 @@ pub(super) struct Upstream {
     pub requested_at: Instant,
     /// It has accepted a subscription.
     pub has_accepted: bool,
+    /// It has stated a head other than [`gust_wire::Head::Unknown`].
+    is_informed: bool,
     /// It holds no part below this position in memory.
     oldest_position: Position,
     oldest_stored_sequence: Option<u64>,
@@ -147,6 +149,7 @@ impl Upstreams {
             kind,
             requested_at: scope.now,
             has_accepted: false,
+            is_informed: false,
             oldest_position: Position::default(),
             oldest_stored_sequence: None,
             has_missed_challenge: false,
@@ -231,6 +234,21 @@ impl Upstreams {
         if let Some(peer) = self.scheduler.find_peer_mut(connection) {
             peer.record_acceptance(is_warm);
         }
+    }
+
+    /// Records that the upstream on `connection` knows the head.
+    pub fn mark_informed(&mut self, connection: ConnectionId) {
+        if let Some(upstream) = self.find_mut(connection) {
+            upstream.is_informed = true;
+        }
+    }
+
+    /// Returns whether an upstream that still answers would pass on a running broadcast.
+    pub fn has_informed(&self, scope: &Scope) -> bool {
+        self.iter().any(|upstream| {
+            (upstream.is_informed || self.get_head(upstream).is_some())
+                && !(scope.context.links).is_unresponsive(scope.now, upstream.connection)
+        })
     }
 
     /// Records a header that some upstream first sent at `announced_at`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{ChannelId, Position};
 use gust_wire::{
-    IngestMessage, LiveMessage, Message, PartRange, ReferralReason, Start, Subscription,
+    Head, IngestMessage, LiveMessage, Message, PartRange, ReferralReason, Start, Subscription,
     SubscriptionMode,
 };
 
@@ -186,37 +186,25 @@ fn cancelled_request_is_confirmed_and_never_served() {
     );
 }
 
-/// Subscribes to an offline channel with saved segments at a relay that is no home. Returns, for each
-/// `Subscribed` or `Header` of the next 3 s, whether it has a head.
-fn list_head_presence(are_homes_reachable: bool) -> Vec<bool> {
-    let mut network = TestNetwork::new(7);
-    let mut encoder = network.add_encoder(0..5, 0);
-    network.stream_for(&mut encoder, 6);
-    for link in encoder.links {
-        network.close_client(link);
-    }
-    network.run_for(Duration::from_secs(6));
-    if !are_homes_reachable {
-        network.is_reachable = |from, to| from != 6 && to != 6;
-    }
-    let viewer = network.subscribe_client(6, SubscriptionMode::Headers, Start::Keyframe, true);
-    network.run_for(Duration::from_secs(3));
-    let has_head = |message: &LiveMessage| match message {
-        LiveMessage::Subscribed { head, .. } => Some(head.header().is_some()),
-        LiveMessage::Header(_) => Some(true),
-        _ => None,
-    };
-    (network.get_live_messages(viewer).filter_map(has_head)).collect()
-}
-
-/// A status query reports `not_live_yet` 2 s after an acceptance that no head follows.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_relay_without_an_upstream_accepts_a_viewer_without_the_saved_head() {
-    assert!(list_head_presence(true).contains(&true));
-    let presence = list_head_presence(false);
-    assert!(
-        presence.is_empty() || presence.contains(&true),
-        "known issue"
-    );
+fn relay_says_that_no_broadcast_is_running_only_once_an_upstream_has() {
+    let mut network = TestNetwork::new(7);
+    network.is_reachable = |from, to| from != 6 && to != 6;
+    let viewer = network.subscribe_client(6, SubscriptionMode::Headers, Start::Keyframe, true);
+    let list_heads = |network: &TestNetwork| {
+        Vec::from_iter(
+            network
+                .get_live_messages(viewer)
+                .filter_map(|message| match message {
+                    LiveMessage::Subscribed { head, .. } => Some(head.clone()),
+                    LiveMessage::NoBroadcast(_) => Some(Head::NoBroadcast),
+                    _ => None,
+                }),
+        )
+    };
+    network.run_for(Duration::from_secs(3));
+    assert_eq!(list_heads(&network), [Head::Unknown]);
+    network.is_reachable = |_, _| true;
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(list_heads(&network), [Head::Unknown, Head::NoBroadcast]);
 }

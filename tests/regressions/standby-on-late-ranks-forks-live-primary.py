@@ -1,10 +1,7 @@
 """A second encoder that reaches three relays of a connected network must wait for the live primary. --control: it reaches all relays."""
 import subprocess
-import sys
 import time
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "regressions"))
 from network_harness import IS_CONTROL, create_network, list_domains, run_scenario, wait_until
 
 STANDBY_GID, CHANNEL_COUNT = 1234, 16
