@@ -169,6 +169,9 @@ impl<Filter: FnMut(Message, Option<&SessionKey>) -> Vec<Delivery>> VirtualNetwor
                     relay.handle_disk_response(self.now, response);
                 }
             }
+            if relay.poll_broadcast_write().is_some() {
+                relay.handle_broadcast_write(self.now, true);
+            }
             while let Some(event) = relay.poll_event() {
                 match event {
                     RelayEvent::Persist { batch, .. } => {

@@ -8,8 +8,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use gust_log::{ControlRecord, RelayId};
-use gust_store::{ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
+use gust_store::{BroadcastStore, ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
 use gust_swarm::archive::{DiskError, DiskResponse, Recovered};
+use gust_swarm::broadcasts::BroadcastWrite;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
@@ -33,6 +34,8 @@ pub struct RelayHost<N> {
     /// The relay or its wrapper.
     pub node: N,
     control_writer: StoreThread<(u64, Vec<ControlRecord>)>,
+    /// A thread and a file of their own, so that no revocation waits for them.
+    broadcast_writer: StoreThread<BroadcastWrite>,
     segment_store: SegmentStore,
     record_observer: RecordObserver,
     status: HostStatus,
@@ -89,18 +92,24 @@ impl<N: RelayNode> RelayHost<N> {
     pub(super) fn new(
         node: N,
         control_store: ControlStore,
+        broadcast_store: BroadcastStore,
         segments: PendingSegmentStore<N>,
         record_observer: RecordObserver,
         status: HostStatus,
         handle: &ServerHandle<Self>,
     ) -> Self {
         let handle = segments.handle.get_or_init(|| handle.clone()).clone();
+        let broadcast_writer = StoreThread::spawn({
+            let handle = handle.clone();
+            move |writes| write_broadcast_records(broadcast_store, &writes, &handle)
+        });
         let control_writer = StoreThread::spawn(move |batches| {
             write_control_records(control_store, &batches, &handle)
         });
         Self {
             node,
             control_writer,
+            broadcast_writer,
             segment_store: segments.store,
             record_observer,
             status,
@@ -146,6 +155,9 @@ impl<N: RelayNode> RelayHost<N> {
     fn dispatch_disk_work(&mut self) {
         while let Some(request) = self.relay_mut().poll_disk_request() {
             self.segment_store.submit(request);
+        }
+        if let Some(write) = self.relay_mut().poll_broadcast_write() {
+            self.broadcast_writer.submit_job(write);
         }
         while let Some(event) = self.relay_mut().poll_event() {
             match event {
@@ -217,6 +229,20 @@ fn write_control_records<N: RelayNode>(
                 host.relay_mut().handle_persisted(now, batch, is_durable);
             }
         });
+    }
+}
+
+fn write_broadcast_records<N: RelayNode>(
+    mut store: BroadcastStore,
+    writes: &mpsc::Receiver<BroadcastWrite>,
+    handle: &ServerHandle<RelayHost<N>>,
+) {
+    for write in writes {
+        let is_durable = (store.apply_write(&write))
+            .inspect_err(|error| tracing::error!(%error, "cannot store broadcast records"))
+            .is_ok();
+        handle
+            .submit_task(move |host, now| host.relay_mut().handle_broadcast_write(now, is_durable));
     }
 }
 

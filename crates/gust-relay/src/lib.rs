@@ -29,7 +29,8 @@ use std::time::Duration;
 
 use gust_log::RelayId;
 use gust_store::{
-    ControlStore, ControlStoreError, FileSystem, OsFileSystem, SegmentStoreError, StoreOptions,
+    BroadcastStore, ControlStore, ControlStoreError, FileSystem, OsFileSystem, SegmentStoreError,
+    StoreOptions,
 };
 use gust_swarm::Relay;
 use gust_swarm::archive::DiskError;
@@ -73,6 +74,8 @@ pub enum RelayError {
     #[error(transparent)]
     ControlStore(#[from] ControlStoreError),
     #[error(transparent)]
+    BroadcastStore(#[from] gust_store::BroadcastStoreError),
+    #[error(transparent)]
     SegmentStore(#[from] SegmentStoreError),
     #[error("{operation}: {error}")]
     Io { operation: String, error: io::Error },
@@ -110,6 +113,8 @@ pub struct RelayEnvironment {
     pub server_options: ServerOptions,
     /// The store of control records.
     pub control_store: ControlStore,
+    /// The store of broadcast records.
+    pub broadcast_store: BroadcastStore,
     /// The quota and file system of the segment store.
     pub store_options: StoreOptions,
     /// How long segments are kept. Receipts promise the default, so `relay.toml` cannot change it.
@@ -138,6 +143,7 @@ impl RelayEnvironment {
         Ok(Self {
             server_options,
             control_store: ControlStore::open(directory)?,
+            broadcast_store: BroadcastStore::open(directory)?,
             store_options: StoreOptions::new(limits::convert_mb(config.limits.disk_mb)),
             retention: gust_swarm::archive::DEFAULT_RETENTION,
             seeded_contacts: Vec::new(),
@@ -177,6 +183,7 @@ impl<N: RelayNode> RunningRelay<N> {
         let RelayEnvironment {
             mut server_options,
             control_store,
+            broadcast_store,
             store_options,
             retention,
             seeded_contacts,
@@ -186,6 +193,7 @@ impl<N: RelayNode> RunningRelay<N> {
         let (segments, recovered) =
             host::PendingSegmentStore::open(&config.data_directory, store_options)?;
         let records = RecordSet::from_stored(control_store.load_records()?, &identity.network);
+        let broadcasts = broadcast_store.load_stored()?;
         let now = server_options.clock.now();
         let (mut settings, limits) =
             identity.build_settings(config, &sockets.addresses, now.unix_ms)?;
@@ -198,7 +206,7 @@ impl<N: RelayNode> RunningRelay<N> {
         seeds::apply_seeded_contacts(&mut settings.network, &seeded_contacts);
         server_options.limits = limits.to_server_limits();
         let mut status = HostStatus::new(now.instant, limits, sockets.browser_expiry);
-        let relay = Relay::new(settings, records, recovered, now);
+        let relay = Relay::new(settings, records, recovered, now).with_broadcasts(broadcasts);
         status.write_failure = (free_bytes < health::MIN_FREE_BYTES)
             .then(|| (DiskError::Full, relay.archive_stats().stored_bytes));
         let node = wrap_relay(relay);
@@ -206,6 +214,7 @@ impl<N: RelayNode> RunningRelay<N> {
             RelayHost::new(
                 node,
                 control_store,
+                broadcast_store,
                 segments,
                 record_observer,
                 status,

@@ -41,15 +41,18 @@ pub enum WorkClass {
     Repair,
     /// Comparing headers with those of other relays.
     ForkComparison,
+    /// Exchanging broadcast records with neighbours.
+    Broadcasts,
 }
 
 impl WorkClass {
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 6] = [
         Self::Join,
         Self::Read,
         Self::Backlog,
         Self::Repair,
         Self::ForkComparison,
+        Self::Broadcasts,
     ];
 
     /// Returns the CPU load from which the class gets only its minimum.
@@ -57,7 +60,7 @@ impl WorkClass {
         match self {
             Self::Join => 95,
             Self::Read => 90,
-            Self::Backlog | Self::Repair | Self::ForkComparison => 85,
+            Self::Backlog | Self::Repair | Self::ForkComparison | Self::Broadcasts => 85,
         }
     }
 }

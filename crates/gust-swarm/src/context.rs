@@ -116,6 +116,16 @@ impl Context {
         )
     }
 
+    /// Returns what the broadcast records borrow during a call.
+    pub fn borrow_for_broadcasts(&mut self) -> crate::broadcasts::Environment<'_> {
+        crate::broadcasts::Environment {
+            now: self.now,
+            outbox: &mut self.outbox,
+            control: &self.control,
+            budgets: &mut self.budgets,
+        }
+    }
+
     /// Returns what fork detection borrows during a call.
     pub fn borrow_for_witness(&mut self) -> Environment<'_> {
         Environment {

@@ -4,6 +4,7 @@
 //! archive. `docs/swarm.md` describes the topology.
 
 pub mod archive;
+pub mod broadcasts;
 pub mod control;
 
 mod budget;

@@ -13,6 +13,10 @@ pub struct RelayStats {
     pub neighbour_count: usize,
     /// Control records held.
     pub record_count: usize,
+    /// Broadcast records held.
+    pub broadcast_record_count: usize,
+    /// Whether the relay has caught up on broadcast records since its start.
+    pub has_all_broadcast_records: bool,
     /// Accepted connections.
     pub connection_count: usize,
     /// Channels whose headers or parts the relay receives.

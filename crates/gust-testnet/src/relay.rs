@@ -7,6 +7,7 @@ use std::time::Duration;
 use gust_log::{ControlRecord, OriginKey};
 use gust_malicious::{AttackSettings, MaliciousRelay};
 use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
+use gust_swarm::broadcasts::{BroadcastWrite, StoredBroadcasts};
 use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::{Command, Input, Instant, Node, Now};
@@ -21,6 +22,8 @@ type DiskFilter = Box<dyn FnMut(&DiskRequest) -> Option<DiskResponse>>;
 pub struct RelayDisk {
     /// The control database.
     pub records: BTreeMap<OriginKey, ControlRecord>,
+    /// The broadcast records.
+    pub broadcasts: StoredBroadcasts,
     /// The segment store.
     pub segments: MemoryStore,
 }
@@ -47,6 +50,7 @@ struct Process {
     node: MaliciousRelay,
     is_caught_up: bool,
     unsynced_batches: Vec<(u64, Vec<ControlRecord>)>,
+    unsynced_broadcasts: Option<BroadcastWrite>,
     disk_responses: Vec<DiskResponse>,
     disk_deadline: Option<Instant>,
 }
@@ -56,6 +60,7 @@ impl Default for RelayDisk {
     fn default() -> Self {
         Self {
             records: BTreeMap::new(),
+            broadcasts: StoredBroadcasts::default(),
             segments: MemoryStore::new(u64::MAX),
         }
     }
@@ -120,9 +125,13 @@ impl RelayHost {
             ..self.settings.clone()
         };
         self.process = Some(Box::new(Process {
-            node: MaliciousRelay::new(Relay::new(settings, records, recovered, now)),
+            node: MaliciousRelay::new(
+                Relay::new(settings, records, recovered, now)
+                    .with_broadcasts(self.disk.broadcasts.clone()),
+            ),
             is_caught_up: is_complete,
             unsynced_batches: Vec::new(),
+            unsynced_broadcasts: None,
             disk_responses: Vec::new(),
             disk_deadline: None,
         }));
@@ -134,6 +143,7 @@ impl RelayHost {
         if let Some(process) = self.process.take() {
             self.complete_at = process.is_caught_up.then_some(now);
             self.disk.segments.sync();
+            (self.disk.broadcasts).apply_write(process.unsynced_broadcasts.unwrap_or_default());
             for (_, records) in process.unsynced_batches {
                 self.disk.write_records(records);
             }
@@ -168,7 +178,11 @@ impl RelayHost {
                 process.unsynced_batches.push((batch, records));
             }
         }
+        if let Some(write) = relay.poll_broadcast_write() {
+            process.unsynced_broadcasts = Some(write);
+        }
         if !process.disk_responses.is_empty()
+            || process.unsynced_broadcasts.is_some()
             || !process.unsynced_batches.is_empty()
             || self.disk.segments.has_unsynced_writes() && !self.is_sync_blocked
         {
@@ -198,6 +212,10 @@ impl Node for RelayHost {
             let relay: &mut Relay = process.node.borrow_mut();
             for response in process.disk_responses.drain(..) {
                 relay.handle_disk_response(now, response);
+            }
+            if let Some(write) = process.unsynced_broadcasts.take() {
+                self.disk.broadcasts.apply_write(write);
+                relay.handle_broadcast_write(now, true);
             }
             for (batch, records) in process.unsynced_batches.drain(..) {
                 self.disk.write_records(records);

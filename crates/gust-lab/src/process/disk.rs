@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use gust_store::{
-    CONTROL_FILE_NAME, ControlStorageBackend, ControlStore, FileSystem, OsFileSystem, WritableFile,
+    BROADCAST_FILE_NAME, BroadcastStore, CONTROL_FILE_NAME, ControlStorageBackend, ControlStore,
+    FileSystem, OsFileSystem, WritableFile,
 };
 use redb::BackendError;
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,11 @@ impl EmulatedDisk {
             &data_directory.join(CONTROL_FILE_NAME),
             false,
         )?)?)
+    }
+
+    pub fn open_broadcast_store(&self, data_directory: &Path) -> anyhow::Result<BroadcastStore> {
+        let file = self.open_file(&data_directory.join(BROADCAST_FILE_NAME), false)?;
+        Ok(BroadcastStore::open_with_backend(file)?)
     }
 
     fn open_file(&self, path: &Path, truncates: bool) -> io::Result<JournaledFile> {

@@ -179,6 +179,9 @@ impl Machine {
         if let Some(disk) = &self.disk {
             drop(relay_environment.control_store);
             relay_environment.control_store = disk.open_control_store(&config.data_directory)?;
+            drop(relay_environment.broadcast_store);
+            relay_environment.broadcast_store =
+                disk.open_broadcast_store(&config.data_directory)?;
             relay_environment.store_options.file_system = Arc::new(disk.clone());
         }
         let past_actions: Vec<_> = assignment

@@ -3,6 +3,7 @@
 use gust_check::{CrashMode, MILLISECOND, RelayIndex, Time};
 use gust_log::ControlRecord;
 use gust_swarm::archive::{DiskResponse, MemoryStore};
+use gust_swarm::broadcasts::{BroadcastWrite, StoredBroadcasts};
 use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::Now;
@@ -16,6 +17,8 @@ const DISK_LATENCY: Time = 20 * MILLISECOND;
 pub(super) struct Disk {
     records: RecordSet,
     unsynced_batches: Vec<(u64, Vec<ControlRecord>)>,
+    broadcasts: StoredBroadcasts,
+    unsynced_broadcasts: Option<BroadcastWrite>,
     segments: MemoryStore,
     quota_bytes: u64,
     /// Answers to reads and refused writes.
@@ -35,6 +38,8 @@ impl Disk {
                 RecordSet::default()
             },
             unsynced_batches: Vec::new(),
+            broadcasts: StoredBroadcasts::default(),
+            unsynced_broadcasts: None,
             segments: MemoryStore::new(planned.disk_bytes),
             quota_bytes: planned.disk_bytes,
             responses: Vec::new(),
@@ -50,6 +55,7 @@ impl Disk {
             self.segments.recover_index(),
             now,
         )
+        .with_broadcasts(self.broadcasts.clone())
     }
 
     pub fn set_full(&mut self, is_full: bool) {
@@ -62,14 +68,17 @@ impl Disk {
         let unsynced_records = std::mem::take(&mut self.unsynced_batches)
             .into_iter()
             .flat_map(|(_, records)| records);
+        let unsynced_broadcasts = self.unsynced_broadcasts.take().unwrap_or_default();
         match mode {
             CrashMode::Kill => {
                 unsynced_records.for_each(|record| _ = self.records.insert_verified(record));
+                self.broadcasts.apply_write(unsynced_broadcasts);
                 self.segments.sync();
             }
             CrashMode::PowerLoss => self.segments.lose_power(),
             CrashMode::Destroy => {
                 self.records = RecordSet::default();
+                self.broadcasts = StoredBroadcasts::default();
                 self.segments = MemoryStore::new(0);
                 self.set_full(self.is_full);
             }
@@ -92,6 +101,10 @@ impl Disk {
                 self.schedule_completion(scheduler);
             }
         }
+        if let Some(write) = relay.poll_broadcast_write() {
+            self.unsynced_broadcasts = Some(write);
+            self.schedule_completion(scheduler);
+        }
         request_count
     }
 
@@ -99,6 +112,12 @@ impl Disk {
         self.is_busy = false;
         for response in self.responses.drain(..).chain(self.segments.sync()) {
             relay.handle_disk_response(now, response);
+        }
+        if let Some(write) = self.unsynced_broadcasts.take() {
+            if !self.is_full {
+                self.broadcasts.apply_write(write);
+            }
+            relay.handle_broadcast_write(now, !self.is_full);
         }
         for (batch, records) in self.unsynced_batches.drain(..) {
             for record in records.into_iter().filter(|_| !self.is_full) {

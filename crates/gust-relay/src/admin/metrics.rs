@@ -29,6 +29,8 @@ fn list_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Vec<Metric> {
         ("roster_relays", "Relays in the roster", stats.roster_size as u64),
         ("neighbours", "Established control overlay links", stats.neighbour_count as u64),
         ("control_records", "Control records held", stats.record_count as u64),
+        ("broadcast_records", "Broadcast records held", stats.broadcast_record_count as u64),
+        ("broadcast_records_synchronized", "1 once the relay has caught up on broadcast records", stats.has_all_broadcast_records.into()),
         ("cache_bytes", "Live payload in memory", stats.cache_bytes),
         ("stored_channels", "Channels with a stored segment", archive.channel_count),
         ("stored_segments", "Segments stored", archive.segment_count),

@@ -197,6 +197,11 @@ fn classify_message(message: &Message, is_newcomer: bool) -> (Lane, CpuClass) {
         | Message::Shard(_)
         | Message::Checkpoint(_)
         | Message::Unknown => (Lane::Storage, CpuClass::Background),
+        Message::Broadcast(
+            gust_wire::BroadcastMessage::Register { .. }
+            | gust_wire::BroadcastMessage::GetRecords(_),
+        ) => (Lane::Delivery, CpuClass::Join),
+        Message::Broadcast(_) => (Lane::Storage, CpuClass::Background),
         Message::Archive(_) => (Lane::Storage, CpuClass::Bulk),
         _ if is_newcomer => (Lane::Delivery, CpuClass::Join),
         _ => (Lane::Delivery, CpuClass::Live),

@@ -224,6 +224,16 @@ impl ControlPlane {
             .filter_map(|link| link.contact.id)
     }
 
+    /// Returns the connection of each responsive overlay link.
+    pub fn iter_neighbour_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.overlay.responsive_connections()
+    }
+
+    /// Returns whether `connection` is an overlay link whose relay has been authenticated.
+    pub fn is_neighbour(&self, connection: ConnectionId) -> bool {
+        (self.overlay.links.get(&connection)).is_some_and(|link| link.is_established())
+    }
+
     /// Returns the number of hash-chosen neighbours that have sent nothing recently.
     pub fn count_silent_neighbours(&self) -> usize {
         self.overlay.count_silent_neighbours()
@@ -485,6 +495,7 @@ impl ControlPlane {
                 roster.sample_relays(&mut self.rng, count, |relay| relay.browser_url.is_some())
             }
             RelayQuery::Sample { key, is_browser } => roster.sample_order(key, count, is_browser),
+            RelayQuery::Registrars(channel) => roster.storage_order(channel, count),
             RelayQuery::StorageOrder { channel, offset } => {
                 let depth = (usize::from(offset) + count).min(MAX_STORAGE_ORDER_DEPTH);
                 roster

@@ -258,7 +258,7 @@ impl ControlPlane {
     }
 
     /// Reports misbehaviour. An overlay neighbour is also disconnected and banned.
-    pub(super) fn reject_peer(
+    pub(crate) fn reject_peer(
         &mut self,
         now: Now,
         outbox: &mut Outbox,

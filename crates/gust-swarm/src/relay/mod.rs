@@ -6,14 +6,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
+use gust_log::{
+    Advertisement, ChannelId, ControlRecord, Rejection, RelayId, VerifiedBroadcastRecord,
+};
 use gust_wire::{
-    CheckpointMessage, CloseReason, Command, ConnectionId, ControlMessage, IngestMessage, Input,
-    Instant, LiveMessage, MAX_CHAIN_END_COUNT, Message, Node, Now, Priority, SessionMessage,
-    TokenBucket, Welcome, measure_frame,
+    BroadcastMessage, CheckpointMessage, CloseReason, Command, ConnectionId, ControlMessage,
+    IngestMessage, Input, Instant, LiveMessage, MAX_CHAIN_END_COUNT, Message, Node, Now, Priority,
+    SessionMessage, TokenBucket, Welcome, measure_frame,
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
+use crate::broadcasts::{BroadcastWrite, Broadcasts, StoredBroadcasts};
 use crate::context::Context;
 use crate::control::{ControlEvent, RecordSet};
 use crate::links::LinkFailure;
@@ -46,7 +49,7 @@ pub enum RelayEvent {
 }
 
 /// A relay. After each call that takes `&mut self`, the host drains [`Node::poll_command`],
-/// [`Relay::poll_event`] and [`Relay::poll_disk_request`].
+/// [`Relay::poll_event`], [`Relay::poll_disk_request`] and [`Relay::poll_broadcast_write`].
 #[derive(Debug)]
 pub struct Relay {
     context: Context,
@@ -56,6 +59,7 @@ pub struct Relay {
     introduction_budget: TokenBucket,
     live: Live,
     witness: Witness,
+    broadcasts: Broadcasts,
     events: VecDeque<RelayEvent>,
     next_tick_at: Instant,
     drain_deadline: Option<Instant>,
@@ -74,6 +78,7 @@ impl Relay {
         let mut relay = Self {
             announced_domain: context.control.advertisement().domain().clone(),
             witness: Witness::new(context.rng.u64(..)),
+            broadcasts: Broadcasts::new(now.instant, context.rng.clone().fork()),
             context,
             sessions: Sessions::default(),
             introduction_budget: TokenBucket::new(CALM_INTRODUCTION_RATE, CALM_INTRODUCTION_RATE),
@@ -84,6 +89,13 @@ impl Relay {
         };
         relay.process_events();
         relay
+    }
+
+    /// Gives a new relay the broadcast records on its disk.
+    #[must_use]
+    pub fn with_broadcasts(mut self, stored: StoredBroadcasts) -> Self {
+        (self.broadcasts).load_stored(stored, self.context.now.instant);
+        self
     }
 
     /// Replaces the certificate, the limits and the channel policy, and adds authorities. The other
@@ -113,6 +125,25 @@ impl Relay {
             control.handle_persist_failed(outbox, batch);
         }
         self.process_events();
+    }
+
+    /// Returns the next write for the store of broadcast records. At most one is outstanding.
+    pub fn poll_broadcast_write(&mut self) -> Option<BroadcastWrite> {
+        self.broadcasts.poll_write(self.context.now.instant)
+    }
+
+    /// Reports whether the outstanding [`BroadcastWrite`] is durable.
+    pub fn handle_broadcast_write(&mut self, now: Now, is_durable: bool) {
+        self.advance_time(now);
+        (self.broadcasts).complete_write(&mut self.context.borrow_for_broadcasts(), is_durable);
+    }
+
+    /// Returns the broadcast records of `channel`.
+    pub fn iter_broadcast_records(
+        &self,
+        channel: ChannelId,
+    ) -> impl Iterator<Item = &VerifiedBroadcastRecord> {
+        self.broadcasts.iter_records(channel)
     }
 
     /// Returns the next request for the segment store.
@@ -211,6 +242,8 @@ impl Relay {
                 roster_size: self.records().roster().len(),
                 neighbour_count: self.context.control.neighbour_count(),
                 record_count: self.records().record_count(),
+                broadcast_record_count: self.broadcasts.record_count(),
+                has_all_broadcast_records: self.broadcasts.is_synchronized(),
                 connection_count: self.sessions.len(),
                 retries_total: self.context.budgets.retry_count(),
                 ..self.context.stats.clone()
@@ -285,6 +318,9 @@ impl Relay {
             stats.rate_limited_total += 1;
             return;
         };
+        if let Message::Broadcast(message) = message {
+            return self.handle_broadcast_message(connection, message);
+        }
         let Some(Input::Message { message, .. }) = self.context.offer_input(Input::Message {
             connection,
             message,
@@ -326,6 +362,28 @@ impl Relay {
                 context.record_result(connection, result);
             }
             message => self.live.handle_message(&mut self.context, peer, message),
+        }
+    }
+
+    fn handle_broadcast_message(&mut self, connection: ConnectionId, message: BroadcastMessage) {
+        let context = &mut self.context;
+        let is_request = matches!(
+            message,
+            BroadcastMessage::Register { .. } | BroadcastMessage::GetRecords(_)
+        );
+        // Requests belong on accepted connections, which have a session and its limits.
+        if is_request && !self.sessions.contains(connection) {
+            return;
+        }
+        match (self.broadcasts).handle_message(
+            &mut context.borrow_for_broadcasts(),
+            connection,
+            message,
+        ) {
+            Err(reason) if !is_request => {
+                (context.control).reject_peer(context.now, &mut context.outbox, connection, reason)
+            }
+            result => context.record_result(connection, result),
         }
     }
 
@@ -461,6 +519,7 @@ impl Relay {
         }
         self.witness
             .handle_tick(&mut self.context.borrow_for_witness());
+        (self.broadcasts).handle_tick(&mut self.context.borrow_for_broadcasts());
         if let Some(percent) = self.live.poll_load_report(now) {
             self.context.outbox.broadcast(
                 self.sessions.relay_connections().collect(),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gust_log::RelayId;
 use gust_wire::{
-    ArchiveMessage, CheckpointMessage, ConnectionId, Instant, LiveMessage, Message,
-    SubscriptionMode, TokenBucket,
+    ArchiveMessage, BroadcastMessage, CheckpointMessage, ConnectionId, Instant, LiveMessage,
+    Message, SubscriptionMode, TokenBucket,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -23,6 +23,8 @@ const BURST_SECONDS: u64 = 2;
 const REQUEST_COST: u64 = 20;
 /// A request that can make the relay queue a whole window of parts.
 const BACKLOG_REQUEST_COST: u64 = 50;
+/// Ten a second of a request that checks up to 16 signatures, or whose answer fills a frame.
+const REGISTRAR_REQUEST_COST: u64 = 200;
 /// A relay may offer 4,000 headers a second on one connection: four times what an honest one can.
 const OFFER_ENTRY_COST: u64 = 100;
 /// Shortest interval between repeated announcements to a connection whose queue overflows. They
@@ -199,6 +201,12 @@ fn compute_cost(message: &Message) -> u64 {
             | ArchiveMessage::Offer(_)
             | ArchiveMessage::SupplementaryOffer(_),
         ) => REQUEST_COST,
+        Message::Broadcast(BroadcastMessage::Register { .. } | BroadcastMessage::GetRecords(_)) => {
+            REGISTRAR_REQUEST_COST
+        }
+        Message::Broadcast(BroadcastMessage::Offer(_)) => REQUEST_COST,
+        // A neighbour has one such request outstanding, which waits for the relay's budget.
+        Message::Broadcast(_) => 0,
         // The control plane and the archive apply their own limits, and say when they refuse.
         Message::Control(_) | Message::Archive(_) | Message::Live(LiveMessage::Unsubscribe(_)) => 0,
         Message::Live(

@@ -5,6 +5,7 @@
 mod definition;
 
 mod archive;
+mod broadcast;
 mod capabilities;
 mod checkpoint;
 mod control;
@@ -16,6 +17,7 @@ mod session;
 mod shard;
 
 pub use archive::*;
+pub use broadcast::*;
 pub use capabilities::{Capabilities, describe_build};
 pub use checkpoint::*;
 pub use control::*;
@@ -44,6 +46,8 @@ define_protocols! {
     Checkpoint(CheckpointMessage) = 5,
     /// Wide storage.
     Shard(ShardMessage) = 6,
+    /// Broadcast records.
+    Broadcast(BroadcastMessage) = 7,
 }
 
 impl Message {

@@ -59,6 +59,8 @@ pub enum RelayQuery {
     StorageOrder { channel: ChannelId, offset: u16 },
     /// The first relays in the uniform order of `key`, for a [`crate::Lookup`].
     Sample { key: u64, is_browser: bool },
+    /// The first leased relays of the channel's storage order, among which quorums are counted.
+    Registrars(ChannelId),
 }
 
 impl Welcome {

@@ -511,6 +511,8 @@ impl VirtualNetwork {
                 disk.sync()
                     .into_iter()
                     .for_each(|response| relay.handle_disk_response(self.now, response));
+            } else if relay.poll_broadcast_write().is_some() {
+                relay.handle_broadcast_write(self.now, true);
             } else {
                 match relay.poll_event() {
                     Some(RelayEvent::Persist { batch, .. }) => {

@@ -1,0 +1,332 @@
+//! Floods records over the control overlay, and catches up on them, with one protocol: a neighbour names IDs,
+//! and the relay requests those that it lacks from one neighbour at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::{Rejection, SignedBroadcastRecord, VerifiedBroadcastRecord};
+use gust_wire::{
+    BroadcastMessage, Comparison, ConnectionId, Instant, MAX_WANTED_RECORD_COUNT, Priority,
+    RecordId,
+};
+use rustc_hash::FxHashMap;
+
+use super::Environment;
+use super::ledger::{Arrival, Ledger};
+use super::link::{Availability, InboundRequest, Link, NextRequest};
+
+/// Another neighbour is asked for a record that one has not delivered in this time.
+const HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// A record that was received and discarded is not requested again for this long, so that it arrives once, not on each link.
+const DISCARD_MEMORY: Duration = Duration::from_secs(10);
+/// One link repeats its comparison this often. It repairs dropped offers, and records that were refused at first.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(120);
+/// A comparison after the catch-up leaves out records this close to their expiry, on which neighbours disagree.
+const EXPIRY_MARGIN_MS: u64 = 600_000;
+/// Once half of its links have caught up, a relay waits for the others while they supply a record this often.
+const CATCH_UP_GRACE: Duration = Duration::from_secs(2);
+/// Longest wait for them: twice the time for the records of 30,000 two-hour shows at the full budget.
+const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(180);
+/// Operations of [`crate::WorkClass::Broadcasts`]: a record has two signatures, and a comparison reads up to 4,096 records.
+const RECORD_COST: u64 = 2;
+const COMPARISON_COST: u64 = 8;
+
+#[derive(Debug)]
+pub(super) struct Exchange {
+    links: BTreeMap<ConnectionId, Link>,
+    /// The IDs that are not to be requested now, and until when.
+    deferred: FxHashMap<RecordId, (Deferral, Instant)>,
+    /// `None` once the relay has caught up since its start. A later pause or partition loses nothing that it confirmed.
+    catch_up: Option<CatchUp>,
+    next_comparison_at: Instant,
+    rng: fastrand::Rng,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Deferral {
+    Requested(ConnectionId),
+    Discarded,
+}
+
+#[derive(Debug)]
+struct CatchUp {
+    /// Since when half of the links have caught up.
+    half_reached_at: Option<Instant>,
+    /// When another link last supplied a record.
+    progress_at: Instant,
+}
+
+impl Exchange {
+    pub fn new(now: Instant, rng: fastrand::Rng) -> Self {
+        Self {
+            links: BTreeMap::new(),
+            deferred: FxHashMap::default(),
+            catch_up: Some(CatchUp {
+                half_reached_at: None,
+                progress_at: now,
+            }),
+            next_comparison_at: now + COMPARISON_INTERVAL,
+            rng,
+        }
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.catch_up.is_none()
+    }
+
+    /// Offers a newly accepted record to the neighbours that have not named it.
+    pub fn add_record(&mut self, id: RecordId) {
+        self.links.values_mut().for_each(|link| link.add_record(id));
+    }
+
+    /// Follows the overlay's links, and sends what is due.
+    pub fn handle_tick(&mut self, environment: &mut Environment<'_>, ledger: &Ledger) {
+        let (now, control) = (environment.now.instant, environment.control);
+        self.links
+            .retain(|&connection, _| control.is_neighbour(connection));
+        for connection in control.iter_neighbour_connections() {
+            self.links.entry(connection).or_default();
+        }
+        self.deferred.retain(|_, (_, until)| now < *until);
+        if now >= self.next_comparison_at {
+            self.next_comparison_at = now + COMPARISON_INTERVAL;
+            if let Some(link) = self.rng.choice(self.links.values_mut()) {
+                link.repeat_comparison();
+            }
+        }
+        for (&connection, link) in &mut self.links {
+            if let Some(ids) = link.take_offer(now) {
+                environment
+                    .outbox
+                    .send(connection, BroadcastMessage::Offer(ids), Priority::Bulk);
+            }
+        }
+        self.advance_links(environment, ledger);
+    }
+
+    /// Processes a neighbour's message. Anyone else's is ignored, so that clients cannot enumerate channels.
+    pub fn handle_message(
+        &mut self,
+        environment: &mut Environment<'_>,
+        ledger: &mut Ledger,
+        connection: ConnectionId,
+        message: BroadcastMessage,
+    ) -> Result<(), Rejection> {
+        if !environment.control.is_neighbour(connection) {
+            return Ok(());
+        }
+        let link = self.links.entry(connection).or_default();
+        let is_held = |id| ledger.table().get(id).is_some();
+        match message {
+            BroadcastMessage::Compare(comparison) => {
+                link.inbound_request = Some(InboundRequest::Compare(comparison))
+            }
+            BroadcastMessage::Want(mut ids) => {
+                ids.truncate(MAX_WANTED_RECORD_COUNT);
+                link.inbound_request = Some(InboundRequest::Want(ids));
+            }
+            BroadcastMessage::Offer(ids) => link.add_offer(&ids, is_held),
+            BroadcastMessage::Differences { after, last, ids } => {
+                let is_expected = link.complete_comparison(after, last);
+                link.add_offer(if is_expected { &ids } else { &[] }, is_held);
+            }
+            BroadcastMessage::Delivery(records) => {
+                self.receive_records(environment, ledger, connection, records)?;
+                self.advance_links(environment, ledger);
+                return Ok(());
+            }
+            _ => {}
+        }
+        self.advance_link(environment, ledger, connection);
+        self.update_catch_up(environment);
+        Ok(())
+    }
+
+    fn get_arrival(&self) -> Arrival {
+        if self.is_synchronized() {
+            Arrival::Current
+        } else {
+            Arrival::CatchUp
+        }
+    }
+
+    fn receive_records(
+        &mut self,
+        environment: &Environment<'_>,
+        ledger: &mut Ledger,
+        connection: ConnectionId,
+        records: Vec<SignedBroadcastRecord>,
+    ) -> Result<(), Rejection> {
+        let (now, control) = (environment.now, environment.control);
+        let link = self.links.entry(connection).or_default();
+        let (mut ids, had_caught_up) = (link.complete_want(), link.has_caught_up());
+        for id in &ids {
+            if matches!(self.deferred.get(id), Some((Deferral::Requested(source), _)) if *source == connection)
+            {
+                self.deferred.remove(id);
+            }
+        }
+        for record in records {
+            let id = RecordId::from_record(&record);
+            let Some(index) = ids.iter().position(|&requested| requested == id) else {
+                continue;
+            };
+            ids.swap_remove(index);
+            let record = match VerifiedBroadcastRecord::verify(record, control.network_id()) {
+                Err(reason) if reason.is_misbehaviour() => return Err(reason),
+                result => result.ok(),
+            };
+            let result =
+                record.map(|record| ledger.insert_record(now, control, record, self.get_arrival()));
+            if result != Some(Ok(Some(id))) {
+                self.deferred
+                    .insert(id, (Deferral::Discarded, now.instant + DISCARD_MEMORY));
+                continue;
+            }
+            let others = self
+                .links
+                .iter_mut()
+                .filter(|(other, _)| **other != connection);
+            others.for_each(|(_, link)| link.add_record(id));
+            if let Some(catch_up) = self.catch_up.as_mut().filter(|_| !had_caught_up) {
+                catch_up.progress_at = now.instant;
+            }
+        }
+        Ok(())
+    }
+
+    /// The order is random, so that neighbours that name a record and withhold it cannot pass it between them.
+    fn advance_links(&mut self, environment: &mut Environment<'_>, ledger: &Ledger) {
+        let mut connections = Vec::from_iter(self.links.keys().copied());
+        self.rng.shuffle(&mut connections);
+        for connection in connections {
+            self.advance_link(environment, ledger, connection);
+        }
+        self.update_catch_up(environment);
+    }
+
+    /// Does nothing during a catch-up on control records, which goes first and says what is granted and revoked.
+    fn advance_link(
+        &mut self,
+        environment: &mut Environment<'_>,
+        ledger: &Ledger,
+        connection: ConnectionId,
+    ) {
+        if environment.control.is_synchronized(environment.now) {
+            let answer = self.create_answer(environment, ledger, connection);
+            for message in
+                answer
+                    .into_iter()
+                    .chain(self.create_request(environment, ledger, connection))
+            {
+                environment.outbox.send(connection, message, Priority::Bulk);
+            }
+        }
+    }
+
+    fn create_answer(
+        &mut self,
+        environment: &mut Environment<'_>,
+        ledger: &Ledger,
+        connection: ConnectionId,
+    ) -> Option<BroadcastMessage> {
+        let (is_synchronized, table) = (self.is_synchronized(), ledger.table());
+        let link = self.links.get_mut(&connection)?;
+        let request = link.inbound_request.take_if(|request| match request {
+            // It would list the versions that its neighbours have replaced while it was off.
+            InboundRequest::Compare(comparison)
+                if comparison.is_synchronized && !is_synchronized =>
+            {
+                false
+            }
+            InboundRequest::Compare(_) => environment.try_acquire(COMPARISON_COST),
+            InboundRequest::Want(ids) => environment.try_acquire(ids.len().div_ceil(2) as u64),
+        })?;
+        Some(match request {
+            InboundRequest::Compare(comparison) => {
+                link.begin_offers();
+                let (last, ids) = table.list_differences(&comparison);
+                BroadcastMessage::Differences {
+                    after: comparison.after,
+                    last,
+                    ids,
+                }
+            }
+            InboundRequest::Want(ids) => BroadcastMessage::Delivery(
+                ids.into_iter()
+                    .filter_map(|id| Some(table.get(id)?.to_signed()))
+                    .collect(),
+            ),
+        })
+    }
+
+    fn create_request(
+        &mut self,
+        environment: &mut Environment<'_>,
+        ledger: &Ledger,
+        connection: ConnectionId,
+    ) -> Option<BroadcastMessage> {
+        let (now, arrival) = (environment.now, self.get_arrival());
+        let link = self.links.get_mut(&connection)?;
+        let request = link.select_request(now.instant, |id| match self.deferred.get(&id) {
+            Some((Deferral::Requested(_), _)) => Availability::Requested,
+            None if ledger.table().get(id).is_none() => Availability::Missing,
+            _ => Availability::Received,
+        })?;
+        let cost = match &request {
+            NextRequest::Compare { .. } => COMPARISON_COST,
+            NextRequest::Want(ids) => RECORD_COST * ids.len() as u64,
+        };
+        environment
+            .try_acquire(cost)
+            .then(|| link.record_request(now.instant, &request))?;
+        Some(match request {
+            NextRequest::Compare { after } => {
+                let is_synchronized = arrival == Arrival::Current;
+                let since_ms = ledger.compute_min_time_ms(now, arrival)
+                    + EXPIRY_MARGIN_MS * u64::from(is_synchronized);
+                let salt = self.rng.u64(..);
+                let ranges = ledger.table().compute_ranges(after, since_ms, salt);
+                BroadcastMessage::Compare(Comparison {
+                    since_ms,
+                    is_synchronized,
+                    salt,
+                    after,
+                    ranges,
+                })
+            }
+            NextRequest::Want(ids) => {
+                let deferral = (Deferral::Requested(connection), now.instant + HEDGE_DELAY);
+                self.deferred.extend(ids.iter().map(|&id| (id, deferral)));
+                BroadcastMessage::Want(ids)
+            }
+        })
+    }
+
+    fn update_catch_up(&mut self, environment: &Environment<'_>) {
+        let (now, control) = (environment.now.instant, environment.control);
+        let Some(catch_up) = self
+            .catch_up
+            .as_mut()
+            .filter(|_| control.is_synchronized(environment.now))
+        else {
+            return;
+        };
+        let has_caught_up =
+            |connection: &ConnectionId| self.links.get(connection).is_some_and(Link::has_caught_up);
+        let link_count = control.iter_neighbour_connections().count();
+        let done_count = control
+            .iter_neighbour_connections()
+            .filter(has_caught_up)
+            .count();
+        let has_half = 2 * done_count >= link_count
+            && (done_count > 0 || control.records().roster().len() <= 1);
+        catch_up.half_reached_at = has_half.then(|| catch_up.half_reached_at.unwrap_or(now));
+        if catch_up.half_reached_at.is_some_and(|reached_at| {
+            let idle_at = reached_at.max(catch_up.progress_at) + CATCH_UP_GRACE;
+            done_count == link_count || now >= idle_at.min(reached_at + MAX_CATCH_UP_DURATION)
+        }) {
+            self.catch_up = None;
+        }
+    }
+}

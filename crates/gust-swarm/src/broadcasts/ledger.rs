@@ -1,0 +1,149 @@
+//! Decides which records a relay keeps, and for how long.
+
+use std::time::Duration;
+
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, IDENTITY_SERIAL, VerifiedBroadcastRecord};
+use gust_wire::{Instant, Now, RecordId, RegistrarRefusal};
+use rustc_hash::FxHashMap;
+
+use super::disk::{StoredBroadcasts, WriteQueue};
+use super::expiry::{ClockReadings, READING_INTERVAL, compute_nominal_horizon_ms};
+use super::table::{Placement, RecordTable};
+use crate::control::ControlPlane;
+
+/// A channel can add one version in this time, after a burst.
+const VERSION_INTERVAL: Duration = Duration::from_secs(10);
+/// Versions in that burst, which covers a publisher that restarts every second for half a minute.
+const VERSION_BURST: u32 = 64;
+/// Ungranted channels get no new record beyond this many, four times those of 30,000 two-hour shows.
+const MAX_RECORD_COUNT: usize = 400_000;
+
+/// The held records, with their limits, expiry and writes.
+#[derive(Debug)]
+pub(super) struct Ledger {
+    table: RecordTable,
+    writes: WriteQueue,
+    readings: ClockReadings,
+    horizon_ms: u64,
+    next_reading_at: Instant,
+    /// When each channel that has added a version lately has its whole burst again. The identity key has a
+    /// budget of its own, which a stolen key cannot spend.
+    version_budgets: FxHashMap<(ChannelId, bool), Instant>,
+}
+
+/// Why a record is offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Arrival {
+    /// It may be new to the network.
+    Current,
+    /// The relay is catching up, and takes what its neighbour accepted earlier.
+    CatchUp,
+}
+
+impl Ledger {
+    pub fn new(stored: StoredBroadcasts, now: Instant) -> Self {
+        let mut table = RecordTable::default();
+        for (id, record) in stored.records {
+            table.insert(id, record);
+        }
+        Self {
+            table,
+            writes: WriteQueue::default(),
+            horizon_ms: stored.readings.compute_horizon_ms(),
+            readings: stored.readings,
+            next_reading_at: now + READING_INTERVAL,
+            version_budgets: FxHashMap::default(),
+        }
+    }
+
+    pub fn table(&self) -> &RecordTable {
+        &self.table
+    }
+
+    pub fn writes_mut(&mut self) -> &mut WriteQueue {
+        &mut self.writes
+    }
+
+    /// Returns the earliest signing time of a record that it accepts.
+    pub fn compute_min_time_ms(&self, now: Now, arrival: Arrival) -> u64 {
+        let nominal_horizon_ms = compute_nominal_horizon_ms(now.unix_ms);
+        match arrival {
+            Arrival::Current => nominal_horizon_ms,
+            Arrival::CatchUp => nominal_horizon_ms.min(self.horizon_ms),
+        }
+    }
+
+    /// Stores `record`, and returns its ID if that changed the table. After `Ok`, the table has at least that version.
+    pub fn insert_record(
+        &mut self,
+        now: Now,
+        control: &ControlPlane,
+        record: VerifiedBroadcastRecord,
+        arrival: Arrival,
+    ) -> Result<Option<RecordId>, RegistrarRefusal> {
+        let (channel, records) = (record.channel, control.records());
+        let max_time_ms = now.unix_ms.saturating_add(CLOCK_TOLERANCE_SECONDS * 1000);
+        if !control.is_admitted(channel) {
+            return Err(RegistrarRefusal::NotAdmitted);
+        } else if arrival == Arrival::Current && record.serial() < records.floor(channel) {
+            return Err(RegistrarRefusal::Revoked);
+        } else if !(self.compute_min_time_ms(now, arrival)..=max_time_ms)
+            .contains(&record.signed_at_ms)
+        {
+            return Err(RegistrarRefusal::WrongTime);
+        }
+        let replaced = match self.table.find_placement(&record) {
+            Placement::Held => return Ok(None),
+            Placement::Replaces(id) => Some(id),
+            Placement::Added
+                if self.table.len() < MAX_RECORD_COUNT || records.is_granted(channel) =>
+            {
+                None
+            }
+            Placement::Added | Placement::Excluded => return Err(RegistrarRefusal::Overloaded),
+        };
+        if arrival == Arrival::Current {
+            self.charge_version(now.instant, &record)?;
+        }
+        if let Some(id) = replaced {
+            self.table.remove(id);
+            self.writes.push_record(id, None);
+        }
+        let id = RecordId::from_record(&record);
+        self.table.insert(id, record.clone());
+        self.writes.push_record(id, Some(record));
+        Ok(Some(id))
+    }
+
+    /// Ages the records. However long the relay was paused, that counts as one interval.
+    pub fn expire_records(&mut self, now: Now) {
+        if now.instant < self.next_reading_at {
+            return;
+        }
+        self.next_reading_at = now.instant + READING_INTERVAL;
+        self.version_budgets
+            .retain(|_, full_at| *full_at > now.instant);
+        self.readings.add_reading(now.unix_ms);
+        self.writes.push_readings(self.readings.clone());
+        self.horizon_ms = self.readings.compute_horizon_ms();
+        if self.horizon_ms > 0 {
+            for id in self.table.remove_expired(self.horizon_ms) {
+                self.writes.push_record(id, None);
+            }
+        }
+    }
+
+    fn charge_version(
+        &mut self,
+        now: Instant,
+        record: &VerifiedBroadcastRecord,
+    ) -> Result<(), RegistrarRefusal> {
+        let signer = (record.channel, record.serial() == IDENTITY_SERIAL);
+        let full_at = self.version_budgets.entry(signer).or_insert(now);
+        if *full_at - now > VERSION_INTERVAL * (VERSION_BURST - 1) {
+            return Err(RegistrarRefusal::Overloaded);
+        }
+        *full_at = now.max(*full_at) + VERSION_INTERVAL;
+        Ok(())
+    }
+}

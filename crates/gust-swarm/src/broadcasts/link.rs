@@ -1,0 +1,185 @@
+//! The exchange of records with one neighbour: what each side has yet to fetch, and the outstanding request.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gust_wire::{Comparison, Instant, MAX_LISTED_RECORD_COUNT, MAX_WANTED_RECORD_COUNT, RecordId};
+
+/// Shortest time between two offers on a link. The links' turns differ, so a record moves on much sooner.
+const OFFER_INTERVAL: Duration = Duration::from_secs(2);
+/// A request is given up after this long, since a full queue drops messages of its priority.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Most IDs that wait to be requested. A later comparison finds those beyond it.
+const MAX_MISSING_COUNT: usize = 4 * MAX_LISTED_RECORD_COUNT;
+
+#[derive(Debug)]
+pub(super) struct Link {
+    /// The IDs that the neighbour may lack. `None` until its first comparison is answered, which covers them.
+    unoffered: Option<BTreeSet<RecordId>>,
+    next_offer_at: Instant,
+    /// The IDs that the neighbour has, and that this relay lacked.
+    missing: BTreeSet<RecordId>,
+    /// The ID up to which the current comparison has come.
+    compared_through: RecordId,
+    /// A whole comparison has ended, and its differences have been requested and answered.
+    has_caught_up: bool,
+    outstanding: Option<(Request, Instant)>,
+    /// The neighbour's request, while it waits for the budget or for this relay's catch-up.
+    pub inbound_request: Option<InboundRequest>,
+}
+
+#[derive(Debug)]
+enum Request {
+    Compare,
+    Want(Vec<RecordId>),
+}
+
+#[derive(Debug)]
+pub(super) enum InboundRequest {
+    Compare(Comparison),
+    Want(Vec<RecordId>),
+}
+
+/// The request that a link would send next.
+pub(super) enum NextRequest {
+    Compare { after: RecordId },
+    Want(Vec<RecordId>),
+}
+
+/// What this relay knows of an ID that a neighbour has named.
+pub(super) enum Availability {
+    /// It holds the record, or has just received and discarded it.
+    Received,
+    /// It has just requested the record from another neighbour.
+    Requested,
+    Missing,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            unoffered: None,
+            next_offer_at: Instant::default(),
+            missing: BTreeSet::new(),
+            compared_through: RecordId::MIN,
+            has_caught_up: false,
+            outstanding: None,
+            inbound_request: None,
+        }
+    }
+}
+
+impl Link {
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
+    /// Starts another comparison, unless one is in progress.
+    pub fn repeat_comparison(&mut self) {
+        if self.compared_through == RecordId::MAX {
+            self.compared_through = RecordId::MIN;
+        }
+    }
+
+    pub fn begin_offers(&mut self) {
+        self.unoffered.get_or_insert_default();
+    }
+
+    /// Notes that this relay has accepted `id`.
+    pub fn add_record(&mut self, id: RecordId) {
+        if !self.missing.remove(&id)
+            && let Some(unoffered) = &mut self.unoffered
+            && unoffered.len() < MAX_LISTED_RECORD_COUNT
+        {
+            unoffered.insert(id);
+        }
+    }
+
+    /// Notes that the neighbour has `ids`.
+    pub fn add_offer(&mut self, ids: &[RecordId], is_held: impl Fn(RecordId) -> bool) {
+        for &id in ids.iter().take(MAX_LISTED_RECORD_COUNT) {
+            if let Some(unoffered) = &mut self.unoffered {
+                unoffered.remove(&id);
+            }
+            if self.missing.len() < MAX_MISSING_COUNT && !is_held(id) {
+                self.missing.insert(id);
+            }
+        }
+    }
+
+    /// Returns the offer that is due.
+    pub fn take_offer(&mut self, now: Instant) -> Option<Vec<RecordId>> {
+        let unoffered = self
+            .unoffered
+            .as_mut()
+            .filter(|ids| !ids.is_empty() && now >= self.next_offer_at)?;
+        self.next_offer_at = now + OFFER_INTERVAL;
+        Some(std::mem::take(unoffered).into_iter().collect())
+    }
+
+    /// Returns the request to send, unless one is outstanding. A comparison continues only once its last page is fetched.
+    pub fn select_request(
+        &mut self,
+        now: Instant,
+        get_availability: impl Fn(RecordId) -> Availability,
+    ) -> Option<NextRequest> {
+        if let Some((_, sent_at)) = self.outstanding
+            && now < sent_at + REQUEST_TIMEOUT
+        {
+            return None;
+        }
+        self.outstanding = None;
+        let (mut ids, mut received) = (Vec::new(), Vec::new());
+        for &id in &self.missing {
+            match get_availability(id) {
+                _ if ids.len() == MAX_WANTED_RECORD_COUNT => break,
+                Availability::Received => received.push(id),
+                Availability::Requested => {}
+                Availability::Missing => ids.push(id),
+            }
+        }
+        for id in received {
+            self.missing.remove(&id);
+        }
+        let after = self.compared_through;
+        self.has_caught_up |= after == RecordId::MAX && self.missing.is_empty();
+        if !ids.is_empty() {
+            return Some(NextRequest::Want(ids));
+        }
+        (after != RecordId::MAX && self.missing.len() < MAX_LISTED_RECORD_COUNT)
+            .then_some(NextRequest::Compare { after })
+    }
+
+    pub fn record_request(&mut self, now: Instant, request: &NextRequest) {
+        let request = match request {
+            NextRequest::Compare { .. } => Request::Compare,
+            NextRequest::Want(ids) => Request::Want(ids.clone()),
+        };
+        self.outstanding = Some((request, now));
+    }
+
+    /// Ends the outstanding comparison of the IDs above `after`, and returns whether there was one.
+    pub fn complete_comparison(&mut self, after: RecordId, last: RecordId) -> bool {
+        let is_expected = after == self.compared_through && last > after;
+        let request = (self.outstanding)
+            .take_if(|(request, _)| is_expected && matches!(request, Request::Compare));
+        if request.is_some() {
+            self.compared_through = last;
+        }
+        request.is_some()
+    }
+
+    /// Ends the outstanding `Want`, and returns its IDs.
+    pub fn complete_want(&mut self) -> Vec<RecordId> {
+        match self
+            .outstanding
+            .take_if(|(request, _)| matches!(request, Request::Want(_)))
+        {
+            Some((Request::Want(ids), _)) => {
+                self.missing.retain(|id| !ids.contains(id));
+                ids
+            }
+            _ => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The records that a relay holds, and their comparison with a neighbour's.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+
+use gust_log::{ChannelId, MAX_CHANNEL_RECORD_COUNT, VerifiedBroadcastRecord};
+use gust_wire::{Comparison, MAX_COMPARED_RANGE_COUNT, MAX_LISTED_RECORD_COUNT, RecordId};
+
+/// Own records in one compared range. A range costs 20 bytes if it is equal, and 12 for each record otherwise.
+const RANGE_LENGTH: usize = 32;
+/// Most records that one side reads for one comparison.
+const MAX_SCANNED_COUNT: usize = 2 * RANGE_LENGTH * MAX_COMPARED_RANGE_COUNT;
+
+/// The highest version of each register. An entry takes 28 bytes, and shares the record itself.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RecordTable(BTreeMap<RecordId, VerifiedBroadcastRecord>);
+
+/// What an insertion of a record would do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Placement {
+    /// The table has that version, or one that supersedes it.
+    Held,
+    /// It takes the place of this older version, or of the lowest record of a full channel.
+    Replaces(RecordId),
+    Added,
+    /// The channel is full of higher records.
+    Excluded,
+}
+
+impl RecordTable {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get(&self, id: RecordId) -> Option<&VerifiedBroadcastRecord> {
+        self.0.get(&id)
+    }
+
+    pub fn iter_channel(
+        &self,
+        channel: ChannelId,
+    ) -> impl Iterator<Item = (RecordId, &VerifiedBroadcastRecord)> {
+        let [lowest, highest] = RecordId::compute_bounds(channel);
+        (self.0.range(lowest..=highest))
+            .filter(move |(_, record)| record.channel == channel)
+            .map(|(&id, record)| (id, record))
+    }
+
+    pub fn find_placement(&self, record: &VerifiedBroadcastRecord) -> Placement {
+        let held = || self.iter_channel(record.channel);
+        if let Some((id, version)) = held().find(|(_, other)| record.has_same_register(other)) {
+            return if record.supersedes(version) {
+                Placement::Replaces(id)
+            } else {
+                Placement::Held
+            };
+        }
+        if held().count() < MAX_CHANNEL_RECORD_COUNT {
+            return Placement::Added;
+        }
+        (held().min_by_key(|(_, other)| other.get_retention_order()))
+            .filter(|(_, lowest)| lowest.get_retention_order() < record.get_retention_order())
+            .map_or(Placement::Excluded, |(id, _)| Placement::Replaces(id))
+    }
+
+    pub fn insert(&mut self, id: RecordId, record: VerifiedBroadcastRecord) {
+        self.0.insert(id, record);
+    }
+
+    pub fn remove(&mut self, id: RecordId) {
+        self.0.remove(&id);
+    }
+
+    /// Removes the records that were signed before `horizon_ms`, and returns their IDs.
+    pub fn remove_expired(&mut self, horizon_ms: u64) -> impl Iterator<Item = RecordId> {
+        (self
+            .0
+            .extract_if(.., move |_, record| record.signed_at_ms < horizon_ms))
+        .map(|(id, _)| id)
+    }
+
+    /// Returns the last ID and the digest of the ranges that follow `after`.
+    pub fn compute_ranges(
+        &self,
+        after: RecordId,
+        since_ms: u64,
+        salt: u64,
+    ) -> Vec<(RecordId, [u8; 8])> {
+        let mut entries = self
+            .0
+            .range((Excluded(after), Included(RecordId::MAX)))
+            .peekable();
+        let mut ranges = Vec::new();
+        while ranges.len() < MAX_COMPARED_RANGE_COUNT {
+            let chunk: Vec<_> = entries.by_ref().take(RANGE_LENGTH).collect();
+            let ids = chunk
+                .iter()
+                .filter(|(_, record)| record.signed_at_ms >= since_ms);
+            let digest = compute_digest(salt, ids.map(|(id, _)| **id));
+            match chunk.last().zip(entries.peek()) {
+                Some(((last, _), _)) => ranges.push((**last, digest)),
+                None => return [ranges, vec![(RecordId::MAX, digest)]].concat(),
+            }
+        }
+        ranges
+    }
+
+    /// Returns the ID up to which it has compared, and its own IDs in the ranges that differ.
+    pub fn list_differences(&self, comparison: &Comparison) -> (RecordId, Vec<RecordId>) {
+        let (mut after, mut listed, mut scanned_count) = (comparison.after, Vec::new(), 0);
+        for &(last, digest) in comparison.ranges.iter().take(MAX_COMPARED_RANGE_COUNT) {
+            if last <= after {
+                break;
+            }
+            let range_start = listed.len();
+            for (&id, record) in self.0.range((Excluded(after), Included(last))) {
+                listed.extend((record.signed_at_ms >= comparison.since_ms).then_some(id));
+                scanned_count += 1;
+                if listed.len() == MAX_LISTED_RECORD_COUNT || scanned_count == MAX_SCANNED_COUNT {
+                    return (id, listed);
+                }
+            }
+            if compute_digest(comparison.salt, listed[range_start..].iter().copied()) == digest {
+                listed.truncate(range_start);
+            }
+            after = last;
+        }
+        (after, listed)
+    }
+}
+
+fn compute_digest(salt: u64, ids: impl Iterator<Item = RecordId>) -> [u8; 8] {
+    let bytes = Vec::from_iter(
+        salt.to_le_bytes()
+            .into_iter()
+            .chain(ids.flat_map(|id| id.0)),
+    );
+    blake3::hash(&bytes).as_bytes().as_chunks().0[0]
+}
