@@ -1,12 +1,13 @@
 //! Expected failures: the timing promises that are known to be broken. Each test passes only if its
-//! final assertion fails. Where a fault shows on some seeds only, the first such seed ends the test.
+//! final assertion fails. Each runs one scenario with its own seed, which breaks the promise by a
+//! margin that a change in the order of messages does not close. `sweeps` runs other seeds.
 
 use gust_check::{Property, Report};
-use gust_lab::explore::{generate_scenario, simulate_scenario};
+use gust_lab::explore::simulate_scenario;
 use gust_lab::simulator::SimulatorOptions;
 
 /// Simulates `text`, whose run must keep every safety property.
-fn simulate_text(text: &str) -> Report {
+pub fn simulate_text(text: &str) -> Report {
     let report = simulate_scenario(text, &SimulatorOptions::default()).unwrap();
     let is_unsafe = [Property::P1, Property::P2, Property::P5a]
         .into_iter()
@@ -15,44 +16,27 @@ fn simulate_text(text: &str) -> Report {
     report
 }
 
-fn simulate_seeds(name: &str, seed_count: u32) -> impl Iterator<Item = Report> {
+pub fn read_scenario(name: &str) -> String {
     let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    let text = std::fs::read_to_string(path).unwrap();
-    (1..=seed_count).map(move |seed| {
-        simulate_text(&text.replace("\nseed = 1\n", &format!("\nseed = {seed}\n")))
-    })
+    std::fs::read_to_string(path).unwrap()
 }
 
-fn is_violated(report: &Report, property: Property) -> bool {
+pub fn is_violated(report: &Report, property: Property) -> bool {
     report
         .violations
         .iter()
         .any(|violation| violation.property == property)
 }
 
-fn assert_promise(reports: impl Iterator<Item = Report>, is_kept: impl Fn(&Report) -> bool) {
-    reports.for_each(|report| assert!(is_kept(&report), "known issue: {report}"));
-}
-
-/// Yields the reports in the order of their seeds, and simulates `BATCH_SIZE` of them at a time.
-fn simulate_random_faults() -> impl Iterator<Item = Report> {
-    const BATCH_SIZE: usize = 10;
-    (70_000..70_200).step_by(BATCH_SIZE).flat_map(|first_seed| {
-        std::thread::scope(|scope| {
-            let seeds = (first_seed..).take(BATCH_SIZE);
-            let threads =
-                Vec::from_iter(seeds.map(|seed| {
-                    scope.spawn(move || simulate_text(&generate_scenario(seed, true)))
-                }));
-            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
-        })
-    })
+fn assert_promise(scenario_name: &str, is_kept: impl Fn(&Report) -> bool) {
+    let report = simulate_text(&read_scenario(scenario_name));
+    assert!(is_kept(&report), "known issue: {report}");
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_cpu_overload_delays_a_revocation() {
-    assert_promise(simulate_seeds("resilience/viewers-over-cpu", 8), |report| {
+    assert_promise("known-issues/revocation-in-overload", |report| {
         report.figures.revocation_max_ms.unwrap() <= 10_000.0
     });
 }
@@ -60,7 +44,7 @@ fn known_issue_cpu_overload_delays_a_revocation() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_cold_start_overloads_the_seeds() {
-    assert_promise(simulate_seeds("known-issues/cold-start", 2), |report| {
+    assert_promise("known-issues/cold-start", |report| {
         !is_violated(report, Property::P8)
     });
 }
@@ -68,7 +52,7 @@ fn known_issue_cold_start_overloads_the_seeds() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_small_relays_stall_established_viewers() {
-    assert_promise(simulate_seeds("known-issues/small-relays", 2), |report| {
+    assert_promise("known-issues/small-relays", |report| {
         report.figures.established_live_share.unwrap() >= 0.999
     });
 }
@@ -76,62 +60,55 @@ fn known_issue_small_relays_stall_established_viewers() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_reduced_bandwidth_delays_saves() {
-    assert_promise(
-        simulate_seeds("known-issues/reduced-bandwidth", 2),
-        |report| !is_violated(report, Property::P4),
-    );
+    assert_promise("known-issues/reduced-bandwidth", |report| {
+        !is_violated(report, Property::P4)
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_recovery_near_cpu_saturation_is_slow() {
-    assert_promise(
-        simulate_seeds("known-issues/pause-saturated", 4),
-        |report| report.figures.recovery_s.unwrap() <= 5.0,
-    );
+    assert_promise("known-issues/pause-saturated", |report| {
+        report.figures.recovery_s.unwrap() <= 5.0
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_one_way_partition_stalls_viewers() {
-    assert_promise(
-        simulate_seeds("known-issues/one-way-partition", 4),
-        |report| !is_violated(report, Property::P5b),
-    );
+    assert_promise("known-issues/one-way-partition", |report| {
+        !is_violated(report, Property::P5b)
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_partition_leaves_viewers_without_an_honest_relay() {
-    assert_promise(
-        simulate_seeds("known-issues/partition-without-seeds", 8),
-        |report| report.figures.isolated_viewer_share.unwrap() <= 0.0005,
-    );
+    assert_promise("known-issues/partition-without-seeds", |report| {
+        report.figures.isolated_viewer_share.unwrap() <= 0.0005
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_overload_stalls_established_viewers() {
-    assert_promise(
-        simulate_seeds("resilience/viewers-over-bandwidth", 8)
-            .chain(simulate_seeds("resilience/viewers-over-cpu", 16)),
-        |report| report.figures.established_live_share.unwrap() >= 0.999,
-    );
+    assert_promise("known-issues/repeated-raids", |report| {
+        report.figures.established_live_share.unwrap() >= 0.999
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_long_round_trips_stall_viewers() {
-    assert_promise(
-        simulate_seeds("known-issues/long-round-trips", 2),
-        |report| !is_violated(report, Property::P5b),
-    );
+    assert_promise("known-issues/long-round-trips", |report| {
+        !is_violated(report, Property::P5b)
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_random_faults_stall_viewers() {
-    assert_promise(simulate_random_faults(), |report| {
+    assert_promise("known-issues/overlapping-faults", |report| {
         report.figures.live_share.is_none_or(|share| share >= 0.999)
     });
 }
@@ -139,7 +116,7 @@ fn known_issue_random_faults_stall_viewers() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_faults_multiply_the_streamers_traffic() {
-    assert_promise(simulate_random_faults(), |report| {
+    assert_promise("known-issues/backlog-in-raid", |report| {
         !is_violated(report, Property::P7)
     });
 }
@@ -147,16 +124,15 @@ fn known_issue_faults_multiply_the_streamers_traffic() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_overload_exceeds_the_bound_on_work() {
-    assert_promise(
-        simulate_seeds("resilience/viewers-over-bandwidth", 8),
-        |report| report.figures.work_ratio.unwrap() <= 1.0,
-    );
+    assert_promise("known-issues/repeated-raids", |report| {
+        report.figures.work_ratio.unwrap() <= 1.0
+    });
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_colluders_delay_the_start_of_a_rewind() {
-    assert_promise(simulate_seeds("wide-storage", 3), |report| {
+    assert_promise("wide-storage", |report| {
         report.figures.rewind_start_p99_ms.unwrap() <= 2000.0
     });
 }
@@ -164,11 +140,22 @@ fn known_issue_colluders_delay_the_start_of_a_rewind() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_publisher_saves_on_ranks_that_relays_beyond_a_partition_have_taken() {
-    assert_promise(
-        simulate_seeds("known-issues/join-beyond-partition", 2),
-        |report| {
-            let mut violations = report.violations.iter();
-            !violations.any(|violation| violation.message.contains("ranks that no fetch searches"))
-        },
-    );
+    assert_promise("known-issues/join-beyond-partition", |report| {
+        let mut violations = report.violations.iter();
+        !violations.any(|violation| violation.message.contains("ranks that no fetch searches"))
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_failover_on_a_slow_link_stalls_viewers() {
+    assert_promise("known-issues/slow-link-failover", |report| report.passed);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_withholding_homes_on_long_lossy_paths_stall_viewers() {
+    assert_promise("known-issues/withholding-homes", |report| {
+        report.figures.live_share.unwrap() >= 0.999
+    });
 }

@@ -8,6 +8,7 @@ mod lossless_recovery;
 mod renditions;
 mod scenario_file;
 mod simulator;
+mod sweeps;
 mod test_doubles;
 mod viewer_paths;
 mod viewer_weight;

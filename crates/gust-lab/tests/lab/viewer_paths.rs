@@ -4,7 +4,7 @@ use gust_lab::explore::simulate_scenario;
 use gust_lab::simulator::SimulatorOptions;
 
 /// Two of the relays that serve a 2 Mbit/s channel lose power.
-const BASE_SCENARIO: &str = r#"
+pub const BASE_SCENARIO: &str = r#"
 name = "viewer-paths"
 duration_s = 40
 warmup_s = 10
@@ -45,7 +45,7 @@ sites = ["north", "west", "south"]
 jitter_ms = 5
 "#;
 
-const SLOW_LINK_CONDITIONS: &str = "rtt_ms = [[15, 80, 170], [80, 20, 120], [170, 120, 25]]
+pub const SLOW_LINK_CONDITIONS: &str = "rtt_ms = [[15, 80, 170], [80, 20, 120], [170, 120, 25]]
         loss_percent = 0.1
         [[events]]
         at_s = 10
@@ -55,7 +55,7 @@ const SLOW_LINK_CONDITIONS: &str = "rtt_ms = [[15, 80, 170], [80, 20, 120], [170
         delay_ms = 100
         for_s = 28";
 
-const LOSSY_CONDITIONS: &str = "rtt_ms = [[60, 250, 250], [250, 60, 250], [250, 250, 60]]
+pub const LOSSY_CONDITIONS: &str = "rtt_ms = [[60, 250, 250], [250, 60, 250], [250, 250, 60]]
         loss_percent = 1
         [[events]]
         at_s = 12
@@ -78,29 +78,6 @@ fn viewers_stay_live_on_links_of_one_and_a_half_times_the_rate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_failover_on_a_slow_link_stalls_viewers() {
-    for seed in 100..300 {
-        let text = format!("seed = {seed}{BASE_SCENARIO}{SLOW_LINK_CONDITIONS}");
-        let report = simulate_scenario(&text, &SimulatorOptions::default()).unwrap();
-        assert!(report.passed, "known issue: seed {seed}: {report}");
-    }
-}
-
-#[test]
 fn viewers_stay_live_on_long_lossy_paths() {
     assert_passes(LOSSY_CONDITIONS);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_withholding_homes_on_long_lossy_paths_stall_viewers() {
-    for seed in 8000..8400 {
-        let text = format!("seed = {seed}{BASE_SCENARIO}{LOSSY_CONDITIONS}");
-        let report = simulate_scenario(&text, &SimulatorOptions::default()).unwrap();
-        assert!(
-            report.figures.live_share.unwrap() >= 0.999,
-            "known issue: {report}"
-        );
-    }
 }
