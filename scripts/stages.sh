@@ -9,6 +9,15 @@ if [[ -z ${STAGE_DIRECTORY:-} ]]; then
   mkdir -p "$STAGE_DIRECTORY"
 fi
 
+# The background jobs that `finish_stages` waits for.
+stage_pids=()
+
+# Like `run_stage`, but in the background.
+start_stage() {
+  run_stage "$@" &
+  stage_pids+=($!)
+}
+
 # Usage: run_stage NAME COMMAND...
 # Returns the exit code of COMMAND, which is a program and not a shell function.
 run_stage() {
@@ -45,11 +54,10 @@ count_tests() {
   ' "$1"
 }
 
-# Usage: finish_stages PID...
-# Waits for the background jobs with these IDs, and exits 1 if one of them or any stage failed.
+# Waits for `stage_pids`, and exits 1 if one of those jobs or any stage failed.
 finish_stages() {
   local pid exit_code=0
-  for pid in "$@"; do wait "$pid" || exit_code=1; done
+  for pid in "${stage_pids[@]}"; do wait "$pid" || exit_code=1; done
   [[ $STAGE_OWNER_PID != "$$" ]] || print_summary || exit_code=1
   exit "$exit_code"
 }
