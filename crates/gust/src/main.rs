@@ -46,6 +46,8 @@ enum Command {
     Watch(commands::watch::WatchArgs),
     /// Print a channel's verified state
     Status(commands::status::StatusArgs),
+    /// List a channel's retained shows, newest first
+    Shows(commands::shows::ShowsArgs),
     /// Save a range of segments as a self-contained recording
     Fetch(commands::fetch::FetchArgs),
     /// Turn a recording into an MP4 file with C2PA content credentials
@@ -98,6 +100,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Raid(args) => commands::raid::run_raid(args).await,
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,
+        Command::Shows(args) => commands::shows::run_shows(args).await,
         Command::Fetch(args) => commands::fetch::run_fetch(args).await,
         Command::Export(args) => commands::export::run_export(args),
         Command::Verify(args) => commands::verify::run_verify(args).await,

@@ -9,6 +9,7 @@ mod recording;
 mod records;
 mod revocations;
 mod roster_sample;
+mod shows;
 mod silent_relays;
 mod state_directory;
 mod status;
@@ -26,6 +27,7 @@ pub use recording::{
 pub use records::{query_membership, query_records, wait_for_running_relay};
 pub use revocations::RevocationCache;
 pub use roster_sample::sample_roster;
+pub use shows::{ShowListing, ShowsError, query_shows};
 pub use silent_relays::append_silent_relays;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use status::{StatusError, query_status, query_status_once};

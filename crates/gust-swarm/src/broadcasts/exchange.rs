@@ -12,12 +12,12 @@ use gust_wire::{
 use rustc_hash::FxHashMap;
 
 use super::Environment;
-use super::ledger::{Arrival, Ledger};
+use super::ledger::{Arrival, Insertion, Ledger};
 use super::link::{Availability, InboundRequest, Link, NextRequest};
 
 /// Another neighbour is asked for a record that one has not delivered in this time.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// A record that was received and discarded is not requested again for this long, so that it arrives once, not on each link.
+/// A record that was refused or replaced is not requested for this long, so that it does not arrive on each link.
 const DISCARD_MEMORY: Duration = Duration::from_secs(10);
 /// One link repeats its comparison this often. It repairs dropped offers, and records that were refused at first.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(120);
@@ -27,6 +27,8 @@ const EXPIRY_MARGIN_MS: u64 = 600_000;
 const CATCH_UP_GRACE: Duration = Duration::from_secs(2);
 /// Longest wait for them: twice the time for the records of 30,000 two-hour shows at the full budget.
 const MAX_CATCH_UP_DURATION: Duration = Duration::from_secs(180);
+/// A relay that has lately supplied this many more records than it has accepted skips every second offer.
+const MAX_SUPPLIED_SURPLUS: usize = 64;
 /// Operations of [`crate::WorkClass::Broadcasts`]: a record has two signatures, and a comparison reads up to 4,096 records.
 const RECORD_COST: u64 = 2;
 const COMPARISON_COST: u64 = 8;
@@ -39,6 +41,8 @@ pub(super) struct Exchange {
     /// `None` once the relay has caught up since its start. A later pause or partition loses nothing that it confirmed.
     catch_up: Option<CatchUp>,
     next_comparison_at: Instant,
+    supplied_surplus: usize,
+    has_skipped_offer: bool,
     rng: fastrand::Rng,
 }
 
@@ -66,6 +70,8 @@ impl Exchange {
                 progress_at: now,
             }),
             next_comparison_at: now + COMPARISON_INTERVAL,
+            supplied_surplus: 0,
+            has_skipped_offer: false,
             rng,
         }
     }
@@ -74,9 +80,17 @@ impl Exchange {
         self.catch_up.is_none()
     }
 
-    /// Offers a newly accepted record to the neighbours that have not named it.
-    pub fn add_record(&mut self, id: RecordId) {
-        self.links.values_mut().for_each(|link| link.add_record(id));
+    /// Offers a newly accepted record to the neighbours, other than its `source`, that have not named it.
+    pub fn add_record(&mut self, now: Instant, insertion: Insertion, source: Option<ConnectionId>) {
+        let others = self
+            .links
+            .iter_mut()
+            .filter(|(other, _)| Some(**other) != source);
+        others.for_each(|(_, link)| link.add_record(insertion.id));
+        let deferral = (Deferral::Discarded, now + DISCARD_MEMORY);
+        self.deferred
+            .extend(insertion.replaced.map(|id| (id, deferral)));
+        self.supplied_surplus = self.supplied_surplus.saturating_sub(1);
     }
 
     /// Follows the overlay's links, and sends what is due.
@@ -94,13 +108,7 @@ impl Exchange {
                 link.repeat_comparison();
             }
         }
-        for (&connection, link) in &mut self.links {
-            if let Some(ids) = link.take_offer(now) {
-                environment
-                    .outbox
-                    .send(connection, BroadcastMessage::Offer(ids), Priority::Bulk);
-            }
-        }
+        self.send_offer(environment);
         self.advance_links(environment, ledger);
     }
 
@@ -142,6 +150,20 @@ impl Exchange {
         Ok(())
     }
 
+    /// Sends one offer in each tick, however many neighbours there are, so that every relay supplies a like share.
+    fn send_offer(&mut self, environment: &mut Environment<'_>) {
+        self.has_skipped_offer =
+            !self.has_skipped_offer && self.supplied_surplus >= MAX_SUPPLIED_SURPLUS;
+        let turns = (self.links.iter_mut())
+            .filter_map(|(&connection, link)| Some((link.get_offer_turn()?, connection, link)));
+        if let Some((_, connection, link)) = turns.min_by_key(|(offered_at, ..)| *offered_at)
+            && !self.has_skipped_offer
+        {
+            let offer = BroadcastMessage::Offer(link.take_offer(environment.now.instant));
+            environment.outbox.send(connection, offer, Priority::Bulk);
+        }
+    }
+
     fn get_arrival(&self) -> Arrival {
         if self.is_synchronized() {
             Arrival::Current
@@ -178,16 +200,12 @@ impl Exchange {
             };
             let result =
                 record.map(|record| ledger.insert_record(now, control, record, self.get_arrival()));
-            if result != Some(Ok(Some(id))) {
+            let Some(Ok(Some(insertion))) = result else {
                 self.deferred
                     .insert(id, (Deferral::Discarded, now.instant + DISCARD_MEMORY));
                 continue;
-            }
-            let others = self
-                .links
-                .iter_mut()
-                .filter(|(other, _)| **other != connection);
-            others.for_each(|(_, link)| link.add_record(id));
+            };
+            self.add_record(now.instant, insertion, Some(connection));
             if let Some(catch_up) = self.catch_up.as_mut().filter(|_| !had_caught_up) {
                 catch_up.progress_at = now.instant;
             }
@@ -252,11 +270,14 @@ impl Exchange {
                     ids,
                 }
             }
-            InboundRequest::Want(ids) => BroadcastMessage::Delivery(
-                ids.into_iter()
-                    .filter_map(|id| Some(table.get(id)?.to_signed()))
-                    .collect(),
-            ),
+            InboundRequest::Want(ids) => {
+                self.supplied_surplus =
+                    (self.supplied_surplus + ids.len()).min(2 * MAX_SUPPLIED_SURPLUS);
+                let records = ids.into_iter().filter_map(|id| table.get(id));
+                BroadcastMessage::Delivery(
+                    records.map(VerifiedBroadcastRecord::to_signed).collect(),
+                )
+            }
         })
     }
 

@@ -40,6 +40,13 @@ pub(super) enum Arrival {
     CatchUp,
 }
 
+/// A record that the table has gained, and the one that it has lost for it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Insertion {
+    pub id: RecordId,
+    pub replaced: Option<RecordId>,
+}
+
 impl Ledger {
     pub fn new(stored: StoredBroadcasts, now: Instant) -> Self {
         let mut table = RecordTable::default();
@@ -73,14 +80,14 @@ impl Ledger {
         }
     }
 
-    /// Stores `record`, and returns its ID if that changed the table. After `Ok`, the table has at least that version.
+    /// Stores `record`, and returns the change to the table, if any. After `Ok`, the table has at least that version.
     pub fn insert_record(
         &mut self,
         now: Now,
         control: &ControlPlane,
         record: VerifiedBroadcastRecord,
         arrival: Arrival,
-    ) -> Result<Option<RecordId>, RegistrarRefusal> {
+    ) -> Result<Option<Insertion>, RegistrarRefusal> {
         let (channel, records) = (record.channel, control.records());
         let max_time_ms = now.unix_ms.saturating_add(CLOCK_TOLERANCE_SECONDS * 1000);
         if !control.is_admitted(channel) {
@@ -102,7 +109,8 @@ impl Ledger {
             }
             Placement::Added | Placement::Excluded => return Err(RegistrarRefusal::Overloaded),
         };
-        if arrival == Arrival::Current {
+        // A channel's first record is free, so that 30,000 channels that start together need no entries.
+        if arrival == Arrival::Current && self.table.iter_channel(channel).next().is_some() {
             self.charge_version(now.instant, &record)?;
         }
         if let Some(id) = replaced {
@@ -112,7 +120,7 @@ impl Ledger {
         let id = RecordId::from_record(&record);
         self.table.insert(id, record.clone());
         self.writes.push_record(id, Some(record));
-        Ok(Some(id))
+        Ok(Some(Insertion { id, replaced }))
     }
 
     /// Ages the records. However long the relay was paused, that counts as one interval.
@@ -123,6 +131,7 @@ impl Ledger {
         self.next_reading_at = now.instant + READING_INTERVAL;
         self.version_budgets
             .retain(|_, full_at| *full_at > now.instant);
+        self.version_budgets.shrink_to_fit();
         self.readings.add_reading(now.unix_ms);
         self.writes.push_readings(self.readings.clone());
         self.horizon_ms = self.readings.compute_horizon_ms();

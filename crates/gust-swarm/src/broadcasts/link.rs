@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use gust_wire::{Comparison, Instant, MAX_LISTED_RECORD_COUNT, MAX_WANTED_RECORD_COUNT, RecordId};
 
-/// Shortest time between two offers on a link. The links' turns differ, so a record moves on much sooner.
-const OFFER_INTERVAL: Duration = Duration::from_secs(2);
 /// A request is given up after this long, since a full queue drops messages of its priority.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Most IDs that wait to be requested. A later comparison finds those beyond it.
@@ -16,7 +14,7 @@ const MAX_MISSING_COUNT: usize = 4 * MAX_LISTED_RECORD_COUNT;
 pub(super) struct Link {
     /// The IDs that the neighbour may lack. `None` until its first comparison is answered, which covers them.
     unoffered: Option<BTreeSet<RecordId>>,
-    next_offer_at: Instant,
+    offered_at: Instant,
     /// The IDs that the neighbour has, and that this relay lacked.
     missing: BTreeSet<RecordId>,
     /// The ID up to which the current comparison has come.
@@ -59,7 +57,7 @@ impl Default for Link {
     fn default() -> Self {
         Self {
             unoffered: None,
-            next_offer_at: Instant::default(),
+            offered_at: Instant::default(),
             missing: BTreeSet::new(),
             compared_through: RecordId::MIN,
             has_caught_up: false,
@@ -107,14 +105,14 @@ impl Link {
         }
     }
 
-    /// Returns the offer that is due.
-    pub fn take_offer(&mut self, now: Instant) -> Option<Vec<RecordId>> {
-        let unoffered = self
-            .unoffered
-            .as_mut()
-            .filter(|ids| !ids.is_empty() && now >= self.next_offer_at)?;
-        self.next_offer_at = now + OFFER_INTERVAL;
-        Some(std::mem::take(unoffered).into_iter().collect())
+    /// Returns when the last offer was sent, if there is something to offer.
+    pub fn get_offer_turn(&self) -> Option<Instant> {
+        (self.unoffered.as_ref().filter(|ids| !ids.is_empty())).map(|_| self.offered_at)
+    }
+
+    pub fn take_offer(&mut self, now: Instant) -> Vec<RecordId> {
+        self.offered_at = now;
+        self.unoffered.iter_mut().flat_map(std::mem::take).collect()
     }
 
     /// Returns the request to send, unless one is outstanding. A comparison continues only once its last page is fetched.

@@ -88,11 +88,11 @@ impl Broadcasts {
         record: VerifiedBroadcastRecord,
     ) -> Result<(), RegistrarRefusal> {
         let Environment { now, control, .. } = *environment;
-        if let Some(id) = self
-            .ledger
-            .insert_record(now, control, record, Arrival::Current)?
+        if let Some(insertion) =
+            self.ledger
+                .insert_record(now, control, record, Arrival::Current)?
         {
-            self.exchange.add_record(id);
+            self.exchange.add_record(now.instant, insertion, None);
         }
         Ok(())
     }
@@ -181,10 +181,12 @@ impl Broadcasts {
             Priority::Control
         };
         let refusal = (!is_admitted).then_some(RegistrarRefusal::NotAdmitted);
+        let mut control_records = environment.control.channel_records(channel);
+        control_records.retain(|record| record.channel() == Some(channel));
         let message = BroadcastMessage::Records {
             answer: self.create_answer(environment, channel, refusal),
             records,
-            control_records: environment.control.channel_records(channel),
+            control_records,
         };
         environment.outbox.send(connection, message, priority);
     }

@@ -10,6 +10,7 @@ pub mod player;
 pub mod publish;
 pub mod raid;
 pub mod relay;
+pub mod shows;
 pub mod status;
 pub mod verify;
 pub mod vouch;
