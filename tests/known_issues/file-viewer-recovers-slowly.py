@@ -23,7 +23,7 @@ def check_backfill():
         channel, _ = start_show(cluster, 25 if is_rewind else 8)
         links = [Link(cluster, 40_000 if "--fast-link" in sys.argv else rate_kbit, 1000, queue_ms=100) for _, rate_kbit in VIEWERS]
         viewers = [cluster.start_client("watch", channel, "--rendition", rendition, "--output", cluster.directory / f"{link.name}.mp4",
-                                        *["--from", "-20s"] * is_rewind, prefix=link.prefix) for (rendition, _), link in zip(VIEWERS, links)]
+                                        *["--from", "-20s"] * is_rewind, prefix=link.prefix) for (rendition, _), link in zip(VIEWERS, links, strict=False)]
         if not is_rewind:
             wait_until(lambda: all(viewer.get_state() == "live" for viewer in viewers), 20, "state live")
             for delay_s, signal_number in ((8, signal.SIGCONT if IS_CONTROL else signal.SIGSTOP), (SUSPENSION_S, signal.SIGCONT)):
@@ -32,7 +32,7 @@ def check_backfill():
                     viewer.process.send_signal(signal_number)
         time.sleep(RECOVERY_S)
         failure_count = 0
-        for (rendition, _), link, viewer in zip(VIEWERS, links, viewers):
+        for (rendition, _), link, viewer in zip(VIEWERS, links, viewers, strict=False):
             gaps = [(gap["last_sequence"] - gap["first_sequence"] + 1, gap["reason"]) for gap in viewer.read_events("gap")]
             played_bytes = sum(event["length"] for event in viewer.read_events("play"))
             print(f"{rendition}: {viewer.get_state()}, played {played_bytes} of {link.get_byte_counts()[0]} received bytes, gaps in segments {gaps}")

@@ -3,6 +3,7 @@ import itertools
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 from client_harness import wait_until
 
@@ -43,6 +44,6 @@ class Link:
 
     def get_byte_counts(self):
         """Return the bytes that the client has received and sent."""
-        line = next(line for line in open("/proc/self/net/dev") if line.strip().startswith(f"{self.name}:"))
+        line = next(line for line in Path("/proc/self/net/dev").read_text().splitlines() if line.strip().startswith(f"{self.name}:"))
         fields = line.split(":")[1].split()
         return int(fields[8]), int(fields[0])

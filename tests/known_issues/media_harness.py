@@ -28,7 +28,7 @@ def parse_flv(data):
     while offset + 11 <= len(data):
         size = int.from_bytes(data[offset + 1:offset + 4], "big")
         body = data[offset + 11:offset + 11 + size]
-        if data[offset] == AUDIO or data[offset] == VIDEO and body[1] != 2:
+        if data[offset] == AUDIO or (data[offset] == VIDEO and body[1] != 2):
             tags.append((int.from_bytes(data[offset + 4:offset + 7], "big"), data[offset], body))
         offset += size + 15
     return tags

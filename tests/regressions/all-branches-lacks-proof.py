@@ -13,7 +13,17 @@ import subprocess
 import threading
 import time
 
-from network_harness import GUST, GUST_LAB, IS_CONTROL, create_network, list_domains, log_message, require_condition, run_scenario, wait_until
+from network_harness import (
+    GUST,
+    GUST_LAB,
+    IS_CONTROL,
+    create_network,
+    list_domains,
+    log_message,
+    require_condition,
+    run_scenario,
+    wait_until,
+)
 
 PROXY_BYTES_PER_S = 500_000
 
@@ -37,7 +47,8 @@ def start_proxy(relay, connections):
                 threading.Thread(target=copy_bytes, args=pair, daemon=True).start()
 
     threading.Thread(target=accept_connections, daemon=True).start()
-    return "%s:%d" % listener.getsockname()
+    host, port = listener.getsockname()
+    return f"{host}:{port}"
 
 
 def run_evidence_scenario():

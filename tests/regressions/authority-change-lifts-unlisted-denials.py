@@ -6,7 +6,14 @@ With --control the ledger has them. Takes about 25 s.
 import shutil
 import time
 
-from network_harness import IS_CONTROL, create_network, list_domains, require_condition, run_scenario, wait_until
+from network_harness import (
+    IS_CONTROL,
+    create_network,
+    list_domains,
+    require_condition,
+    run_scenario,
+    wait_until,
+)
 
 
 def run_replacement() -> tuple[bool, str]:

@@ -8,7 +8,16 @@ exact show. With --control the streamer's broadcast outlasts the thief's. Takes 
 import sys
 from pathlib import Path
 
-from network_harness import GUST, IS_CONTROL, create_network, list_domains, log_message, require_condition, run_scenario, wait_until
+from network_harness import (
+    GUST,
+    IS_CONTROL,
+    create_network,
+    list_domains,
+    log_message,
+    require_condition,
+    run_scenario,
+    wait_until,
+)
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "known_issues"))
 from link_harness import Link, enter_network_namespace, run_command

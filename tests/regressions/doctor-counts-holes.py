@@ -5,7 +5,13 @@ With --control the file has no hole. Takes about 10 s.
 """
 import os
 
-from network_harness import IS_CONTROL, create_network, list_domains, require_condition, run_scenario
+from network_harness import (
+    IS_CONTROL,
+    create_network,
+    list_domains,
+    require_condition,
+    run_scenario,
+)
 
 
 def run_doctor() -> tuple[bool, str]:

@@ -7,7 +7,14 @@ import signal
 import sys
 import time
 
-from network_harness import Network, create_network, list_domains, log_message, run_scenario, wait_until
+from network_harness import (
+    Network,
+    create_network,
+    list_domains,
+    log_message,
+    run_scenario,
+    wait_until,
+)
 
 
 def set_disk_limit(network: Network, disk_mb: int) -> None:

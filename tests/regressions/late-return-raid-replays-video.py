@@ -37,7 +37,7 @@ def check_replay():
             publisher.process.send_signal(signal.SIGINT)
         require(all(viewer.wait_for_exit(20) == 0 for viewer in viewers), "a viewer did not exit 0")
         has_bug = False
-        for viewer, data in zip(viewers, (path.read_bytes(), bytes(viewers[1].data))):
+        for viewer, data in zip(viewers, (path.read_bytes(), bytes(viewers[1].data)), strict=False):
             duplicate_count = sum(count > 1 for count in collections.Counter(list_frames(data)).values())
             print(f"{duplicate_count} duplicate frames, {len(viewer.read_events('flush'))} flushes, {list_frame_ranges(data)}")
             has_bug |= duplicate_count > 0

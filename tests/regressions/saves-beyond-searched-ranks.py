@@ -7,7 +7,15 @@ paused, and the others resumed. With --control three homes keep running instead.
 import signal
 import time
 
-from network_harness import IS_CONTROL, Relay, create_network, list_domains, log_message, require_condition, run_scenario
+from network_harness import (
+    IS_CONTROL,
+    Relay,
+    create_network,
+    list_domains,
+    log_message,
+    require_condition,
+    run_scenario,
+)
 
 
 def signal_relays(relays: list[Relay], signal_number: int) -> None:

@@ -32,7 +32,7 @@ def check_fetches() -> bool:
             return payload.exists() and payload.read_bytes() == input_path.read_bytes()
 
         with ThreadPoolExecutor(len(LINKS)) as pool:
-            return not all(pool.map(check_fetch, *zip(*LINKS)))
+            return not all(pool.map(check_fetch, *zip(*LINKS, strict=False)))
 
 
 run_script(check_fetches)

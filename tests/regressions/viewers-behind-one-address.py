@@ -21,7 +21,7 @@ def check_viewers():
         publisher.wait_for_exit(120)
         complete_count = sum(viewer.process.wait(120) == 0 and path.read_bytes() == publisher.payload
                              and any(event["state"] == "live" for event in viewer.read_events("state"))
-                             for viewer, path in zip(viewers, output_paths))
+                             for viewer, path in zip(viewers, output_paths, strict=False))
         return complete_count < VIEWER_COUNT, f"{complete_count} of {VIEWER_COUNT} viewers were live and wrote the whole broadcast"
 
 

@@ -1,4 +1,8 @@
-"""Sends 10 s with two video tracks to the RTMP URL in argument 1. The larger one is the second, and stops after 2 s."""
+"""Sends 10 s with two video tracks to the RTMP URL in argument 1.
+
+The larger one is the second, and stops after 2 s.
+"""
+
 import sys
 from pathlib import Path
 
