@@ -475,6 +475,12 @@ impl TestNetwork {
             .update_topology(|topology| _ = topology.blocked_paths.insert((sender, receiver)));
     }
 
+    /// Reverses [`Self::block_path`].
+    pub fn unblock_path(&mut self, sender: Zone, receiver: Zone) {
+        (self.scheduler)
+            .update_topology(|topology| _ = topology.blocked_paths.remove(&(sender, receiver)));
+    }
+
     /// Unblocks every path. Hosts stay in their zones.
     pub fn heal_partitions(&mut self) {
         (self.scheduler).update_topology(|topology| topology.blocked_paths.clear());

@@ -11,7 +11,7 @@ use gust_publisher::{
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
 /// The default of `gust publish --part-duration`.
-const CHUNK_INTERVAL: Duration = Duration::from_millis(200);
+const DEFAULT_CHUNK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A publisher's state directory. A clone is a backup.
 #[derive(Clone, Debug, Default)]
@@ -32,6 +32,7 @@ pub struct Streamer {
     disk_requests: VecDeque<(Instant, DiskRequest)>,
     /// `None` after the end of the input.
     next_chunk_at: Option<Instant>,
+    chunk_interval: Duration,
     payload_prefix: u64,
     connections: Vec<ConnectionId>,
 }
@@ -87,6 +88,7 @@ impl Streamer {
             disk_latency,
             disk_requests: VecDeque::new(),
             next_chunk_at: Some(now.instant),
+            chunk_interval: DEFAULT_CHUNK_INTERVAL,
             payload_prefix: rng.u64(..),
             connections: Vec::new(),
         }
@@ -133,6 +135,11 @@ impl Streamer {
         }
     }
 
+    /// Sets the time between the encoder's chunks.
+    pub fn set_chunk_interval(&mut self, interval: Duration) {
+        self.chunk_interval = interval;
+    }
+
     /// Ends the input. The publisher stops once everything is saved.
     pub fn finish_input(&mut self, now: Now) {
         self.next_chunk_at = None;
@@ -175,7 +182,7 @@ impl Node for Streamer {
     fn handle_timeout(&mut self, now: Now) {
         let mut chunk = None;
         if self.next_chunk_at.is_some_and(|time| time <= now.instant) {
-            self.next_chunk_at = Some(now.instant + CHUNK_INTERVAL);
+            self.next_chunk_at = Some(now.instant + self.chunk_interval);
             let data = format!("{:016x} {}\n", self.payload_prefix, now.unix_ms);
             chunk = Some(Chunk::from_bytes(data, now.instant));
         }

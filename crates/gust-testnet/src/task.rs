@@ -71,7 +71,8 @@ impl<T> Task<T> {
         self.output.as_ref()
     }
 
-    pub(crate) fn take_output(&mut self) -> Option<T> {
+    /// Like [`Self::get_output`], once.
+    pub fn take_output(&mut self) -> Option<T> {
         self.output.take()
     }
 

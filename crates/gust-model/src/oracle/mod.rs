@@ -1,0 +1,41 @@
+//! Judges a history. The truth is what the publishers signed and reported, and which faults the scenario caused.
+
+mod fetch;
+mod log;
+mod publisher;
+mod read;
+mod status;
+mod watch;
+
+use self::log::ChannelLog;
+use self::read::ReadCheck;
+use crate::finding::{Class, Verdict};
+use crate::history::{History, Outcome};
+
+pub fn judge_history(history: &History) -> Verdict {
+    let mut verdict = Verdict::default();
+    for channel in 0..history.scenario.channel_keys.len() {
+        let log = ChannelLog::new(history, channel);
+        publisher::check_publishers(&log, &mut verdict);
+        for read in history.reads.iter().filter(|read| read.channel == channel) {
+            let check = &mut ReadCheck {
+                log: &log,
+                read,
+                verdict: &mut verdict,
+            };
+            match &read.outcome {
+                Outcome::Fetch(outcome) => fetch::check_fetch(check, outcome),
+                Outcome::Status(result) => status::check_status(check, result),
+                Outcome::Watch(outcome) => watch::check_watch(check, outcome),
+                Outcome::Timeout => check.report(Class::CommandTimeout, None, "never ends"),
+            }
+        }
+    }
+    let confirmed = history
+        .revocations
+        .iter()
+        .filter(|revocation| revocation.confirmed_ms.is_some());
+    verdict.add_coverage("revocations", confirmed.count());
+    verdict.add_coverage("lost disks", history.relays.disk_losses.len());
+    verdict
+}

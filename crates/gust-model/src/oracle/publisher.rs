@@ -1,0 +1,232 @@
+//! Judges what `gust publish` reports, and whether saved video survives.
+
+use std::collections::BTreeSet;
+
+use gust_log::SAVED_DOMAIN_COUNT;
+use gust_publisher::{PublishError, PublisherEvent};
+
+use super::log::{ChannelLog, Segment};
+use crate::finding::{Class, Limit, Verdict};
+use crate::history::Run;
+use crate::scenario::{Ending, Family, Role, SpoolSource};
+
+/// A part that was signed this long before a kill is in the state directory.
+const SPOOL_DELAY_MS: u64 = 100;
+/// A publisher must exit this long after its input has ended and the network has recovered. It covers a wait of 60 s
+/// for a silent encoder.
+const EXIT_TIMEOUT_MS: u64 = 85_000;
+/// The same where no other encoder has run.
+const SAVE_TIMEOUT_MS: u64 = 30_000;
+
+pub fn check_publishers(log: &ChannelLog, verdict: &mut Verdict) {
+    for (index, run) in log.iter_runs().filter(|(_, run)| run.role != Role::Thief) {
+        let mut report = |class, description| {
+            verdict.add_violation(class, None, format!("{}: {description}", run.machine.host))
+        };
+        check_events(log, run, &mut report);
+        check_exit(log, index, &mut report);
+    }
+    let saved = log.segments.iter().filter(|segment| segment.save.is_some());
+    verdict.add_coverage("saved segments", saved.count());
+    if let Some((segment, limit)) = (log.segments.iter())
+        .filter(|segment| {
+            log.is_lost(segment) && log.get_run(segment.run_index).role != Role::Thief
+        })
+        .map(|segment| {
+            (
+                segment,
+                (!is_protected(log, segment)).then_some(Limit::UnprotectedLoss),
+            )
+        })
+        .min_by_key(|(_, limit)| *limit)
+    {
+        let description = format!(
+            "no honest relay has the saved sequence {}",
+            segment.sequence
+        );
+        verdict.add_violation(Class::LostSegment, limit, description);
+    }
+    check_forks(log, verdict);
+}
+
+fn check_events(log: &ChannelLog, run: &Run, report: &mut impl FnMut(Class, String)) {
+    let mut has_false_abandonment = false;
+    for (time_ms, event) in &run.events {
+        match event {
+            PublisherEvent::Saved { last, receipts } => {
+                let own = receipts
+                    .iter()
+                    .filter(|receipt| receipt.record.last == *last);
+                let relays = own.filter_map(|receipt| {
+                    log.history
+                        .relays
+                        .ids
+                        .iter()
+                        .position(|&id| id == receipt.record.relay)
+                });
+                let domains = BTreeSet::from_iter(
+                    relays.map(|index| index % log.history.scenario.network.domain_count),
+                );
+                if domains.len() < SAVED_DOMAIN_COUNT || log.find_segment(last.hash).is_none() {
+                    report(
+                        Class::FalseSave,
+                        format!(
+                            "saves {} with receipts from {} domains",
+                            last.position,
+                            domains.len()
+                        ),
+                    );
+                }
+            }
+            PublisherEvent::Abandoned { sequence, .. } if !has_false_abandonment => {
+                let is_saved = |segment: &Segment| {
+                    segment.sequence == *sequence
+                        && segment.is_saved_by(*time_ms)
+                        && log.get_run(segment.run_index).role == run.role
+                };
+                has_false_abandonment = log.segments.iter().any(is_saved);
+                if has_false_abandonment {
+                    report(
+                        Class::FalseAbandonment,
+                        format!("abandons the saved sequence {sequence}"),
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn check_exit(log: &ChannelLog, run_index: usize, report: &mut impl FnMut(Class, String)) {
+    let (history, run) = (log.history, log.get_run(run_index));
+    let result = run.get_result().map(|(_, result)| result);
+    if result == Some(Ok(())) {
+        if let Some(segment) = log
+            .segments
+            .iter()
+            .find(|segment| segment.run_index == run_index && segment.save.is_none())
+        {
+            report(
+                Class::FalseSave,
+                format!("exits 0 without a save of sequence {}", segment.sequence),
+            );
+        }
+        if let Some(segment) = find_unreported_segment(log, run_index) {
+            report(
+                Class::UnreportedSegment,
+                format!(
+                    "exits 0, but has neither saved nor abandoned the earlier sequence {}",
+                    segment.sequence
+                ),
+            );
+        }
+    }
+    let Some((finished_ms, Ending::Finish)) = run.ending else {
+        return;
+    };
+    let due_ms = match history.scenario.family {
+        Family::Absent | Family::Colluding => Some(finished_ms + SAVE_TIMEOUT_MS),
+        _ => history
+            .recovered_ms
+            .map(|time_ms| time_ms.max(finished_ms) + EXIT_TIMEOUT_MS),
+    };
+    let is_stuck = result.is_none() && due_ms.is_some_and(|due_ms| due_ms <= history.stopped_ms);
+    if is_stuck && !log.has_fork() || result == Some(Err(PublishError::NotAdmitted)) {
+        let warning = run.events.iter().rev().find_map(|(_, event)| match event {
+            PublisherEvent::Warning(warning) => Some(warning),
+            _ => None,
+        });
+        report(
+            Class::PublisherFailsAfterRecovery,
+            format!("has the result {result:?} and the warning {warning:?}"),
+        );
+    }
+}
+
+/// Returns a segment in the state directory of the preceding, killed run that this one has not accounted for.
+fn find_unreported_segment<'a>(log: &'a ChannelLog, run_index: usize) -> Option<&'a Segment<'a>> {
+    let run = log.get_run(run_index);
+    let earlier_runs = log
+        .iter_runs()
+        .filter(|&(index, other)| index < run_index && other.role == run.role);
+    let (previous_index, previous) = earlier_runs
+        .last()
+        .filter(|_| run.spool == SpoolSource::Previous)?;
+    let Some((killed_ms, Ending::Kill)) = previous.ending else {
+        return None;
+    };
+    let is_abandoned = |sequence| {
+        let mut events = previous.events.iter().chain(&run.events);
+        events.any(|(_, event)| matches!(event, PublisherEvent::Abandoned { sequence: abandoned, .. } if *abandoned == sequence))
+    };
+    log.segments.iter().find(|segment| {
+        let signed_ms = segment.get_signed_ms();
+        segment.run_index == previous_index
+            && signed_ms + SPOOL_DELAY_MS <= killed_ms
+            && !previous
+                .machine
+                .has_outage(&(signed_ms..=signed_ms + SPOOL_DELAY_MS))
+            && segment.save.is_none()
+            && !is_abandoned(segment.sequence)
+    })
+}
+
+/// A loss breaks the promise if an honest acknowledging relay kept its disk, or if three acknowledged and could repair.
+fn is_protected(log: &ChannelLog, segment: &Segment) -> bool {
+    let (relays, times) = (
+        &log.history.relays,
+        segment.get_signed_ms()..=log.history.stopped_ms,
+    );
+    let receipts = segment
+        .receipts
+        .iter()
+        .filter(|(_, relay)| !relays.colluders.contains(relay));
+    let honest = BTreeSet::from_iter(receipts.map(|&(_, relay)| relay));
+    let is_present = |relay: usize| {
+        relays.is_helpful(
+            relay,
+            crate::scenario::Side::Main,
+            &(log.history.stopped_ms..=log.history.stopped_ms),
+        )
+    };
+    honest
+        .iter()
+        .any(|&relay| !relays.has_lost_disk(relay, &times) && is_present(relay))
+        || honest.len() >= SAVED_DOMAIN_COUNT
+            && log.history.recovered_ms.is_some()
+            && relays.iter_partitions(&times).next().is_none()
+}
+
+/// Two of the streamer's own runs release the same sequence only on opposite sides of a partition.
+fn check_forks(log: &ChannelLog, verdict: &mut Verdict) {
+    for (pair, &sequence) in log.get_forks() {
+        verdict.add_coverage("forks", 1);
+        let [first, second] = pair.map(|index| log.get_run(index));
+        let is_released = |run_index: &usize| {
+            log.segments.iter().any(|segment| {
+                segment.run_index == *run_index
+                    && !segment.receipts.is_empty()
+                    && log.segments.iter().any(|other| {
+                        other.sequence == segment.sequence
+                            && other.run_index != *run_index
+                            && pair.contains(&other.run_index)
+                    })
+            })
+        };
+        if first.role != Role::Thief && second.role != Role::Thief && pair.iter().all(is_released) {
+            let signed_ms = (sequence + 1) * 1000;
+            let times = second.machine.started_ms.min(signed_ms)..=signed_ms;
+            let is_separated = first.machine.side != second.machine.side
+                && log.history.relays.iter_partitions(&times).next().is_some();
+            let description = format!(
+                "{} and {} both release sequence {sequence}",
+                first.machine.host, second.machine.host
+            );
+            verdict.add_violation(
+                Class::HonestFork,
+                is_separated.then_some(Limit::ForkAcrossPartition),
+                description,
+            );
+        }
+    }
+}
