@@ -3,6 +3,7 @@
 mod config;
 mod event;
 pub mod fetch;
+mod omission;
 mod viewer;
 
 pub use config::{Playback, RenditionChoice, StartAt, ViewerConfig};
@@ -10,4 +11,5 @@ pub use event::{
     AvailableRange, Gap, GapReason, Play, PlayedRendition, StallReason, ViewerEvent, ViewerState,
     ViewerWarning,
 };
+pub use omission::OmissionTracker;
 pub use viewer::{ChannelState, ChannelStatus, StatusQuery, Viewer};

@@ -1,6 +1,7 @@
 //! The queue of events that the application has not read.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use gust_log::{BroadcastId, ControlRecord, Position, Rejection, RelayId, VerifiedHeader};
 use gust_wire::Instant;
@@ -9,6 +10,8 @@ use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState, ViewerWarning};
 
 /// Capacity kept after a burst. Steady playback queues one event at a time.
 const IDLE_CAPACITY: usize = 4;
+/// The publisher decides within 3 s and one fragment whether it omits a late rendition.
+const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct EventQueue {
@@ -22,11 +25,50 @@ pub(super) struct EventQueue {
     read_capture_ms: Option<u64>,
     /// The broadcast and position of the last part that it read.
     read_part: Option<(BroadcastId, Position)>,
+    /// How many of the newest plays are withheld. They lack the media of a late rendition, and become a gap if
+    /// the publisher omits it. A position that was played could not join a gap.
+    withheld_count: u16,
 }
 
 impl EventQueue {
     pub fn push(&mut self, event: ViewerEvent) {
+        if is_media_event(&event) || matches!(event, ViewerEvent::Flush) {
+            self.withheld_count = 0;
+        }
         self.events.push_back((self.now, event));
+    }
+
+    /// Adds `play`, and withholds it if its rendition `is_late`, or was late and still has no media.
+    pub fn push_play(&mut self, play: Play, is_late: bool) {
+        let header = &play.part.header;
+        let previous_count = self
+            .find_withheld_index()
+            .map_or(0, |_| self.withheld_count);
+        let is_withheld =
+            !header.flags.is_end && (is_late || (previous_count > 0 && header.length == 0));
+        self.push(ViewerEvent::Play(play));
+        self.withheld_count = previous_count.wrapping_add(1) * u16::from(is_withheld);
+    }
+
+    /// Removes the withheld plays, and returns the position of the first.
+    pub fn retract_withheld(&mut self) -> Option<Position> {
+        let mut first = None;
+        for entry in self.events.split_off(self.find_withheld_index()?) {
+            match entry {
+                (_, ViewerEvent::Play(play)) => first = first.or(Some(play.part.header.position)),
+                other => self.events.push_back(other),
+            }
+        }
+        self.withheld_count = 0;
+        first
+    }
+
+    /// Returns the index of the first withheld play, unless it has timed out.
+    fn find_withheld_index(&self) -> Option<usize> {
+        let (index, &(queued_at, _)) = (self.events.iter().enumerate())
+            .filter(|(_, (_, event))| matches!(event, ViewerEvent::Play(_)))
+            .nth_back(self.withheld_count.checked_sub(1)?.into())?;
+        (self.now < queued_at + WITHHOLDING_TIMEOUT).then_some(index)
     }
 
     /// Reports a rejection. It names `relay` unless an honest one forwards such messages too.
@@ -43,11 +85,11 @@ impl EventQueue {
     }
 
     pub fn pop(&mut self) -> Option<ViewerEvent> {
-        let Some(index) = self
-            .events
-            .iter()
-            .position(|(_, event)| !self.is_paused || !is_media_event(event))
-        else {
+        let withheld_index = self.find_withheld_index().unwrap_or(usize::MAX);
+        let is_readable = |(index, (_, event)): (usize, &(Instant, ViewerEvent))| {
+            !is_media_event(event) || (!self.is_paused && index < withheld_index)
+        };
+        let Some(index) = self.events.iter().enumerate().position(is_readable) else {
             self.events
                 .shrink_to(IDLE_CAPACITY.max(self.events.len() * 2));
             return None;
@@ -90,6 +132,7 @@ impl EventQueue {
 
     /// Replaces by a gap each unread part whose [`Play::get_trusted_serial`] is below `floor`.
     pub fn replace_plays(&mut self, floor: u64, reason: GapReason) {
+        self.withheld_count = 0;
         for (_, event) in &mut self.events {
             if let ViewerEvent::Play(play) = event
                 && play.get_trusted_serial() < floor
@@ -105,6 +148,7 @@ impl EventQueue {
 
     /// Removes the unread media from the first such part on, and returns that part's header.
     pub fn retract_plays(&mut self, floor: u64) -> Option<VerifiedHeader> {
+        self.withheld_count = 0;
         let mut first = None;
         self.events.retain(|(_, event)| {
             if let ViewerEvent::Play(play) = event
@@ -122,7 +166,7 @@ impl EventQueue {
         self.events.retain(|(_, event)| {
             !is_media_event(event) && !matches!(event, ViewerEvent::Raid { .. })
         });
-        (self.read_capture_ms, self.read_part) = (None, None);
+        (self.read_capture_ms, self.read_part, self.withheld_count) = (None, None, 0);
     }
 }
 

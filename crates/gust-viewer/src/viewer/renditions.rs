@@ -319,6 +319,12 @@ impl Renditions {
         Some(self.index) <= self.find_lowest_video() && header.has_empty_slice(self.index)
     }
 
+    /// Returns whether the application gets only one rendition, and that is late in the part of `header`.
+    pub fn is_only_rendition_late(&self, header: &SignedHeader) -> bool {
+        self.is_late(header)
+            && self.get_required_set(self.index) == RenditionSet::from_index(self.index)
+    }
+
     /// Returns the video rendition at which an automatic choice ends the gap of an omitted one.
     fn find_substitute(&self, header: &SignedHeader) -> Option<usize> {
         let manifest = self.manifest().filter(|manifest| {

@@ -501,8 +501,7 @@ fn rendition_that_the_publisher_omits_is_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_gap_of_an_omitted_rendition_excludes_the_stall_before_it() {
+fn gap_of_an_omitted_rendition_includes_the_stall_before_it() {
     let mut harness = create_player(&[720, 360, 0], "360p".into());
     set_sparse_keyframes(&mut harness, |chunk, index, time_ms| {
         // The publisher sends empty slices for 3 s before it marks them as omitted.
@@ -513,7 +512,22 @@ fn known_issue_gap_of_an_omitted_rendition_excludes_the_stall_before_it() {
     harness.watch_for(14_000);
     let gaps = harness.list_gaps();
     assert_eq!(gaps.last().unwrap().last.sequence, BASE + 31);
-    assert_eq!(gaps[0].first.sequence, BASE + 22, "known issue");
+    assert_eq!(gaps[0].first.sequence, BASE + 22);
+}
+
+#[test]
+fn empty_slices_of_a_rendition_that_is_not_omitted_are_played() {
+    for end_ms in [24_000, 34_000] {
+        let mut harness = create_player(&[720, 360, 0], "360p".into());
+        set_sparse_keyframes(&mut harness, |chunk, index, time_ms| {
+            if index == 1 && (22_000..end_ms).contains(&time_ms) {
+                (chunk.data, chunk.is_keyframe) = Default::default();
+            }
+        });
+        harness.watch_for(20_000);
+        assert_eq!(harness.list_gaps(), []);
+        assert_eq!(harness.viewer.state(), ViewerState::Live, "{end_ms}");
+    }
 }
 
 #[test]

@@ -270,6 +270,7 @@ fn read_recording(
     let (mut next_position, mut index) = (None, 0);
     let (mut names, mut is_found) = (Vec::new(), !matches!(choice, RenditionChoice::Name(_)));
     let (mut manifest, mut omitted_sequences) = (None, BTreeSet::new());
+    let mut tracker = gust_viewer::OmissionTracker::default();
     while let Some(part) = reader.read_part().map_err(classify_error)? {
         let Some(writer) = &mut writer else { continue };
         let position = part.header.position;
@@ -287,8 +288,9 @@ fn read_recording(
                 names = Vec::from_iter(manifest.renditions.iter().map(|entry| entry.name.clone()));
             }
         }
-        if (manifest.as_ref()).is_some_and(|manifest| manifest.is_omitted(index, &part.header)) {
-            omitted_sequences.insert(position.sequence);
+        if let omitted @ [_, ..] = &tracker.push_header(manifest.as_ref(), index, &part.header)[..]
+        {
+            omitted_sequences.extend(omitted.iter().copied());
             writer.handle_gap();
             continue;
         }

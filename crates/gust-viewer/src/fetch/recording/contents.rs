@@ -9,6 +9,8 @@ use gust_log::{
 };
 use gust_wire::SegmentId;
 
+use crate::OmissionTracker;
+
 /// The segments and signed records of a recording whose signatures and links have verified.
 #[derive(Clone, Debug)]
 pub struct RecordingContents {
@@ -22,6 +24,7 @@ pub struct RecordingContents {
     pub highest_rendition_gaps: BTreeSet<u64>,
     /// That of the latest part.
     manifest: Option<Manifest>,
+    omission_tracker: OmissionTracker,
     /// The revocation floor and conflict proof. Callers may add newer records.
     pub control: ChannelControl,
     /// A verified floor that applies if it is higher than that of `control`.
@@ -71,6 +74,7 @@ impl RecordingContents {
             payload_bytes: 0,
             omissions: Vec::new(),
             highest_rendition_gaps: BTreeSet::new(),
+            omission_tracker: OmissionTracker::default(),
             manifest: None,
             control: ChannelControl::new(channel),
             floor: 0,
@@ -167,9 +171,8 @@ impl RecordingContents {
         if let Some(init) = &part.init {
             self.manifest = Manifest::from_init(init).ok().flatten();
         }
-        if (self.manifest.as_ref()).is_some_and(|manifest| manifest.is_omitted(0, &part.header)) {
-            self.highest_rendition_gaps.insert(id.sequence);
-        }
+        let omitted = (self.omission_tracker).push_header(self.manifest.as_ref(), 0, &part.header);
+        self.highest_rendition_gaps.extend(omitted);
         let network = part.header.delegation.network();
         self.networks
             .extend(network.filter(|network| self.networks.last() != Some(network)));

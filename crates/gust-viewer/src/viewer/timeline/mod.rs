@@ -358,12 +358,14 @@ impl Timeline {
             self.display.handle_release(now.instant, &header, seen_at);
         }
         self.record_serial(now.instant, &play);
+        let is_late = self.renditions.is_only_rendition_late(&header);
         self.advance_past(header);
-        events.push(ViewerEvent::Play(play));
+        events.push_play(play, is_late);
     }
 
     /// Skips the part of `header`, which lacks the playing rendition or cannot be decoded.
     fn skip_omitted(&mut self, header: VerifiedHeader, events: &mut EventQueue) {
+        self.uncovered = events.retract_withheld().or(self.uncovered);
         self.skip_to(header.next_position(), GapReason::Unavailable);
         if header.flags.is_end {
             self.skip_end(header, events);
