@@ -1,4 +1,6 @@
-# A changed AAC format puts ADTS headers into MP4 samples (no fix)
+# A changed AAC format puts ADTS headers into MP4 samples
+
+A finished file is now [rewritten](one-header-for-files-and-pipes.md). What follows still holds for pipes.
 
 - **Found by:** A model that compared the output with the specifications.
 - **Symptom:** After the sample rate or channels change, the fragmented MP4 of `gust watch` and `gust verify` is outside

@@ -10,6 +10,3 @@
 - **No fix:** Section 3 recommends a keyframe in each segment. The target duration must bound every segment and must
   never change (section 6.2.1), and the first playlist is served before the longest keyframe interval is known. Any
   target can therefore be exceeded, and only encoding the signed video again would add a keyframe.
-- **Open:** After a change of the AAC configuration, a file or pipe, unlike HLS, has ADTS headers in its samples. The
-  conforming way is a second sample entry in the `moov`, which a pipe has already sent.
-  Test: `known_issue_changed_audio_format_adds_adts_headers`.

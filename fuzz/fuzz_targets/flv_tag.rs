@@ -8,10 +8,37 @@ use gust_log::Manifest;
 use gust_media::transmux::Transmuxer;
 use gust_media::{Fragment, FragmentAssembler, PlayedPart};
 
-gust_fuzz::define_target!(
-    ["-f flv", "-an -f flv", "-vn -f flv"].map(encode_clip),
-    check_input
-);
+gust_fuzz::define_target!(create_seeds(), check_input);
+
+/// ffmpeg 5 cannot write Enhanced RTMP, so those seeds have a raw keyframe in a tag.
+fn create_seeds() -> Vec<Vec<u8>> {
+    let mut seeds = Vec::from(["-f flv", "-an -f flv", "-vn -f flv"].map(encode_clip));
+    for (four_cc, options) in [
+        (
+            b"hvc1",
+            "-c:v libx265 -x265-params info=0:log-level=none -f hevc",
+        ),
+        (b"av01", "-c:v libaom-av1 -f obu"),
+    ] {
+        let frame = encode_clip(&format!(
+            "-an -bsf:v null -frames:v 1 -s 64x64 -color_trc smpte2084 {options}"
+        ));
+        let metadata = b"\x02\0\x09colorInfo\x03\0\x06maxCLL\0\x40\x8f\x40\0\0\0\0\0\0\0\x09";
+        let mut file = seeds[0][..13].to_vec();
+        for (tag_type, body) in [
+            (9, [&[0xd4], &four_cc[..], metadata].concat()),
+            (8, b"\x90Opus".to_vec()),
+            (8, b"\x94Opus\x02\x03\x01\x02\0".to_vec()),
+            (9, [&[0x93], &four_cc[..], &frame].concat()),
+            (8, b"\x91Opus\xf8\xff\xfe".to_vec()),
+        ] {
+            let header = (tag_type << 24 | body.len() as u32).to_be_bytes();
+            file.extend([&header[..], &[0; 7], &body, &[0; 4]].concat());
+        }
+        seeds.push(file);
+    }
+    seeds
+}
 
 fn check_input(input: &[u8]) -> bool {
     let mut transmuxer = Transmuxer::new(Duration::from_millis(50));

@@ -19,7 +19,10 @@ fn check_input(input: &[u8]) -> bool {
         .position(|header| header.ends_with(b"moof"));
     let (init, fragments) = input.split_at(moof_offset.unwrap_or(0));
     let mut gateway = HlsGateway::default();
-    let (mut output, mut assembler) = (OutputAssembler::default(), FragmentAssembler::default());
+    let (mut output, mut assembler) = (
+        OutputAssembler::with_placeholder(),
+        FragmentAssembler::default(),
+    );
     let mut adapter = PlayerAdapter::for_browser(true);
     fragments
         .chunks(PART_LENGTH)

@@ -17,6 +17,11 @@ const MAX_SEEKABLE_SECONDS = 1e9;
 
 const Source = window.ManagedMediaSource ?? window.MediaSource;
 
+/** A SourceBuffer accepts a new codec or resolution, but keeps its first set of tracks and rotation. */
+function describeLayout({ mimeType, orientation }: Fragment): string {
+  return `${mimeType.split("/")[0]} ${mimeType.includes(",")} ${orientation.join()}`;
+}
+
 /** One MediaSource with one SourceBuffer, and the queue of data to append to it. */
 export class MediaBuffer {
   readonly #video: HTMLVideoElement;
@@ -26,6 +31,7 @@ export class MediaBuffer {
   readonly #queue: (Uint8Array<ArrayBuffer> | { mimeType: string } | "end")[] = [];
   readonly #keyframeTimes: number[] = [];
   readonly #mimeType: string;
+  readonly #layout: string;
   #sourceBuffer: SourceBuffer | undefined;
   #hasInit = false;
   #isStarted = false;
@@ -35,10 +41,11 @@ export class MediaBuffer {
     return Source?.isTypeSupported(mimeType) ?? false;
   }
 
-  /** Attaches to `video`. `mimeType` must be supported. */
-  constructor(video: HTMLVideoElement, mimeType: string, handleError: () => void) {
+  /** Attaches to `video`, for media like `first`, whose type must be supported. */
+  constructor(video: HTMLVideoElement, first: Fragment, handleError: () => void) {
     this.#video = video;
-    this.#mimeType = mimeType;
+    this.#mimeType = first.mimeType;
+    this.#layout = describeLayout(first);
     this.#handleError = handleError;
     this.#source = new Source();
     const options = { once: true, signal: this.#listeners.signal };
@@ -48,10 +55,8 @@ export class MediaBuffer {
     video.src = URL.createObjectURL(this.#source);
   }
 
-  /** A SourceBuffer accepts a new codec or resolution, but not a different set of tracks. */
-  isCompatible(mimeType: string): boolean {
-    const removeCodecs = (type: string) => `${type.split("/")[0]} ${type.includes(",")}`;
-    return removeCodecs(mimeType) === removeCodecs(this.#mimeType);
+  isCompatible(fragment: Fragment): boolean {
+    return describeLayout(fragment) === this.#layout;
   }
 
   get isStarted(): boolean {

@@ -51,7 +51,7 @@ export class Playback {
   #frameCallback = 0;
   #buffer: MediaBuffer | undefined;
   #captureTimes: FragmentTimes[] = [];
-  /** Fragments with other tracks than the buffer has, which wait until it has played. */
+  /** Fragments that the buffer cannot take, which wait until it has played. */
   #deferredFragments: Fragment[] = [];
   /** Where and why playback stopped when unplayed media was dropped. The next frame ends the gap. */
   #interruption: { captureTimeMs: number; reason: string } | undefined;
@@ -141,14 +141,14 @@ export class Playback {
   /** The type of `fragment` must be supported. */
   pushFragment(fragment: Fragment): void {
     if (this.#deferredFragments.length > 0) return this.#deferFragment(fragment);
-    if (this.#buffer?.isCompatible(fragment.mimeType) === false) {
+    if (this.#buffer?.isCompatible(fragment) === false) {
       const isSkippable = fragment.isPreroll || (this.isFollowingEdge && !this.#isPaused);
       if (!isSkippable) return this.#deferFragment(fragment);
       this.interruptMedia("late");
     }
     if (!this.#buffer && !fragment.init) return;
     // After a decode error, playback restarts at the next keyframe.
-    this.#buffer ??= new MediaBuffer(this.#video, fragment.mimeType, () =>
+    this.#buffer ??= new MediaBuffer(this.#video, fragment, () =>
       this.interruptMedia("undecodable"),
     );
     this.#hasVideo = fragment.mimeType.startsWith("video/");

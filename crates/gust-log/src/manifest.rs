@@ -23,9 +23,9 @@ pub struct Manifest {
 pub struct Rendition {
     /// Such as `720p` or `audio`: 1 to 16 ASCII letters, digits and hyphens.
     pub name: String,
-    /// In pixels, or 0 without video.
+    /// As displayed, in square pixels, or 0 without video.
     pub width: u16,
-    /// In pixels, or 0 without video.
+    /// As displayed, in square pixels, or 0 without video.
     pub height: u16,
     /// The rendition's own codec init.
     pub init: Bytes,

@@ -104,13 +104,19 @@ impl AacConfig {
         }
     }
 
+    /// Returns how many bytes [`Self::wrap_in_adts`] puts before a frame.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn measure_adts_prefix(&self) -> usize {
+        7 + self.program_config.len()
+    }
+
     /// Returns `frame` after an ADTS header, or `None` if that header cannot describe it.
     #[cfg(not(target_arch = "wasm32"))]
     pub fn wrap_in_adts(&self, frame: &[u8]) -> Option<Vec<u8>> {
         let rate_index = SAMPLE_RATES
             .iter()
             .position(|&rate| rate == self.sample_rate)?;
-        let length = 7 + self.program_config.len() + frame.len();
+        let length = self.measure_adts_prefix() + frame.len();
         let is_expressible = (1..=4).contains(&self.core_object_type)
             && self.channel_configuration < 8
             && length < 1 << 13;

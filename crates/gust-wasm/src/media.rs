@@ -131,6 +131,7 @@ impl MediaStream {
                 has_new_init: fragment.has_new_init,
                 has_video: fragment.has_video(),
                 mime_type: fragment.init.mime_type.clone(),
+                orientation: fragment.init.get_orientation(),
                 rendition: None,
                 start_seconds: fragment.time.start.as_secs_f64(),
                 end_seconds: fragment.time.end.as_secs_f64(),

@@ -57,6 +57,8 @@ pub struct Fragment {
     /// False if only the audio advances, under a still picture or none.
     pub has_video: bool,
     pub mime_type: String,
+    /// The rotation and flip of its pictures, as matrix entries.
+    pub orientation: [i32; 4],
     /// The name of its quality, if the stream has several.
     pub rendition: Option<String>,
     pub start_seconds: f64,

@@ -19,13 +19,15 @@ const BOX_PREFIX_SIZE: u64 = 64;
 const MAX_BOX_COUNT: usize = 16;
 const PIECE_HEADER_SIZE: usize = 12;
 
-/// Where the tracks of a clip resume at a keyframe.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How the tracks of a clip derive from its recording. Each version includes the changes of the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ClipVersion {
-    /// After every skipped position.
+    /// The tracks resume at a keyframe after every skipped position.
     PositionGaps = 1,
-    /// Only where the next part also does not link to the previous one.
+    /// They do so only where the next part also does not link to the previous one.
     LinkGaps = 2,
+    /// Video whose shape changes leaves its aspect ratio to the bitstream.
+    VariableShape = 3,
 }
 
 /// Positions in a clip.
@@ -71,6 +73,7 @@ impl Layout {
             None => return Err(ClipError::Unsigned),
             Some(1) => ClipVersion::PositionGaps,
             Some(2) => ClipVersion::LinkGaps,
+            Some(3) => ClipVersion::VariableShape,
             Some(&version) => return Err(ClipError::UnsupportedVersion(version)),
         };
         let chain_header = encode_chain_header(version);
@@ -124,7 +127,7 @@ pub(super) fn encode_chain_header(version: ClipVersion) -> Vec<u8> {
     [&CHAIN_BOX_TYPE[..], &[version as u8]].concat()
 }
 
-pub(super) fn encode_large_header(kind: &[u8; 4], body_size: u64) -> Vec<u8> {
+pub(crate) fn encode_large_header(kind: &[u8; 4], body_size: u64) -> Vec<u8> {
     [
         &1_u32.to_be_bytes()[..],
         kind,

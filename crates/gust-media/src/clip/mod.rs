@@ -16,8 +16,9 @@ use gust_viewer::fetch::{RecordingContents, RecordingError, RecordingReader};
 
 use crate::{Mp4Error, PlayedPart};
 pub use layout::EmbeddedRecording;
-use layout::{ClipVersion, FILE_TYPE, Layout, encode_chain_header, encode_large_header};
-use movie::Movie;
+pub(crate) use layout::encode_large_header;
+use layout::{ClipVersion, FILE_TYPE, Layout, encode_chain_header};
+pub(crate) use movie::Movie;
 pub use sections::ClipSection;
 
 /// Why a clip cannot be written, or is not authentic.
@@ -50,23 +51,18 @@ pub struct Clip {
 }
 
 impl Clip {
-    /// Fails if an ordinary player would turn a part of the clip into noise.
+    /// Fails if an ordinary player would turn a part of the clip into noise, or show it sideways or out of sync.
     pub fn check_decodable(&self) -> Result<(), Mp4Error> {
-        match self
-            .movie
-            .tables
-            .iter()
-            .flatten()
-            .any(|table| table.has_undecodable_change)
-        {
-            true => Err(Mp4Error::Unsupported(
-                "the Opus channel layout changes; save the ranges separately",
-            )),
-            false => Ok(()),
-        }
+        self.movie.check_formats()?;
+        self.movie.check_durations()
     }
 
-    /// Returns one section for each consecutive audio format, and at least one.
+    /// Returns whether the aspect ratio of the pictures, or of their pixels, changes.
+    pub fn has_variable_shape(&self) -> bool {
+        self.movie.has_variable_shape()
+    }
+
+    /// Returns one section for each consecutive audio format and picture shape, and at least one.
     pub fn list_sections(&self) -> Result<Vec<ClipSection>, Mp4Error> {
         self.movie.list_sections(self.media.start)
     }
@@ -91,7 +87,7 @@ pub fn write_clip(
     let (movie, contents, version) = split_recording(
         recording,
         channel,
-        ClipVersion::LinkGaps,
+        ClipVersion::VariableShape,
         |remainder, media| {
             layout::write_piece(scratch, remainder, media.len())?;
             output.write_all(media)
@@ -172,7 +168,7 @@ fn split_recording(
             .is_some_and(|next| next != part.header.position);
         let (part, mut bytes) = (PlayedPart::from(&part), consumed.borrow_mut());
         if skips_positions {
-            match max_version == ClipVersion::LinkGaps && movie.is_continued_by(&part) {
+            match max_version >= ClipVersion::LinkGaps && movie.is_continued_by(&part) {
                 true => version = ClipVersion::LinkGaps,
                 false => movie.restart_at_keyframe(),
             }
@@ -186,6 +182,10 @@ fn split_recording(
         movie.push_part(part)?;
     }
     handle_piece(&consumed.borrow(), &[])?;
+    if max_version >= ClipVersion::VariableShape && movie.has_variable_shape() {
+        movie.remove_pixel_aspects();
+        version = ClipVersion::VariableShape;
+    }
     Ok((movie, reader.into_contents(), version))
 }
 

@@ -2,32 +2,35 @@
 
 use std::mem::discriminant;
 
-use bytes::{BufMut, Bytes};
+use bytes::BufMut;
 use mp4_atom::{self as atom, Encode};
 
 use crate::mp4::boxes::{BoxBody, write_box, write_fields};
-use crate::mp4::{Mp4Error, Run, Track, write_movie_header};
-use crate::{Fragment, FragmentAssembler, PlayedPart};
+use crate::mp4::{Mp4Error, Run, Sample, Track, write_movie_header};
+use crate::{FragmentAssembler, PlayedPart};
 
 const VERSION_1: u32 = 1 << 24;
 /// Decoder configurations of one track. ffmpeg reads no more.
 const MAX_SAMPLE_ENTRY_COUNT: usize = 1024;
+/// Players read a longer one as negative. At 48 kHz it is 12 hours.
+const MAX_SAMPLE_DURATION: u64 = i32::MAX as u64;
 
 #[derive(Default)]
-pub(super) struct Movie {
+pub(crate) struct Movie {
     assembler: FragmentAssembler,
     /// Video and audio.
-    pub tables: [Option<SampleTable>; 2],
+    pub(super) tables: [Option<SampleTable>; 2],
+    /// The video track declares no pixel aspect ratio.
+    omits_pixel_aspects: bool,
 }
 
 pub(super) struct SampleTable {
     /// The first track, whose timescale applies.
     pub track: Track,
-    pub sample_entries: Vec<Bytes>,
+    /// One track for each sample entry and geometry.
+    pub formats: Vec<Track>,
     pub samples: Vec<SampleRecord>,
     pub end_time: u64,
-    /// Players cannot follow one of the changes of its sample entry.
-    pub has_undecodable_change: bool,
 }
 
 pub(super) struct SampleRecord {
@@ -52,15 +55,78 @@ impl Movie {
                 (&fragment.video, &fragment.init.video),
                 (&fragment.audio, &fragment.init.audio),
             ];
-            for (table, (run, track)) in self.tables.iter_mut().zip(tracks) {
+            for (run, track) in tracks {
                 if let (Some(run), Some(track)) = (run, track) {
-                    table
-                        .get_or_insert_with(|| SampleTable::new(track))
-                        .push_run(&fragment, run, track)?;
+                    self.push_run(run, track, |sample| fragment.locate_sample(sample))?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Adds `run` of the track `source`. `locate_sample` returns the offset of a sample in the media data.
+    pub fn push_run(
+        &mut self,
+        run: &Run,
+        source: &Track,
+        locate_sample: impl Fn(&Sample) -> u64,
+    ) -> Result<(), Mp4Error> {
+        self.tables[usize::from(!source.is_video())]
+            .get_or_insert_with(|| SampleTable::new(source))
+            .push_run(run, source, locate_sample)
+    }
+
+    pub fn has_variable_shape(&self) -> bool {
+        let formats = self.tables[0]
+            .as_ref()
+            .map_or(&[][..], |table| &table.formats);
+        formats
+            .iter()
+            .any(|format| !format.has_same_shape(&formats[0]))
+    }
+
+    pub fn remove_pixel_aspects(&mut self) {
+        self.omits_pixel_aspects = true;
+    }
+
+    /// Fails if players cannot follow a change of format.
+    pub fn check_formats(&self) -> Result<(), Mp4Error> {
+        let get_orientation = |track: &Track| track.geometry.map(|geometry| geometry.orientation);
+        for table in self.tables.iter().flatten() {
+            for format in &table.formats {
+                if !table.track.codec.can_decode(&format.codec) {
+                    return Err(Mp4Error::Unsupported(
+                        "the Opus channel layout changes; save the ranges separately",
+                    ));
+                }
+                if get_orientation(&table.track) != get_orientation(format) {
+                    return Err(Mp4Error::Unsupported(
+                        "the rotation of the video changes; save the ranges separately",
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a duration exceeds its 32-bit field.
+    pub fn check_durations(&self) -> Result<(), Mp4Error> {
+        if self.get_duration_ms()? == u32::MAX {
+            return Err(Mp4Error::Unsupported(
+                "one file cannot last over 49 days; save shorter ranges",
+            ));
+        }
+        let mut durations = self
+            .tables
+            .iter()
+            .flatten()
+            .flat_map(SampleTable::iter_durations);
+        match durations.all(|duration| duration <= MAX_SAMPLE_DURATION) {
+            true => Ok(()),
+            false => Err(Mp4Error::Unsupported(
+                "a track pauses for more hours than one sample can last; save the ranges separately",
+            )),
+        }
     }
 
     pub fn is_continued_by(&self, part: &PlayedPart) -> bool {
@@ -86,9 +152,9 @@ impl Movie {
         let (mut output, mut result) = (Vec::new(), Ok(()));
         write_box(&mut output, b"moov", |output| {
             write_movie_header(output, duration_ms);
-            result = (1..)
-                .zip(tables())
-                .try_for_each(|(id, table)| table.write_track(output, id, media_offset));
+            result = (1..).zip(tables()).try_for_each(|(id, table)| {
+                table.write_track(output, id, media_offset, self.omits_pixel_aspects)
+            });
         });
         result.map(|()| output)
     }
@@ -98,27 +164,32 @@ impl SampleTable {
     pub fn new(track: &Track) -> Self {
         Self {
             track: track.clone(),
-            sample_entries: Vec::new(),
+            formats: Vec::new(),
             samples: Vec::new(),
             end_time: 0,
-            has_undecodable_change: false,
         }
     }
 
-    /// Returns the number of `entry`, which is added unless the table has it.
-    pub fn add_entry(&mut self, entry: &Bytes) -> u32 {
-        let index = self.sample_entries.iter().position(|known| known == entry);
-        1 + index.unwrap_or_else(|| {
-            self.sample_entries.push(entry.clone());
-            self.sample_entries.len() - 1
+    /// Returns the number of the sample entry of `format`, which is added unless the table has it.
+    pub fn add_format(&mut self, format: &Track) -> u32 {
+        let is_equal = |known: &Track| {
+            known.sample_entry == format.sample_entry && known.geometry == format.geometry
+        };
+        1 + self.formats.iter().position(is_equal).unwrap_or_else(|| {
+            self.formats.push(format.clone());
+            self.formats.len() - 1
         }) as u32
     }
 
-    fn push_run(&mut self, fragment: &Fragment, run: &Run, source: &Track) -> Result<(), Mp4Error> {
-        let entry_number = self.add_entry(&source.sample_entry);
-        self.has_undecodable_change |= !self.track.codec.can_decode(&source.codec);
+    fn push_run(
+        &mut self,
+        run: &Run,
+        source: &Track,
+        locate_sample: impl Fn(&Sample) -> u64,
+    ) -> Result<(), Mp4Error> {
+        let entry_number = self.add_format(source);
         if discriminant(&source.codec) != discriminant(&self.track.codec)
-            || self.sample_entries.len() > MAX_SAMPLE_ENTRY_COUNT
+            || self.formats.len() > MAX_SAMPLE_ENTRY_COUNT
         {
             return Err(Mp4Error::Unsupported(
                 "the codec changes; save the ranges separately",
@@ -128,7 +199,7 @@ impl SampleTable {
         for sample in &run.samples {
             let earliest_time = self.samples.last().map_or(0, |last| last.decode_time);
             self.samples.push(SampleRecord {
-                offset: fragment.locate_sample(sample),
+                offset: locate_sample(sample),
                 size: sample.data.len() as u32,
                 decode_time: self.track.convert_time(time, source).max(earliest_time),
                 composition_offset: sample.composition_offset,
@@ -153,7 +224,19 @@ impl SampleTable {
         output: &mut Vec<u8>,
         track_id: u32,
         media_offset: u64,
+        omits_pixel_aspects: bool,
     ) -> Result<(), Mp4Error> {
+        let mut formats = self.formats.clone();
+        // ffmpeg derives a pixel aspect ratio if the track's size differs from that of its last sample entry.
+        if let Some(last) = formats
+            .last()
+            .and_then(|format| format.geometry)
+            .filter(|_| omits_pixel_aspects)
+        {
+            for format in &mut formats {
+                *format = format.remove_pixel_aspect(last.coded_size)?;
+            }
+        }
         let source = BoxBody(&self.track.data);
         let media = source.find_child(b"mdia")?;
         let (handler, mut information) = (media.find_child(b"hdlr")?, media.find_child(b"minf")?);
@@ -163,7 +246,7 @@ impl SampleTable {
         atom::Tkhd {
             track_id,
             duration: end_ms.into(),
-            ..source.decode_child()?
+            ..BoxBody(&formats[0].data).decode_child()?
         }
         .encode(&mut track_header)?;
         atom::Mdhd {
@@ -193,7 +276,7 @@ impl SampleTable {
                     while let Some((kind, body)) = information.next_child() {
                         write_box(output, &kind.into(), |output| {
                             match kind == b"stbl".into() {
-                                true => self.write_tables(output, media_offset),
+                                true => self.write_tables(output, &formats, media_offset),
                                 false => output.put_slice(body.0),
                             }
                         });
@@ -204,23 +287,21 @@ impl SampleTable {
         Ok(())
     }
 
+    fn iter_durations(&self) -> impl Iterator<Item = u64> {
+        let next_times = self.samples.iter().skip(1).map(|next| next.decode_time);
+        (self.samples.iter().zip(next_times.chain([self.end_time])))
+            .map(|(sample, end)| end - sample.decode_time)
+    }
+
     /// Each sample is a chunk of its own, since `moof` boxes lie between them.
-    fn write_tables(&self, output: &mut Vec<u8>, media_offset: u64) {
+    fn write_tables(&self, output: &mut Vec<u8>, formats: &[Track], media_offset: u64) {
         let samples = &self.samples;
         write_box(output, b"stsd", |output| {
-            output.put_u64(self.sample_entries.len() as u64);
-            self.sample_entries
-                .iter()
-                .for_each(|entry| output.put_slice(entry));
+            output.put_u64(formats.len() as u64);
+            (formats.iter()).for_each(|format| output.put_slice(&format.sample_entry));
         });
-        let end_times = samples[1..]
-            .iter()
-            .map(|next| next.decode_time)
-            .chain([self.end_time]);
-        let durations = samples
-            .iter()
-            .zip(end_times)
-            .map(|(sample, end)| (end - sample.decode_time).min(i32::MAX as u64) as u32);
+        let durations =
+            (self.iter_durations()).map(|duration| duration.min(MAX_SAMPLE_DURATION) as u32);
         write_table(output, b"stts", 0, count_repetitions(durations));
         if samples.iter().any(|sample| sample.composition_offset != 0) {
             let offsets = samples

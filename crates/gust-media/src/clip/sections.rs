@@ -1,12 +1,13 @@
-//! Divides a clip where its audio format changes, since browsers use only a track's first sample entry.
+//! Divides a clip where its audio format or the shape of its pictures changes, since browsers use only a track's
+//! first sample entry.
 
 use super::movie::{Movie, SampleRecord, SampleTable};
-use crate::Mp4Error;
+use crate::mp4::{Mp4Error, Track};
 
 /// Each section repeats the sample table from its keyframe on, which can be the whole table.
 const MAX_SECTION_COUNT: usize = 256;
 
-/// A time range of a clip with one audio format.
+/// A time range of a clip with one audio format and one shape.
 #[derive(Debug)]
 pub struct ClipSection {
     /// The time in the clip of this section's time 0, which is the keyframe before `start_ms`.
@@ -24,7 +25,13 @@ impl Movie {
     pub fn list_sections(&self, media_offset: u64) -> Result<Vec<ClipSection>, Mp4Error> {
         let [video, audio] = &self.tables;
         let mut bounds_ms = vec![0];
-        bounds_ms.extend(audio.iter().flat_map(SampleTable::list_changes_ms));
+        bounds_ms.extend(
+            self.tables
+                .iter()
+                .flatten()
+                .flat_map(SampleTable::list_changes_ms),
+        );
+        bounds_ms.sort_unstable();
         bounds_ms.push(u32::MAX);
         bounds_ms.dedup();
         let duration_ms = self.get_duration_ms()?;
@@ -45,9 +52,7 @@ impl Movie {
             })
         };
         if bounds_ms.len() > MAX_SECTION_COUNT + 1 {
-            return Err(Mp4Error::Unsupported(
-                "the audio format changes over 255 times",
-            ));
+            return Err(Mp4Error::Unsupported("the format changes over 255 times"));
         }
         bounds_ms.windows(2).map(encode_section).collect()
     }
@@ -57,7 +62,16 @@ impl SampleTable {
     fn list_changes_ms(&self) -> impl Iterator<Item = u32> {
         (self.samples.windows(2))
             .filter(|pair| pair[0].entry_number != pair[1].entry_number)
+            .filter(|pair| {
+                !self
+                    .get_format(&pair[0])
+                    .has_same_shape(self.get_format(&pair[1]))
+            })
             .map(|pair| self.convert_to_ms(pair[1].decode_time))
+    }
+
+    fn get_format(&self, sample: &SampleRecord) -> &Track {
+        &self.formats[sample.entry_number as usize - 1]
     }
 
     /// Returns the number of samples before `time_ms`.
@@ -78,8 +92,7 @@ impl SampleTable {
         let base_time = u64::from(base_ms) * u64::from(self.track.timescale) / 1000;
         let mut table = Self::new(&self.track);
         for sample in &self.samples[first_index..end_index] {
-            let entry_number =
-                table.add_entry(&self.sample_entries[sample.entry_number as usize - 1]);
+            let entry_number = table.add_format(self.get_format(sample));
             table.samples.push(SampleRecord {
                 decode_time: sample.decode_time - base_time,
                 entry_number,

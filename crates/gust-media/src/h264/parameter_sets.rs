@@ -30,8 +30,11 @@ pub(crate) enum OrderCountType {
 
 impl SequenceSet {
     pub fn parse(unit: &[u8]) -> Option<Self> {
-        let raw = remove_emulation_prevention(unit);
-        let mut bits = BitReader::new(&raw);
+        Self::read(&mut BitReader::new(&remove_emulation_prevention(unit)))
+    }
+
+    /// Reads from the NAL header up to `vui_parameters_present_flag`.
+    pub fn read(bits: &mut BitReader) -> Option<Self> {
         let read_length = |bits: &mut BitReader| Some(bits.read_golomb().filter(|&n| n <= 12)? + 4);
         let profile = bits.read_bits(32)? >> 16 & 0xff;
         let id = bits.read_golomb().filter(|&id| id < 32)?;
@@ -43,14 +46,14 @@ impl SequenceSet {
             bits.skip_bits(1)?;
             if bits.read_flag()? {
                 for index in 0..if chroma_format == 3 { 12 } else { 8 } {
-                    skip_scaling_list(&mut bits, if index < 6 { 16 } else { 64 })?;
+                    skip_scaling_list(bits, if index < 6 { 16 } else { 64 })?;
                 }
             }
         }
-        let frame_number_length = read_length(&mut bits)?;
+        let frame_number_length = read_length(bits)?;
         let mut order_count_type = OrderCountType::Implicit;
         match bits.read_golomb()? {
-            0 => order_count_type = OrderCountType::LowBits(read_length(&mut bits)?),
+            0 => order_count_type = OrderCountType::LowBits(read_length(bits)?),
             1 => {
                 if !bits.read_flag()? {
                     order_count_type = OrderCountType::Delta;

@@ -1,6 +1,7 @@
 //! Serves verified parts as an HLS stream, for players that cannot verify.
 
 mod cursor;
+mod master;
 mod playlist;
 mod split;
 
@@ -11,12 +12,13 @@ use axum::extract::{Extension, Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use gust_log::{ChannelId, Link, Position, Rendition, RenditionSet};
-use gust_viewer::{Gap, GapReason, Play, PlayedRendition};
+use gust_log::{ChannelId, Link, MAX_RENDITION_COUNT, Position, Rendition, RenditionSet};
+use gust_viewer::{Gap, GapReason, OmissionTracker, Play, PlayedRendition};
 use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
 use cursor::PlayerCursor;
+use master::format_master_playlist;
 use playlist::{ChannelKey, Playlist};
 use split::split_fragment;
 
@@ -40,6 +42,8 @@ pub struct HlsGateway {
     played_name: Option<String>,
     /// The served renditions that the publisher has omitted since their last media.
     omitted_names: Vec<String>,
+    /// By rendition index.
+    omission_trackers: [OmissionTracker; MAX_RENDITION_COUNT],
     cursor: PlayerCursor,
     /// The position after the last played part.
     next_position: Position,
@@ -257,11 +261,13 @@ impl HlsGateway {
             (manifest.find_index(name)).is_some_and(|index| header.has_empty_slice(index))
         });
         let has_gap_ended = self.omitted_names.len() < omitted_count;
-        for (index, Rendition { name, .. }) in manifest.renditions.iter().enumerate().skip(*index) {
-            if manifest.is_omitted(index, header) && !self.omitted_names.contains(name) {
+        let renditions = manifest.renditions.iter().zip(&mut self.omission_trackers);
+        for (index, (Rendition { name, .. }, tracker)) in renditions.enumerate().skip(*index) {
+            if let [first, ..] = tracker.push_header(Some(manifest), index, header)[..]
+                && !self.omitted_names.contains(name)
+            {
                 tracing::warn!(
-                    "the HLS variant {name} has a gap: the publisher omitted it at sequence {}",
-                    header.position.sequence
+                    "the HLS variant {name} has a gap: the publisher omitted it from sequence {first} on"
                 );
                 self.omitted_names.push(name.clone());
             }
@@ -402,29 +408,14 @@ async fn serve_playlist(State(mut variants): State<Variants>) -> Response {
     let Ok(Ok(variants)) = tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, playable).await else {
         return UNAVAILABLE_RESPONSE.into_response();
     };
-    let format_entry = |(index, variant): (usize, &Variant)| {
-        let resolution = match variant
-            .rendition
-            .as_ref()
-            .filter(|_| variant.playlist.is_playable())?
-        {
-            Rendition { height: 0, .. } => String::new(),
-            Rendition { width, height, .. } => format!(",RESOLUTION={width}x{height}"),
-        };
-        Some(format!(
-            "#EXT-X-STREAM-INF:{}{resolution}\n{index}{PLAYLIST_PATH}\n",
-            variant.playlist.format_attributes()
-        ))
-    };
-    let entries: String = variants
+    let entries = variants
         .iter()
-        .enumerate()
-        .filter_map(format_entry)
-        .collect();
-    match entries.is_empty() {
-        true => build_response(PLAYLIST_TYPE, variants[0].playlist.to_string()),
-        false => build_response(PLAYLIST_TYPE, format!("#EXTM3U\n{entries}")),
-    }
+        .filter_map(|variant| Some((variant.rendition.as_ref()?, &variant.playlist)));
+    let text = format_master_playlist(&Vec::from_iter(entries));
+    build_response(
+        PLAYLIST_TYPE,
+        text.unwrap_or_else(|| variants[0].playlist.to_string()),
+    )
 }
 
 async fn serve_file(

@@ -38,6 +38,21 @@ impl BoxBody<'_> {
         children.next().ok_or(Mp4Error::MissingBox(kind))
     }
 
+    /// Appends this body to `output`, with `body` in place of that of the descendant at `path`.
+    pub fn write_replaced(mut self, output: &mut Vec<u8>, path: &[&[u8; 4]], body: &[u8]) {
+        let [first, rest @ ..] = path else {
+            return output.put_slice(body);
+        };
+        while let Some((kind, child)) = self.next_child() {
+            write_box(output, &kind.into(), |output| {
+                match kind == (*first).into() {
+                    true => child.write_replaced(output, rest, body),
+                    false => output.put_slice(child.0),
+                }
+            });
+        }
+    }
+
     pub fn decode_child<T: Atom>(self) -> Result<T, Mp4Error> {
         Ok(T::decode_body(&mut self.find_child(T::KIND)?.0)?)
     }

@@ -2,17 +2,20 @@
 
 use std::mem::discriminant;
 
-use bytes::{BufMut, Bytes};
-use mp4_atom as atom;
+use bytes::{Buf, BufMut, Bytes};
+use mp4_atom::{self as atom, Atom};
 
 use super::Mp4Error;
-use super::boxes::{BoxBody, write_box, write_fields};
+use super::boxes::{BOX_HEADER_SIZE, BoxBody, write_box, write_fields};
+use super::geometry::{Geometry, Orientation};
 use crate::aac::AacConfig;
 
 /// Sizes of the fields that precede the child boxes of `stsd` and of sample entries.
 const STSD_FIELDS_SIZE: usize = 8;
 const VISUAL_ENTRY_FIELDS_SIZE: usize = 78;
 const AUDIO_ENTRY_FIELDS_SIZE: usize = 28;
+/// The offset of the width and height in the fields of a visual sample entry.
+const VISUAL_SIZE_OFFSET: usize = 24;
 /// Bounds the frames of silence that a second of missing audio turns into.
 const MAX_TIMESCALE: u32 = 1 << 24;
 
@@ -38,6 +41,8 @@ pub(crate) struct Track {
     pub data: Bytes,
     /// The sample entry box inside it.
     pub sample_entry: Bytes,
+    /// For video.
+    pub geometry: Option<Geometry>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -70,9 +75,10 @@ impl InitSegment {
         let (mut video, mut audio) = (None, None);
         for body in BoxBody(&data).find_child(b"moov")?.list_children(b"trak") {
             let track = Track::parse(data.slice_ref(body.0))?;
-            let slot = match track.codec {
-                Codec::H264 | Codec::Hevc | Codec::Av1 => &mut video,
-                Codec::Aac(..) | Codec::Opus(_) => &mut audio,
+            let slot = if track.is_video() {
+                &mut video
+            } else {
+                &mut audio
             };
             if slot.replace(track).is_some() {
                 return Err(LAYOUT);
@@ -101,6 +107,14 @@ impl InitSegment {
             video,
             audio,
         }
+    }
+
+    /// Returns the entries `a`, `b`, `c` and `d` of the video track's matrix, which rotate or flip it.
+    pub fn get_orientation(&self) -> [i32; 4] {
+        let geometry = self.video.as_ref().and_then(|track| track.geometry);
+        geometry
+            .map_or(Orientation::default(), |geometry| geometry.orientation)
+            .0
     }
 
     pub(crate) fn find_track(&self, id: u32) -> Option<&Track> {
@@ -161,14 +175,71 @@ impl Track {
             .ok_or(Mp4Error::Unsupported(
                 "the codec is not H.264, HEVC, AV1, AAC or Opus",
             ))?;
+        let header: atom::Tkhd = BoxBody(&data).decode_child()?;
+        let sample_entry = data.slice_ref(&all_entries[..all_entries.len() - entries.0.len()]);
+        let is_video = matches!(codec, Codec::H264 | Codec::Hevc | Codec::Av1);
         Ok(Self {
-            id: BoxBody(&data).decode_child::<atom::Tkhd>()?.track_id,
+            id: header.track_id,
             timescale,
             codec,
             codec_name,
-            sample_entry: data.slice_ref(&all_entries[..all_entries.len() - entries.0.len()]),
+            geometry: read_geometry(&header, &sample_entry).filter(|_| is_video),
+            sample_entry,
             data,
         })
+    }
+
+    /// Returns this track without its `pasp` box, and with `size` as its presentation size. ffmpeg applies a
+    /// pixel aspect ratio that it derives from either to every picture, and otherwise follows the bitstream.
+    pub fn remove_pixel_aspect(&self, (width, height): (u16, u16)) -> Result<Self, Mp4Error> {
+        let mut children = list_entry_children(&self.sample_entry);
+        let fields = &self.sample_entry[..self.sample_entry.len() - children.0.len()];
+        let mut entry = fields.to_vec();
+        while let Some((kind, child)) = children.next_child() {
+            if kind != atom::Pasp::KIND {
+                write_box(&mut entry, &kind.into(), |output| output.put_slice(child.0));
+            }
+        }
+        let entry_size = entry.len() as u32;
+        entry[..4].copy_from_slice(&entry_size.to_be_bytes());
+        let header = atom::Tkhd {
+            width: width.into(),
+            height: height.into(),
+            ..BoxBody(&self.data).decode_child()?
+        };
+        Self::parse_with_header(&replace_sample_entry(&self.data, &entry), &header)
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn replace_id(&self, track_id: u32) -> Result<Self, Mp4Error> {
+        let header = BoxBody(&self.data).decode_child()?;
+        Self::parse_with_header(&self.data, &atom::Tkhd { track_id, ..header })
+    }
+
+    /// Parses the `trak` body `data` with `header` in place of its own.
+    fn parse_with_header(data: &[u8], header: &atom::Tkhd) -> Result<Self, Mp4Error> {
+        let (mut body, mut output) = (Vec::new(), Vec::new());
+        header.encode_body(&mut body)?;
+        BoxBody(data).write_replaced(&mut output, &[b"tkhd"], &body);
+        Self::parse(output.into())
+    }
+
+    /// Returns whether both tracks are video that is displayed with the same shape.
+    pub fn has_same_shape(&self, other: &Self) -> bool {
+        (self.geometry.zip(other.geometry)).is_some_and(|(own, other)| own.has_same_shape(&other))
+    }
+
+    pub fn is_video(&self) -> bool {
+        self.geometry.is_some()
+    }
+
+    /// Returns the transfer characteristics of video (ITU-T H.273), if a `colr` box states them.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn find_transfer_characteristics(&self) -> Option<u16> {
+        let body = list_entry_children(&self.sample_entry)
+            .find_child(b"colr")
+            .ok()?;
+        body.0.strip_prefix(b"nclx")?.get(2..)?.try_get_u16().ok()
     }
 
     /// Converts `time` from the timescale of `source` to that of this track.
@@ -176,6 +247,28 @@ impl Track {
         let time = u128::from(time) * u128::from(self.timescale) / u128::from(source.timescale);
         time.try_into().unwrap_or(u64::MAX)
     }
+}
+
+/// Returns the `trak` body `track` with `entry` as its only sample entry.
+pub(crate) fn replace_sample_entry(track: &[u8], entry: &[u8]) -> Vec<u8> {
+    let (entries, mut output) = ([&1_u64.to_be_bytes(), entry].concat(), Vec::new());
+    BoxBody(track).write_replaced(&mut output, &[b"mdia", b"minf", b"stbl", b"stsd"], &entries);
+    output
+}
+
+fn list_entry_children(visual_entry: &[u8]) -> BoxBody<'_> {
+    BoxBody(visual_entry).skip_bytes(BOX_HEADER_SIZE + VISUAL_ENTRY_FIELDS_SIZE)
+}
+
+fn read_geometry(header: &atom::Tkhd, entry: &[u8]) -> Option<Geometry> {
+    let mut size = entry.get(BOX_HEADER_SIZE + VISUAL_SIZE_OFFSET..)?;
+    let ratio = list_entry_children(entry).decode_child::<atom::Pasp>().ok();
+    let atom::Matrix { a, b, c, d, .. } = header.matrix;
+    Some(Geometry {
+        coded_size: (size.try_get_u16().ok()?, size.try_get_u16().ok()?),
+        pixel_aspect: ratio.map(|ratio| (ratio.h_spacing, ratio.v_spacing)),
+        orientation: Orientation([a, b, c, d]),
+    })
 }
 
 /// Returns the codec of a sample entry inside the `trak` body `track`, and its RFC 6381 name.

@@ -3,13 +3,16 @@
 
 pub(crate) mod boxes;
 mod fragment;
+mod geometry;
 mod init;
 
 pub(crate) use fragment::{Run, Sample, decode_fragment, encode_fragment};
-pub use init::InitSegment;
 #[cfg(not(target_arch = "wasm32"))]
-pub(crate) use init::encode_init;
+pub(crate) use geometry::{Geometry, Orientation};
+pub use init::InitSegment;
 pub(crate) use init::{Codec, Track, write_movie_header};
+#[cfg(not(target_arch = "wasm32"))]
+pub(crate) use init::{encode_init, replace_sample_entry};
 
 /// Why a payload is not playable video.
 #[derive(Debug, thiserror::Error)]

@@ -217,6 +217,14 @@ fn create_silent_sample(track: &Track) -> Sample {
             config.encode_silent_frame().into(),
             config.samples_per_frame,
         ),
+        Codec::Opus(Some(mapping)) => {
+            // All streams but the last state their length (RFC 6716 appendix B).
+            let (header, frame) = OPUS_SILENCE.0.split_at(1);
+            let delimited = [header, &[frame.len() as u8], frame].concat();
+            let mut packet = delimited.repeat(mapping.stream_count.saturating_sub(1).into());
+            packet.extend_from_slice(OPUS_SILENCE.0);
+            Sample::from_audio(packet.into(), OPUS_SILENCE.1)
+        }
         _ => Sample::from_audio(Bytes::from_static(OPUS_SILENCE.0), OPUS_SILENCE.1),
     }
 }

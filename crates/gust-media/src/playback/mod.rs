@@ -17,6 +17,8 @@ use crate::mp4::boxes::BoxBody;
 use crate::mp4::{InitSegment, Mp4Error, Run, Sample, Track, decode_fragment, encode_fragment};
 pub use adapter::PlayerAdapter;
 use splice::Splicer;
+#[cfg(not(target_arch = "wasm32"))]
+pub(crate) use splice::absorb_delay;
 
 /// Above the largest fragment that the transmuxer emits: per track, 4 MiB and one 16 MiB frame.
 const MAX_FRAGMENT_SIZE: usize = 48 << 20;

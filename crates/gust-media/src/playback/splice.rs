@@ -91,7 +91,7 @@ impl Splicer {
 /// Shortens the first samples of a run that starts `delay` late, so that the later ones are on time.
 /// Pictures keep their presentation times. This happens at a switch to a rendition with B-frames, and
 /// to a track that starts earlier than the fragment at a splice but arrives after it.
-fn absorb_delay(run: &mut Run, is_video: bool, mut delay: u32) {
+pub(crate) fn absorb_delay(run: &mut Run, is_video: bool, mut delay: u32) {
     for sample in &mut run.samples {
         if is_video {
             sample.composition_offset = sample.composition_offset.saturating_sub_unsigned(delay);

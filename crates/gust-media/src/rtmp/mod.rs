@@ -20,6 +20,7 @@ use connection::Connection;
 pub use connection::ConnectionError;
 pub use session::{Session, SessionError, SessionEvent};
 pub use transcoder::check_ffmpeg;
+pub(crate) use transcoder::compute_target_rate;
 
 /// Connections that have not presented the stream key yet. Past it the oldest is closed, so idle
 /// sockets cannot lock the encoder out.

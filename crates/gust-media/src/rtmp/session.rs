@@ -1,14 +1,16 @@
 //! The server side of one publish-only RTMP connection, without I/O.
 //!
-//! The handshake and the encoding of replies come from `rtmp-rs`. Metadata and command objects are
+//! The handshake and the encoding of replies come from `rtmp-rs`. Script data and command objects are
 //! never decoded, so an encoder's private extensions cannot fail a stream.
 
 use bytes::{Buf, Bytes, BytesMut};
 use rtmp_rs::amf::AmfValue;
+use rtmp_rs::media::{AudioFourCc, VideoFourCc};
 use rtmp_rs::protocol::chunk::{ChunkEncoder, RtmpChunk};
 use rtmp_rs::protocol::constants as rtmp;
 use rtmp_rs::protocol::handshake::{Handshake, HandshakeRole};
 use rtmp_rs::protocol::message::{Command, ConnectResponseBuilder, RtmpMessage, UserControlEvent};
+use rtmp_rs::protocol::{CapsEx, EnhancedCapabilities, FourCcCapability};
 use subtle::ConstantTimeEq;
 
 use super::chunk::{ChunkDecoder, MAX_CHUNK_STREAM_COUNT};
@@ -228,7 +230,7 @@ impl Session {
                 self.application = find_application(values).unwrap_or_default().to_vec();
                 self.send_control(RtmpMessage::SetChunkSize(OUTPUT_CHUNK_SIZE));
                 self.encoder.set_chunk_size(OUTPUT_CHUNK_SIZE);
-                self.send_command(ConnectResponseBuilder::new().build(transaction_id));
+                self.send_command(build_connect_response(transaction_id));
             }
             b"createStream" => {
                 let stream_id = AmfValue::Number(STREAM_ID.into());
@@ -292,6 +294,20 @@ impl Session {
         };
         self.encoder.encode(&chunk, &mut self.output);
     }
+}
+
+/// States the codecs and extensions of Enhanced RTMP that are carried, as its specification asks of a server.
+fn build_connect_response(transaction_id: f64) -> Command {
+    let forward = FourCcCapability::forward();
+    let video_codecs = [VideoFourCc::Avc, VideoFourCc::Hevc, VideoFourCc::Av1];
+    let capabilities = EnhancedCapabilities {
+        enabled: true,
+        caps_ex: CapsEx::from_bits(CapsEx::MULTITRACK | CapsEx::MODEX),
+        video_codecs: video_codecs.map(|codec| (codec, forward)).into(),
+        audio_codecs: [(AudioFourCc::Aac, forward), (AudioFourCc::Opus, forward)].into(),
+        ..EnhancedCapabilities::new()
+    };
+    (ConnectResponseBuilder::new().enhanced_capabilities(&capabilities)).build(transaction_id)
 }
 
 /// Encoders split a URL into application and stream name in different ways, and keep its query.

@@ -1,4 +1,6 @@
 //! Produces lower renditions with one ffmpeg process each.
+//!
+//! ffmpeg keeps its first output size and colour description, so a change in the source replaces the processes.
 
 use std::io;
 use std::process::Stdio;
@@ -8,11 +10,15 @@ use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 
-use crate::transmux::{SourcePicture, Tag};
+use crate::transmux::{Appearance, Overrides, SourcePicture, Tag};
 
 /// Pictures that wait for one process: 17 s at 60 frames per second. Past it, pictures are skipped.
 const INPUT_QUEUE_CAPACITY: usize = 1024;
+/// A process is replaced after this many pictures: 2.4 hours at 30 frames per second. ffmpeg keeps an index of
+/// every fragment that it has read, which would otherwise grow by gigabytes and reach its limit within a month.
+const MAX_PROCESS_PICTURE_COUNT: usize = 1 << 18;
 /// The frame rate is measured over this many pictures.
 const PROBE_PICTURE_COUNT: usize = 4;
 /// A viewer can switch to a rendition after at most this many fragments.
@@ -21,6 +27,8 @@ const FRAGMENTS_PER_KEYFRAME: f64 = 2.0;
 const REFERENCE_RATE: (f64, f64) = (700_000.0, 1.8);
 /// Below this rate the frequent keyframes leave so few bits that changed blocks keep their old content.
 const MIN_RATE: u32 = 200_000;
+/// A replaced process is killed if it has not finished its input by then.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(60);
 const FLV_HEADER_SIZE: usize = 13;
 
 /// Fails unless `ffmpeg` is on the `PATH` and can encode H.264.
@@ -36,18 +44,34 @@ pub async fn check_ffmpeg() -> io::Result<()> {
     }
 }
 
-/// A tag of the rendition with this height, or why its process failed.
-pub(super) type TranscoderOutput = (u16, Result<Tag, String>);
+/// Returns the bit rate of the transcode with `height`.
+pub(crate) fn compute_target_rate(height: u16) -> u32 {
+    let rate = REFERENCE_RATE.0 * (f64::from(height) / 360.0).powf(REFERENCE_RATE.1);
+    (rate as u32).max(MIN_RATE)
+}
+
+/// A tag of the rendition with this height and what it inherits from the source, or why its process failed.
+pub(super) type TranscoderOutput = (u16, Result<(Tag, Overrides), String>);
 
 pub(super) struct Transcoders {
     fragment_duration: Duration,
-    /// The pictures before the processes start.
+    /// The pictures before the frame rate is known.
     first_pictures: Vec<SourcePicture>,
-    /// Each process's input, and whether it awaits a sync picture.
-    inputs: Vec<(mpsc::Sender<Bytes>, bool)>,
-    /// `None` once the processes have started.
+    frame_rate: Option<f64>,
+    processes: Vec<Process>,
+    /// The source for which the processes were started, and the pictures that they have been given.
+    appearance: Option<Appearance>,
+    picture_count: usize,
+    /// `None` once the inputs are closed.
     output_sender: Option<mpsc::Sender<TranscoderOutput>>,
     outputs: mpsc::Receiver<TranscoderOutput>,
+}
+
+struct Process {
+    input: mpsc::Sender<Bytes>,
+    /// It has missed a picture, and awaits a sync picture.
+    is_skipping: bool,
+    task: JoinHandle<()>,
 }
 
 impl Transcoders {
@@ -56,19 +80,22 @@ impl Transcoders {
         Self {
             fragment_duration,
             first_pictures: Vec::new(),
-            inputs: Vec::new(),
+            frame_rate: None,
+            processes: Vec::new(),
+            appearance: None,
+            picture_count: 0,
             output_sender: Some(output_sender),
             outputs,
         }
     }
 
     pub fn push_picture(&mut self, picture: SourcePicture) {
-        if self.output_sender.is_none() {
-            return self.send_picture(&picture);
+        if let Some(frame_rate) = self.frame_rate {
+            return self.send_picture(&picture, frame_rate);
         }
         self.first_pictures.push(picture);
         if self.first_pictures.len() == PROBE_PICTURE_COUNT {
-            self.start_processes();
+            self.send_first_pictures();
         }
     }
 
@@ -79,53 +106,95 @@ impl Transcoders {
 
     /// Makes the processes finish their input and exit.
     pub fn close_inputs(&mut self) {
-        self.start_processes();
-        self.inputs.clear();
+        self.send_first_pictures();
+        (self.processes, self.output_sender) = Default::default();
     }
 
-    fn start_processes(&mut self) {
+    fn send_first_pictures(&mut self) {
         let pictures = std::mem::take(&mut self.first_pictures);
-        let (Some(outputs), [first, .., last]) = (self.output_sender.take(), &pictures[..]) else {
+        if let [first, .., last] = &pictures[..] {
+            let duration_ms = (last.time_ms - first.time_ms) as f64;
+            let frame_rate = 1000.0 * (pictures.len() - 1) as f64 / duration_ms;
+            self.frame_rate = Some(frame_rate.clamp(5.0, 120.0));
+            (pictures.into_iter()).for_each(|picture| self.push_picture(picture));
+        }
+    }
+
+    fn send_picture(&mut self, picture: &SourcePicture, frame_rate: f64) {
+        let is_outdated = self.appearance != Some(picture.appearance)
+            || self.picture_count >= MAX_PROCESS_PICTURE_COUNT;
+        if picture.is_sync && is_outdated {
+            self.replace_processes(picture, frame_rate);
+        }
+        self.picture_count += 1;
+        for process in &mut self.processes {
+            process.is_skipping = (process.is_skipping && !picture.is_sync)
+                || process.input.try_send(picture.fragment.clone()).is_err();
+        }
+    }
+
+    /// Starts the processes for the pictures from `first` on. The output of each follows that of its predecessor.
+    fn replace_processes(&mut self, first: &SourcePicture, frame_rate: f64) {
+        let Some(outputs) = &self.output_sender else {
             return;
         };
-        let frame_rate = (1000.0 * (pictures.len() - 1) as f64
-            / (last.time_ms - first.time_ms) as f64)
-            .clamp(5.0, 120.0);
         let keyframe_interval = FRAGMENTS_PER_KEYFRAME
             * (frame_rate * self.fragment_duration.as_secs_f64().max(0.2)).round();
+        let mut predecessors = std::mem::take(&mut self.processes).into_iter();
         for &height in &first.heights {
             let (input, receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
-            let child = spawn_ffmpeg(height, frame_rate, keyframe_interval);
+            let child = spawn_ffmpeg(&first.appearance, height, frame_rate, keyframe_interval);
             let (init, outputs) = (first.init.clone(), outputs.clone());
-            tokio::spawn(async move {
-                if let Err(error) =
-                    async { run_process(child?, init, receiver, height, &outputs).await }.await
+            let overrides = first.appearance.to_transcode_overrides();
+            let predecessor = predecessors.next().map(|process| AbortOnDrop(process.task));
+            let task = tokio::spawn(async move {
+                if let Some(mut predecessor) = predecessor {
+                    let _ = tokio::time::timeout(PREDECESSOR_TIMEOUT, &mut predecessor.0).await;
+                }
+                if let Err(error) = async {
+                    run_process(child?, init, receiver, (height, overrides), &outputs).await
+                }
+                .await
                 {
                     let _ = outputs.send((height, Err(error.to_string()))).await;
                 }
             });
-            self.inputs.push((input, false));
+            self.processes.push(Process {
+                input,
+                is_skipping: false,
+                task,
+            });
         }
-        pictures
-            .iter()
-            .for_each(|picture| self.send_picture(picture));
-    }
-
-    fn send_picture(&mut self, picture: &SourcePicture) {
-        for (input, is_skipping) in &mut self.inputs {
-            *is_skipping = (*is_skipping && !picture.is_sync)
-                || input.try_send(picture.fragment.clone()).is_err();
-        }
+        (self.appearance, self.picture_count) = (Some(first.appearance), 0);
     }
 }
 
-fn spawn_ffmpeg(height: u16, frame_rate: f64, keyframe_interval: f64) -> io::Result<Child> {
-    let rate = (REFERENCE_RATE.0 * (f64::from(height) / 360.0).powf(REFERENCE_RATE.1)) as u32;
-    let rate = rate.max(MIN_RATE);
-    // Each option before `-i` removes a delay. The timestamps pass through unchanged.
+/// Ends a task, and so its process, when dropped.
+struct AbortOnDrop(JoinHandle<()>);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// The transcode has square pixels, and is displayed with `height`. It keeps the orientation of `source`, since a
+/// file or pipe that switches between the two has one rotation.
+fn spawn_ffmpeg(
+    source: &Appearance,
+    height: u16,
+    frame_rate: f64,
+    keyframe_interval: f64,
+) -> io::Result<Child> {
+    let rate = compute_target_rate(height);
+    let (source_width, source_height) = source.geometry.get_display_size();
+    let half_width = f64::from(source_width) * f64::from(height) / f64::from(source_height) / 2.0;
+    let width = 2 * half_width.round().clamp(1.0, f64::from(u16::MAX / 2)) as u16;
+    let (width, height) = source.geometry.orientation.rotate_size((width, height));
+    // The options up to `-thread_type` each remove a delay. The timestamps pass through unchanged.
     let arguments = format!(
-        "-v error -probesize 32 -analyzeduration 1 -fpsprobesize 0 -thread_type slice -copyts -f mp4 -i - \
-         -vf scale=-2:{height} -pix_fmt yuv420p -fps_mode passthrough -enc_time_base 1:1000 \
+        "-v error -probesize 32 -analyzeduration 1 -fpsprobesize 0 -thread_type slice -copyts -noautorotate -f mp4 -i - \
+         -vf scale={width}:{height},setsar=1 -pix_fmt yuv420p -fps_mode passthrough -enc_time_base 1:1000 \
          -c:v libx264 -preset veryfast -tune zerolatency -b:v {rate} -maxrate {rate} -bufsize {} \
          -force_key_frames source -forced-idr 1 -g {keyframe_interval} -x264-params scenecut=0:fps={frame_rate:.3} \
          -flush_packets 1 -flvflags no_duration_filesize -f flv -",
@@ -146,7 +215,7 @@ async fn run_process(
     mut child: Child,
     init: Bytes,
     mut input: mpsc::Receiver<Bytes>,
-    height: u16,
+    (height, overrides): (u16, Overrides),
     outputs: &mpsc::Sender<TranscoderOutput>,
 ) -> io::Result<()> {
     let (Some(mut stdin), Some(mut stdout), Some(mut stderr)) =
@@ -173,7 +242,7 @@ async fn run_process(
             let mut bytes = buffer.freeze();
             while let Some(tag) = Tag::take_from(&mut bytes) {
                 outputs
-                    .send((height, Ok(tag)))
+                    .send((height, Ok((tag, overrides))))
                     .await
                     .map_err(io::Error::other)?;
             }
@@ -202,5 +271,48 @@ impl Transcoders {
     /// Returns a sender that stands for a process which neither answers nor exits.
     pub fn clone_output_sender(&self) -> Option<mpsc::Sender<TranscoderOutput>> {
         self.output_sender.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+    use crate::transmux::{DEFAULT_RENDITION_TIMEOUT, Transmuxer};
+
+    #[tokio::test]
+    async fn a_process_that_has_read_many_pictures_is_replaced_without_a_loss() {
+        let arguments =
+            "-v error -f lavfi -i testsrc2=s=64x64:r=25:d=3 -c:v libx264 -g 25 -f flv -";
+        let output = Command::new("ffmpeg")
+            .args(arguments.split(' '))
+            .output()
+            .await;
+        let mut file = Bytes::from(output.unwrap().stdout).slice(FLV_HEADER_SIZE..);
+        let fragment_duration = Duration::from_millis(200);
+        let (mut transmuxer, mut transcoders) = (
+            Transmuxer::new(fragment_duration),
+            Transcoders::new(fragment_duration),
+        );
+        transmuxer.configure_renditions(&[32], DEFAULT_RENDITION_TIMEOUT);
+        while let Some(tag) = Tag::take_from(&mut file) {
+            if tag.timestamp_ms == 400 {
+                transcoders.picture_count = MAX_PROCESS_PICTURE_COUNT;
+            }
+            transmuxer.push_tag(tag, Instant::now()).unwrap();
+            while let Some(picture) = transmuxer.poll_source_picture() {
+                transcoders.push_picture(picture);
+            }
+        }
+        transcoders.close_inputs();
+        let (mut header_count, mut times_ms) = (0, Vec::new());
+        while let Some((_, output)) = transcoders.receive_output().await {
+            let (tag, _) = output.unwrap();
+            header_count += u32::from(tag.body[1] == 0);
+            times_ms.extend((tag.body[1] == 1).then_some(tag.timestamp_ms));
+        }
+        assert_eq!((header_count, times_ms.len()), (2, 75));
+        assert!(times_ms.is_sorted_by(|first, second| *second == first + 40));
     }
 }

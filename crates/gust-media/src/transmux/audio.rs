@@ -1,10 +1,10 @@
 //! Extracts AAC frames, raw or in ADTS, and Opus packets from the messages of an audio track.
 
 use bytes::{Buf, Bytes};
-use mp4_atom as atom;
 
 use super::flv::{Content, Packet, get_four_cc_name, take_bytes};
 use super::format::TrackFormat;
+use super::opus::{OpusHeaders, get_opus_duration};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::aac::{AacConfig, OBJECT_TYPE_LOW_COMPLEXITY, SAMPLE_RATES, get_program_config_length};
 use crate::bits::{BitReader, pack_bits};
@@ -16,6 +16,7 @@ const ADTS_HEADER_SIZE: usize = 7;
 pub(super) struct AudioParser {
     format: Option<TrackFormat>,
     aac_config: Option<AacConfig>,
+    opus_headers: OpusHeaders,
 }
 
 impl AudioParser {
@@ -34,16 +35,24 @@ impl AudioParser {
             (b"mp4a", Content::Config) if !is_adts(&data) => {
                 self.set_aac_config(&data, warnings)?
             }
+            // AAC describes its own channel layout.
+            (b"mp4a", Content::Metadata) => {}
             (b"mp4a", _) => return self.split_aac_frames(data, warnings),
-            (b"Opus", Content::Config) => {
-                warnings.add_warning(TransmuxWarning::Opus);
-                let header = parse_opus_header(&data)
-                    .ok_or(TransmuxError::InvalidConfig("Opus sequence header"))?;
-                (self.format, self.aac_config) = (Some(TrackFormat::from_opus(header)?), None);
-            }
-            (b"Opus", _) => {
+            (b"Opus", Content::Frame { .. }) => {
+                self.opus_headers.record_frame();
                 let sample = Sample::from_audio(data, get_opus_duration(&packet.data));
-                return Ok(self.format.is_some().then(|| vec![sample]));
+                let is_configured = self.format.is_some() && self.aac_config.is_none();
+                return Ok(is_configured.then(|| vec![sample]));
+            }
+            (b"Opus", content) => {
+                warnings.add_warning(TransmuxWarning::Opus);
+                match content {
+                    Content::Config => self.opus_headers.push_sequence_header(&data)?,
+                    _ => self.opus_headers.push_multichannel_config(&data)?,
+                }
+                if let Some(config) = self.opus_headers.get_config(warnings) {
+                    (self.format, self.aac_config) = (Some(TrackFormat::from_opus(config)?), None);
+                }
             }
             (&codec, _) => return Err(TransmuxError::AudioCodec(get_four_cc_name(codec))),
         }
@@ -153,45 +162,4 @@ fn list_program_config_bits(frame: &[u8]) -> impl Iterator<Item = (u32, u32)> {
     let length = bits.skip_bits(3).and(get_program_config_length(frame));
     let element = (0..length.unwrap_or(0)).map_while(move |_| Some((1, bits.read_bits(1)?)));
     element.chain(length.map(|_| (8, 0)))
-}
-
-/// Parses an identification header (RFC 7845 section 5.1).
-fn parse_opus_header(data: &[u8]) -> Option<atom::Dops> {
-    let (mut fields, table) = data
-        .strip_prefix(b"OpusHead")?
-        .get(1..)?
-        .split_at_checked(10)?;
-    let output_channel_count = fields.get_u8();
-    Some(atom::Dops {
-        output_channel_count,
-        pre_skip: fields.get_u16_le(),
-        input_sample_rate: fields.get_u32_le(),
-        output_gain: fields.get_i16_le(),
-        channel_mapping: match fields.get_u8() {
-            0 => None,
-            family => Some(atom::OpusChannelMapping {
-                family,
-                stream_count: *table.first()?,
-                coupled_count: *table.get(1)?,
-                channel_mapping: table
-                    .get(2..2 + usize::from(output_channel_count))?
-                    .to_vec(),
-            }),
-        },
-    })
-}
-
-/// Returns the samples at 48 kHz in a nonempty packet (RFC 6716 section 3.1).
-fn get_opus_duration(packet: &[u8]) -> u32 {
-    let frame_duration = match usize::from(packet[0] >> 3) {
-        config @ ..12 => [480, 960, 1920, 2880][config % 4],
-        config @ ..16 => 480 << (config % 2),
-        config => 120 << (config % 4),
-    };
-    let frame_count = match packet[0] & 3 {
-        0 => 1,
-        3 => packet.get(1).map_or(1, |count| count & 0x3f).max(1),
-        _ => 2,
-    };
-    frame_duration * u32::from(frame_count)
 }

@@ -38,10 +38,18 @@ pub(super) struct Packet {
 pub(super) enum Content {
     /// A sequence header.
     Config,
+    /// The name-value pairs of video, or the `MultichannelConfig` of audio.
+    Metadata,
     Frame {
         is_keyframe: bool,
         composition_offset_ms: i32,
     },
+}
+
+impl Content {
+    pub fn is_frame(self) -> bool {
+        matches!(self, Self::Frame { .. })
+    }
 }
 
 impl Tag {
@@ -68,23 +76,34 @@ impl Tag {
     }
 }
 
+/// Returns the time nearest to `reference_ms` that `timestamp_ms` can stand for. ffmpeg writes only 31 bits
+/// of an FLV timestamp, so its timestamps wrap after 24.9 days.
+pub fn unwrap_flv_timestamp(timestamp_ms: u32, reference_ms: u64) -> u64 {
+    // The shifts extend the sign of the 31-bit difference.
+    let step_ms = (timestamp_ms.wrapping_sub(reference_ms as u32) << 1) as i32 >> 1;
+    reference_ms.saturating_add_signed(step_ms.into())
+}
+
 const TAG_HEADER_SIZE: usize = 11;
 const CODEC_ID_AVC: u8 = 7;
 const SOUND_FORMAT_EXTENDED: u8 = 9;
 const SOUND_FORMAT_AAC: u8 = 10;
 const VIDEO_EXTENDED_FLAG: u8 = 0x80;
 const FRAME_TYPE_KEY: u8 = 1;
+const FRAME_TYPE_GENERATED_KEY: u8 = 4;
 const FRAME_TYPE_COMMAND: u8 = 5;
 const PACKET_CONFIG: u8 = 0;
 const PACKET_FRAME: u8 = 1;
 const PACKET_FRAME_WITHOUT_OFFSET: u8 = 3;
+const PACKET_METADATA: u8 = 4;
 const PACKET_AUDIO_MULTITRACK: u8 = 5;
 const PACKET_VIDEO_MULTITRACK: u8 = 6;
 const PACKET_MODIFIER: u8 = 7;
 const MULTITRACK_ONE_TRACK: u8 = 0;
 const MULTITRACK_MANY_CODECS: u8 = 2;
 
-/// Returns the sequence headers and frames in `tag`, without end markers, metadata and commands.
+/// Returns the sequence headers, metadata and frames in `tag`, without end markers and commands. The AV1
+/// descriptor of an `MPEG2TSSequenceStart` is skipped too, since the frames then have the sequence header.
 pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
     let mut body = tag.body.clone();
     let Ok(first_byte) = body.try_get_u8() else {
@@ -93,7 +112,13 @@ pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
     let frame_type = (first_byte >> 4) & 0x07;
     let is_legacy_video = tag.kind == TagKind::Video && first_byte & VIDEO_EXTENDED_FLAG == 0;
     let (packet_type, tracks) = match (tag.kind, first_byte >> 4) {
-        (TagKind::Video, _) if frame_type == FRAME_TYPE_COMMAND => return Ok(Vec::new()),
+        // The frame type of a metadata packet is ignored.
+        (TagKind::Video, _) if frame_type == FRAME_TYPE_COMMAND => {
+            match split_tracks(first_byte, PACKET_VIDEO_MULTITRACK, body) {
+                Ok(content @ (PACKET_METADATA, _)) if !is_legacy_video => content,
+                _ => return Ok(Vec::new()),
+            }
+        }
         (TagKind::Video, _) if is_legacy_video => {
             let codec = match first_byte & 0x0f {
                 CODEC_ID_AVC => b"avc1",
@@ -117,7 +142,7 @@ pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
     for (track_id, codec, mut data) in tracks {
         let is_frame = packet_type == PACKET_FRAME
             || (packet_type == PACKET_FRAME_WITHOUT_OFFSET && tag.kind == TagKind::Video);
-        if !is_frame && packet_type != PACKET_CONFIG {
+        if !is_frame && !matches!(packet_type, PACKET_CONFIG | PACKET_METADATA) {
             continue;
         }
         let has_offset =
@@ -129,12 +154,13 @@ pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
         };
         let content = match is_frame {
             true => Content::Frame {
-                is_keyframe: frame_type == FRAME_TYPE_KEY,
+                is_keyframe: matches!(frame_type, FRAME_TYPE_KEY | FRAME_TYPE_GENERATED_KEY),
                 composition_offset_ms,
             },
+            false if packet_type == PACKET_METADATA => Content::Metadata,
             false => Content::Config,
         };
-        if !data.is_empty() {
+        if !data.is_empty() || (content == Content::Config && &codec == b"Opus") {
             packets.push(Packet {
                 track_id,
                 codec,

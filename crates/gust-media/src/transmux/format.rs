@@ -1,11 +1,13 @@
 //! Describes a track in the form of an MP4 `trak` box.
 
-use bytes::Bytes;
-use mp4_atom::{self as atom, Atom, esds};
+use bytes::{BufMut, Bytes};
+use mp4_atom::{self as atom, Atom, Encode, esds};
 
+use super::appearance::{Appearance, UNSPECIFIED};
 use super::report::TransmuxError;
 use crate::aac::AacConfig;
-use crate::mp4::encode_init;
+use crate::mp4::boxes::{write_box, write_fields};
+use crate::mp4::{encode_init, replace_sample_entry};
 
 pub(super) const VIDEO_TRACK_ID: u32 = 1;
 pub(super) const AUDIO_TRACK_ID: u32 = 2;
@@ -23,27 +25,58 @@ pub(super) struct TrackFormat {
     /// The body of the `trak` box.
     pub data: Bytes,
     pub timescale: u32,
-    /// Width and height in pixels, for video.
-    pub resolution: Option<(u16, u16)>,
+    /// For video.
+    pub appearance: Option<Appearance>,
 }
 
 impl TrackFormat {
-    /// Describes video. `build_entry` adds the decoder configuration to the common fields.
-    pub fn from_video(
-        (width, height): (u16, u16),
-        build_entry: impl FnOnce(atom::Visual) -> atom::Codec,
-    ) -> Result<Self, TransmuxError> {
-        let entry = build_entry(atom::Visual {
+    /// Describes video whose decoder configuration is the box `record`.
+    pub fn from_video(appearance: Appearance, record: &[u8]) -> Result<Self, TransmuxError> {
+        let Appearance {
+            codec,
+            geometry,
+            colour,
+        } = appearance;
+        let mut fields = Vec::new();
+        atom::Visual {
             data_reference_index: 1,
-            width,
-            height,
+            width: geometry.coded_size.0,
+            height: geometry.coded_size.1,
             ..Default::default()
+        }
+        .encode(&mut fields)?;
+        let mut entry = Vec::new();
+        write_box(&mut entry, &codec, |entry| {
+            entry.put_slice(&fields);
+            entry.put_slice(record);
+            if colour.code_points != [UNSPECIFIED; 3] {
+                write_box(entry, b"colr", |body| {
+                    body.put_slice(b"nclx");
+                    (colour.code_points.iter()).for_each(|&value| body.put_u16(value.into()));
+                    body.put_u8(u8::from(colour.is_full_range) << 7);
+                });
+            }
+            if let Some(fields) = colour.mastering_display {
+                write_box(entry, b"mdcv", |body| body.put_slice(&fields));
+            }
+            if let Some(fields) = colour.light_level {
+                write_box(entry, b"clli", |body| body.put_slice(&fields));
+            }
+            if let Some((width, height)) = geometry.pixel_aspect {
+                write_fields(entry, b"pasp", [width, height]);
+            }
         });
-        let mut track = build_track(VIDEO_TRACK_ID, VIDEO_TIMESCALE, b"vide", entry);
-        track.tkhd.width = width.into();
-        track.tkhd.height = height.into();
+        let mut track = build_track(VIDEO_TRACK_ID, VIDEO_TIMESCALE, b"vide");
+        let size = geometry.get_track_size();
+        (track.tkhd.width, track.tkhd.height) = (size.0.into(), size.1.into());
+        track.tkhd.matrix = geometry.orientation.to_matrix(size);
         track.mdia.minf.vmhd = Some(Default::default());
-        Self::from_track(&track, Some((width, height)))
+        Self::from_track(&track, &entry, Some(appearance))
+    }
+
+    /// Returns the displayed width and height of video.
+    pub fn get_resolution(&self) -> Option<(u16, u16)> {
+        Some(self.appearance?.geometry.get_display_size())
     }
 
     /// Describes AAC with the `AudioSpecificConfig` `data`, which parses to `config`.
@@ -94,32 +127,36 @@ impl TrackFormat {
         channel_count: u16,
         build_entry: impl FnOnce(atom::Audio) -> atom::Codec,
     ) -> Result<Self, TransmuxError> {
-        let entry = build_entry(atom::Audio {
+        let mut entry = Vec::new();
+        build_entry(atom::Audio {
             data_reference_index: 1,
             channel_count,
             sample_size: 16,
             // Decoders read rates above 65,535 Hz from the `AudioSpecificConfig`.
             sample_rate: u16::try_from(sample_rate).unwrap_or(0).into(),
-        });
-        let mut track = build_track(AUDIO_TRACK_ID, sample_rate, b"soun", entry);
+        })
+        .encode(&mut entry)?;
+        let mut track = build_track(AUDIO_TRACK_ID, sample_rate, b"soun");
         track.tkhd.volume = 1.into();
         track.mdia.minf.smhd = Some(Default::default());
-        Self::from_track(&track, None)
+        Self::from_track(&track, &entry, None)
     }
 
     fn from_track(
         track: &atom::Trak,
-        resolution: Option<(u16, u16)>,
+        sample_entry: &[u8],
+        appearance: Option<Appearance>,
     ) -> Result<Self, TransmuxError> {
         let mut data = Vec::new();
         track.encode_body(&mut data)?;
+        let data = replace_sample_entry(&data, sample_entry);
         if data.len() > MAX_TRACK_SIZE {
             return Err(TransmuxError::OversizedConfig(MAX_TRACK_SIZE));
         }
         Ok(Self {
             data: data.into(),
             timescale: track.mdia.mdhd.timescale,
-            resolution,
+            appearance,
         })
     }
 }
@@ -133,16 +170,13 @@ pub(super) fn encode_formats(video: Option<&TrackFormat>, audio: Option<&TrackFo
     encode_init(&tracks.collect::<Vec<_>>())
 }
 
-fn build_track(track_id: u32, timescale: u32, handler: &[u8; 4], codec: atom::Codec) -> atom::Trak {
+fn build_track(track_id: u32, timescale: u32, handler: &[u8; 4]) -> atom::Trak {
     let entries = vec![atom::DrefEntry::Url(Default::default())];
     let minf = atom::Minf {
         dinf: atom::Dinf {
             dref: atom::Dref { entries },
         },
         stbl: atom::Stbl {
-            stsd: atom::Stsd {
-                codecs: vec![codec],
-            },
             stco: Some(Default::default()),
             ..Default::default()
         },

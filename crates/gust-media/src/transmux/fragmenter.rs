@@ -12,7 +12,7 @@ use crate::mp4::{Run, Sample};
 pub(crate) const STILL_TIMEOUT: Duration = Duration::from_millis(400);
 /// A fragment is cut early at this size: 200 ms at 160 Mbit/s.
 const MAX_PENDING_SIZE: usize = 4 << 20;
-/// The first fragment waits this long for a second track, which a pipe cannot add later.
+/// The first fragment waits this long for a second track, so that a pipe declares it instead of a placeholder.
 const SECOND_TRACK_TIMEOUT_MS: u64 = 1000;
 /// Audio decodes from any frame, but each keyframe chunk repeats the codec init.
 const AUDIO_ONLY_KEYFRAME_INTERVAL_MS: u64 = 1000;
@@ -46,7 +46,7 @@ impl Cut {
 /// What the encoder is sending, for status displays.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StreamFormat {
-    /// Width and height in pixels, if there is video.
+    /// The displayed width and height, if there is video.
     pub resolution: Option<(u16, u16)>,
     /// Media time between the last two keyframes, or since the last one if that is longer.
     pub keyframe_interval: Duration,
@@ -87,7 +87,7 @@ impl Fragmenter {
                 .video
                 .format
                 .as_ref()
-                .and_then(|format| format.resolution),
+                .and_then(TrackFormat::get_resolution),
             keyframe_interval: Duration::from_millis(self.keyframe_interval_ms),
         }
     }
@@ -130,7 +130,9 @@ impl Fragmenter {
             .as_ref()
             .is_some_and(|current| current != format)
         {
-            self.cut_before_newest_picture();
+            if !self.audio.samples.is_empty() {
+                self.cut_before_newest_picture();
+            }
             self.audio_clock = AudioClock::default();
         }
         self.audio.format = Some(format.clone());

@@ -4,23 +4,23 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
-use mp4_atom as atom;
+use mp4_atom::{self as atom, Encode};
 
+use super::appearance::{Appearance, Overrides};
 use super::flv::take_bytes;
 use super::format::{MAX_TRACK_SIZE, TrackFormat};
+use super::nal::{Supplement, split_at_start_codes, split_message};
 use super::picture::{Picture, PictureKind};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::bits::BitReader;
 use crate::h264::{
-    LENGTH_SIZE, NAL_IDR_SLICE, NAL_PPS, NAL_SLICE, NAL_SPS, ParameterSets, SequenceSet,
-    SliceHeader, get_type, join_units, remove_emulation_prevention,
+    NAL_IDR_SLICE, NAL_PPS, NAL_SLICE, NAL_SPS, ParameterSets, SequenceSet, SliceHeader, get_type,
+    join_units, remove_emulation_prevention,
 };
 
 const NAL_SEI: u8 = 6;
 const NAL_DELIMITER: u8 = 9;
-const SEI_RECOVERY_POINT: usize = 6;
 const PROFILE_HIGH: u8 = 100;
-const START_CODE: &[u8] = &[0, 0, 1];
 /// Bounds the messages without a picture that wait for the next one.
 const MAX_PREFIX_SIZE: usize = 1 << 20;
 /// Bounds the pictures of one message, since each keyframe gets a copy of the parameter sets.
@@ -38,6 +38,7 @@ pub(super) struct H264Parser {
     prefix: Vec<Bytes>,
     prefix_size: usize,
     has_started: bool,
+    supplement: Supplement,
 }
 
 impl H264Parser {
@@ -57,12 +58,12 @@ impl H264Parser {
     }
 
     /// Returns the format of the first picture parameter set that is complete.
-    pub fn get_declared_format(&self) -> Option<TrackFormat> {
+    pub fn get_declared_format(&self, overrides: &Overrides) -> Option<TrackFormat> {
         let mut sets = self
             .picture_sets
             .keys()
             .filter_map(|&id| self.list_active_sets(id));
-        build_format(&sets.next()?).ok()
+        self.build_format(&sets.next()?, overrides).ok()
     }
 
     /// Adds a message, and returns its pictures in decode order.
@@ -70,22 +71,29 @@ impl H264Parser {
         &mut self,
         data: Bytes,
         is_flagged_keyframe: bool,
+        overrides: &Overrides,
         warnings: &mut Warnings,
     ) -> Result<Vec<Picture>, TransmuxError> {
-        let units = match (self.split_units(data.clone()), &data[..]) {
+        let mut units = match (split_message(data.clone(), self.length_size), &data[..]) {
             // A sequence header with the packet type of a frame.
             (Err(_), [1, _, _, _, 0xfc..=0xff, 0xe1..=0xff, ..]) => {
                 self.push_config(data).map(|()| Vec::new())?
             }
             (result, _) => result?,
         };
+        units.retain(|unit| get_type(unit) != NAL_DELIMITER);
         let (mut remaining, mut pictures) = (&units[..], Vec::new());
         while !remaining.is_empty() {
             if pictures.len() == MAX_PICTURE_COUNT {
                 return Err(TransmuxError::TooManyPictures(MAX_PICTURE_COUNT));
             }
             let (frame, rest) = remaining.split_at(self.measure_frame(remaining));
-            pictures.push(self.build_picture(frame.to_vec(), is_flagged_keyframe, warnings)?);
+            pictures.push(self.build_picture(
+                frame.to_vec(),
+                is_flagged_keyframe,
+                overrides,
+                warnings,
+            )?);
             remaining = rest;
         }
         Ok(pictures)
@@ -120,6 +128,7 @@ impl H264Parser {
         &mut self,
         mut units: Vec<Bytes>,
         is_flagged_keyframe: bool,
+        overrides: &Overrides,
         warnings: &mut Warnings,
     ) -> Result<Picture, TransmuxError> {
         let Some(first_slice) = units
@@ -139,10 +148,18 @@ impl H264Parser {
         let slice_header = SliceHeader::parse(&slices[0], &self.parsed_sets);
         let mut units = std::mem::take(&mut self.prefix);
         self.prefix_size = 0;
-        let is_recovery_point = units.iter().any(|unit| has_recovery_point(unit));
+        let is_idr = get_type(&slices[0]) == NAL_IDR_SLICE;
+        let sei = units.iter().filter(|unit| get_type(unit) == NAL_SEI);
+        let is_recovery_point = (self.supplement).read_sei(
+            sei.map(|unit| &unit[1..]),
+            is_idr && header.first_macroblock == 0,
+        );
+        // ffmpeg's `h264_metadata` filter appends the display orientation to the slices.
+        let trailing_sei = slices.iter().filter(|unit| get_type(unit) == NAL_SEI);
+        (self.supplement).read_sei(trailing_sei.map(|unit| &unit[1..]), false);
         let kind = if header.first_macroblock > 0 {
             PictureKind::Continuation
-        } else if get_type(&slices[0]) == NAL_IDR_SLICE
+        } else if is_idr
             || is_recovery_point
             || (header.is_intra && (is_flagged_keyframe || !self.has_started))
         {
@@ -154,7 +171,7 @@ impl H264Parser {
                 warnings.add_warning(TransmuxWarning::VideoProfile(profile));
             }
             self.has_started = true;
-            let format = build_format(&active_sets)?;
+            let format = self.build_format(&active_sets, overrides)?;
             // Browsers need a new initialization segment on a resolution change, while ffmpeg
             // ignores a second one and needs the parameter sets in the keyframe.
             units.retain(|unit| !active_sets.contains(unit));
@@ -177,24 +194,25 @@ impl H264Parser {
         })
     }
 
-    /// Accepts length prefixes of the declared or the usual size, and start codes.
-    fn split_units(&self, data: Bytes) -> Result<Vec<Bytes>, TransmuxError> {
-        let has_start_code = data.starts_with(START_CODE) || data.starts_with(&[0, 0, 0, 1]);
-        // A declared size is wrong if the first length would be zero.
-        let declared_size = self
-            .length_size
-            .filter(|&size| data.iter().take(size).any(|&byte| byte != 0));
-        let units = match split_at_lengths(data.clone(), declared_size.unwrap_or(LENGTH_SIZE)) {
-            // A start code and a NAL header can pass for a length, but the next byte then rarely
-            // passes for a header, whose first bit is zero.
-            Ok(units) if units.iter().all(|unit| unit[0] < 0x80) => units,
-            _ if has_start_code => vec![data],
-            result => result?,
-        };
-        let units = units.iter().flat_map(split_at_start_codes);
-        Ok(units
-            .filter(|unit| get_type(unit) != NAL_DELIMITER)
-            .collect())
+    /// `sets` is a sequence parameter set followed by picture parameter sets.
+    pub fn build_format(
+        &self,
+        sets: &[Bytes],
+        overrides: &Overrides,
+    ) -> Result<TrackFormat, TransmuxError> {
+        let payload = remove_emulation_prevention(&sets[0]);
+        let mut bits = BitReader::new(&payload);
+        let SequenceSet { resolution, .. } = SequenceSet::read(&mut bits)
+            .ok_or(TransmuxError::InvalidConfig("H.264 sequence parameter set"))?;
+        let mut record = Vec::new();
+        atom::Avcc {
+            picture_parameter_sets: sets[1..].iter().take(255).map(|set| set.to_vec()).collect(),
+            ..atom::Avcc::new(&sets[0], &[])?
+        }
+        .encode(&mut record)?;
+        let appearance =
+            (self.supplement).apply_to(Appearance::from_vui(*b"avc1", resolution, &mut bits));
+        TrackFormat::from_video(appearance.apply_overrides(overrides), &record)
     }
 
     fn push_units(&mut self, units: Vec<Bytes>) -> Result<(), TransmuxError> {
@@ -279,67 +297,4 @@ fn read_record_units(mut record: Bytes, units: &mut Vec<Bytes>) -> Result<(), Tr
         }
     }
     Ok(())
-}
-
-fn split_at_lengths(mut data: Bytes, length_size: usize) -> Result<Vec<Bytes>, TransmuxError> {
-    let mut units = Vec::new();
-    // Fewer bytes are padding.
-    while data.len() > length_size {
-        let length = data.get_uint(length_size) as usize;
-        if length > 0 {
-            units.push(take_bytes(&mut data, length)?);
-        }
-    }
-    Ok(units)
-}
-
-/// Also applies inside a length-prefixed unit, where some encoders put several.
-fn split_at_start_codes(data: &Bytes) -> Vec<Bytes> {
-    let (mut units, mut start) = (Vec::new(), 0);
-    for end in memchr::memmem::find_iter(data, START_CODE).chain([data.len()]) {
-        // A NAL unit never ends with a zero byte (section 7.4.1).
-        if let Some(last) = data[start..end].iter().rposition(|&byte| byte != 0) {
-            units.push(data.slice(start..=start + last));
-        }
-        start = end + START_CODE.len();
-    }
-    units
-}
-
-/// Section 7.3.2.3.
-fn has_recovery_point(unit: &[u8]) -> bool {
-    if get_type(unit) != NAL_SEI {
-        return false;
-    }
-    let payload = remove_emulation_prevention(&unit[1..]);
-    let mut rest = &payload[..];
-    let read_value = |rest: &mut &[u8]| {
-        let length = rest.iter().position(|&byte| byte != 0xff)?;
-        Some(0xff * length + usize::from(rest.split_off(..=length)?[length]))
-    };
-    while let (Some(message_type), Some(size)) = (read_value(&mut rest), read_value(&mut rest)) {
-        if message_type == SEI_RECOVERY_POINT {
-            return true;
-        }
-        rest = rest.get(size..).unwrap_or_default();
-    }
-    false
-}
-
-/// `sets` is a sequence parameter set followed by picture parameter sets.
-fn build_format(sets: &[Bytes]) -> Result<TrackFormat, TransmuxError> {
-    let SequenceSet { resolution, .. } = SequenceSet::parse(&sets[0])
-        .ok_or(TransmuxError::InvalidConfig("H.264 sequence parameter set"))?;
-    let avcc = atom::Avcc {
-        picture_parameter_sets: sets[1..].iter().take(255).map(|set| set.to_vec()).collect(),
-        ..atom::Avcc::new(&sets[0], &[])?
-    };
-    TrackFormat::from_video(resolution, |visual| {
-        atom::Avc1 {
-            visual,
-            avcc,
-            ..Default::default()
-        }
-        .into()
-    })
 }

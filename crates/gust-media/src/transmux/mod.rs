@@ -4,12 +4,18 @@
 //! flv (packets) -> video, audio (samples) -> timing -> interleaver -> fragmenter (cuts) -> renditions
 //! ```
 
+mod appearance;
 mod audio;
+mod av1;
+mod colour_info;
 mod flv;
 mod format;
 mod fragmenter;
 mod h264;
+mod hevc;
 mod interleaver;
+mod nal;
+mod opus;
 mod picture;
 mod picture_timer;
 mod renditions;
@@ -22,11 +28,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use crate::aac::AacConfig;
 use crate::mp4::{Run, encode_fragment};
+pub(crate) use appearance::{Appearance, Overrides};
 use audio::AudioParser;
-use flv::{Content, Packet};
-pub use flv::{Tag, TagKind};
-use format::{VIDEO_TRACK_ID, encode_formats};
+use flv::Packet;
+pub use flv::{Tag, TagKind, unwrap_flv_timestamp};
+use format::{TrackFormat, VIDEO_TRACK_ID, encode_formats};
 use fragmenter::Fragmenter;
 pub(crate) use fragmenter::STILL_TIMEOUT;
 pub use fragmenter::StreamFormat;
@@ -46,6 +54,8 @@ pub const MAX_TRANSCODED_COUNT: usize = renditions::MAX_SECONDARY_COUNT;
 /// Frames that wait for a late sequence header: about one second.
 const MAX_WAITING_FRAMES: usize = 40;
 const MAX_WAITING_SIZE: usize = 16 << 20;
+/// The track that Enhanced RTMP recommends as the default.
+const DEFAULT_TRACK_ID: u8 = 0;
 
 /// Transmuxes one encoder connection. After each call that takes input, call
 /// [`poll_chunk`](Self::poll_chunk) and [`poll_warning`](Self::poll_warning) until they return `None`.
@@ -53,7 +63,7 @@ const MAX_WAITING_SIZE: usize = 16 << 20;
 pub struct Transmuxer {
     video: VideoParser,
     audio: AudioParser,
-    /// By [`TagKind`]: the track that is carried, which is the first to arrive.
+    /// By [`TagKind`]: the main track, which is the first to arrive. For audio, the default track replaces it.
     track_ids: [Option<u8>; 2],
     /// By [`TagKind`]: frames whose decoder configuration has not arrived.
     waiting_frames: [Vec<Arrival>; 2],
@@ -82,6 +92,7 @@ pub(crate) struct SourcePicture {
     /// The initialization segment of the video alone, and a fragment with this picture.
     pub init: Bytes,
     pub fragment: Bytes,
+    pub appearance: Appearance,
     pub is_sync: bool,
     pub time_ms: u64,
     /// The renditions to produce.
@@ -118,14 +129,16 @@ impl Transmuxer {
     pub(crate) fn push_transcoded(
         &mut self,
         height: u16,
-        output: Result<Tag, String>,
+        output: Result<(Tag, Overrides), String>,
         now: Instant,
     ) {
-        let result = output.and_then(|tag| {
-            // RTMP timestamps wrap, and the source's times do not.
+        let result = output.and_then(|(tag, overrides)| {
+            let parser = self
+                .secondary_parsers
+                .entry(TrackSource::Transcoder(height));
+            parser.or_default().set_overrides(overrides);
             let reference_ms = self.fragmenter.get_last_picture_ms().unwrap_or(0);
-            let step_ms = tag.timestamp_ms.wrapping_sub(reference_ms as u32) as i32;
-            let time_ms = reference_ms.saturating_add_signed(step_ms.into());
+            let time_ms = unwrap_flv_timestamp(tag.timestamp_ms, reference_ms);
             let push_packet = |packet| {
                 self.push_secondary(TrackSource::Transcoder(height), &packet, Some(time_ms))
             };
@@ -182,7 +195,7 @@ impl Transmuxer {
         if self.fragmenter.has_sparse_audio() {
             self.warnings.add_warning(TransmuxWarning::SparseAudio);
         }
-        if let Err(TransmuxError::Truncated(_)) = result {
+        if let Err(TransmuxError::Truncated(_) | TransmuxError::MalformedMetadata) = result {
             self.warnings
                 .add_warning(TransmuxWarning::MalformedTag(get_kind_name(tag.kind)));
             return Ok(());
@@ -255,7 +268,7 @@ impl Transmuxer {
 
     fn push_secondary_arrival(&mut self, arrival: Arrival) -> Result<(), TransmuxError> {
         let time_ms = self.timeline.follow_video(arrival.timestamp_ms);
-        if arrival.packet.content != Content::Config
+        if arrival.packet.content.is_frame()
             && time_ms.is_none()
             && self.early_frames.len() < MAX_WAITING_FRAMES
         {
@@ -294,11 +307,12 @@ impl Transmuxer {
         else {
             return;
         };
+        let Some(appearance) = format.appearance else {
+            return;
+        };
         if is_first {
             self.transcoded_heights.retain(|&height| {
-                let is_lower = format
-                    .resolution
-                    .is_some_and(|(_, source_height)| height < source_height);
+                let is_lower = height < appearance.geometry.get_display_size().1;
                 if !is_lower {
                     self.warnings
                         .add_warning(TransmuxWarning::NeedlessRendition(height));
@@ -317,6 +331,7 @@ impl Transmuxer {
         self.source_pictures.push_back(SourcePicture {
             init: encode_formats(Some(format), None),
             fragment: encode_fragment(1, &[run]),
+            appearance,
             is_sync: sample.is_sync,
             time_ms,
             heights: self.transcoded_heights.clone(),
@@ -325,6 +340,9 @@ impl Transmuxer {
 
     fn push_packet(&mut self, kind: TagKind, arrival: Arrival) -> Result<(), TransmuxError> {
         let track_id = arrival.packet.track_id;
+        if (kind, track_id) == (TagKind::Audio, DEFAULT_TRACK_ID) {
+            self.select_default_audio();
+        }
         if *self.track_ids[kind as usize].get_or_insert(track_id) != track_id {
             if kind == TagKind::Video && self.muxer.declare_track(TrackSource::Encoder(track_id)) {
                 return self.push_secondary_arrival(arrival);
@@ -346,7 +364,7 @@ impl Transmuxer {
                 )?;
             }
         }
-        let is_frame = arrival.packet.content != Content::Config;
+        let is_frame = arrival.packet.content.is_frame();
         if is_frame && (self.timeline).is_early(kind, arrival.timestamp_ms, arrival.received_at) {
             self.early_arrivals[kind as usize] = Some(arrival);
             return Ok(());
@@ -354,8 +372,20 @@ impl Transmuxer {
         self.convert_arrival(kind, arrival)
     }
 
+    fn select_default_audio(&mut self) {
+        let index = TagKind::Audio as usize;
+        if let Some(track_id) = self.track_ids[index].take_if(|id| *id != DEFAULT_TRACK_ID) {
+            (self.warnings).add_warning(TransmuxWarning::ExtraTrack("audio", track_id));
+            (
+                self.audio,
+                self.waiting_frames[index],
+                self.early_arrivals[index],
+            ) = Default::default();
+        }
+    }
+
     fn convert_arrival(&mut self, kind: TagKind, arrival: Arrival) -> Result<(), TransmuxError> {
-        let is_config = arrival.packet.content == Content::Config;
+        let is_config = !arrival.packet.content.is_frame();
         if self.convert_packet(kind, &arrival)? {
             return match is_config {
                 true => self.convert_waiting_frames(kind),
@@ -520,6 +550,19 @@ impl Transmuxer {
     }
 }
 
+/// Returns the initialization segment of H.264 with `parameter_sets`, and of AAC with the `AudioSpecificConfig`
+/// `aac_config`.
+pub(crate) fn encode_default_init(
+    parameter_sets: &[Bytes],
+    aac_config: &[u8],
+) -> Result<Bytes, TransmuxError> {
+    let video = h264::H264Parser::default().build_format(parameter_sets, &Overrides::default())?;
+    let config =
+        AacConfig::parse(aac_config).ok_or(TransmuxError::InvalidConfig("AAC configuration"))?;
+    let audio = TrackFormat::from_aac(&config, aac_config)?;
+    Ok(encode_formats(Some(&video), Some(&audio)))
+}
+
 fn get_kind_name(kind: TagKind) -> &'static str {
     match kind {
         TagKind::Audio => "audio",
@@ -553,7 +596,7 @@ mod tests {
             transmuxer.push_tag(tag.clone(), now).unwrap();
             while transmuxer.poll_source_picture().is_some() {
                 if let Some(output) = outputs.next().flatten() {
-                    transmuxer.push_transcoded(32, Ok(output.clone()), now);
+                    transmuxer.push_transcoded(32, Ok((output.clone(), Overrides::default())), now);
                 }
             }
         }

@@ -511,7 +511,7 @@ impl RenditionMuxer {
         let main_resolution = cut
             .video_format
             .as_ref()
-            .and_then(|format| format.resolution);
+            .and_then(TrackFormat::get_resolution);
         let is_upscaled = |source: &TrackSource| matches!((source, main_resolution), (TrackSource::Transcoder(height), Some((_, main_height))) if *height >= main_height);
         let secondaries = self
             .tracks
@@ -529,7 +529,7 @@ impl RenditionMuxer {
                     member,
                     format,
                     format
-                        .and_then(|format| format.resolution)
+                        .and_then(TrackFormat::get_resolution)
                         .unwrap_or_default(),
                 )
             })

@@ -21,6 +21,9 @@ pub enum TransmuxError {
     /// A tag is shorter than its fields. The transmuxer skips it with a warning.
     #[error("truncated FLV tag: {0}")]
     Truncated(#[from] bytes::TryGetError),
+    /// A metadata packet is not AMF0. The transmuxer skips it with a warning.
+    #[error("a metadata packet is not valid AMF0")]
+    MalformedMetadata,
     /// A decoder configuration cannot be represented in MP4.
     #[error("invalid decoder configuration: {0}")]
     Mp4(#[from] mp4_atom::Error),
@@ -62,6 +65,10 @@ pub enum TransmuxWarning {
         "the AAC audio has no valid sequence header; from its frames, assuming {0} Hz and {1} channels"
     )]
     GuessedAudioFormat(u32, u32),
+    #[error(
+        "the Opus sequence header is empty; assuming that its {0} channels are coded as libopus codes them"
+    )]
+    GuessedOpusStreams(u8),
     #[error("the {0} has no sequence header or parameter sets; it is skipped until they arrive")]
     MissingConfig(&'static str),
     #[error("the video does not start with a keyframe; it is skipped until one arrives")]

@@ -9,7 +9,7 @@ use crate::support::*;
 
 const STRICT_INPUT: &str = "-err_detect explode -xerror -i -";
 
-fn adapt_parts(parts: Vec<PlayedPart>) -> Vec<u8> {
+pub fn adapt_parts(parts: Vec<PlayedPart>) -> Vec<u8> {
     let (mut assembler, mut adapter) = (
         FragmentAssembler::default(),
         PlayerAdapter::for_browser(true),

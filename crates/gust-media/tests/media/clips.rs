@@ -14,7 +14,7 @@ use gust_viewer::fetch::RecordingWriter;
 use crate::codecs::transmux_opus_change;
 use crate::support::*;
 
-fn get_channel() -> ChannelId {
+pub fn get_channel() -> ChannelId {
     derive_key("channel", 0).public_key().into()
 }
 
@@ -27,7 +27,7 @@ fn sign_interrupted_show(is_linked: bool) -> (Vec<Part>, Vec<String>) {
     (sign_chunks(chunks, is_linked), decode_frames(&clip).video)
 }
 
-fn sign_chunks(chunks: Vec<MediaChunk>, is_linked: bool) -> Vec<Part> {
+pub fn sign_chunks(chunks: Vec<MediaChunk>, is_linked: bool) -> Vec<Part> {
     let key = create_session_key(&derive_key("channel", 0), 1, 0..=1000);
     let start_broadcast = |first_sequence, link| {
         LogWriter::new(
@@ -60,7 +60,7 @@ fn sign_chunks(chunks: Vec<MediaChunk>, is_linked: bool) -> Vec<Part> {
     parts
 }
 
-fn export_clip(parts: &[Part]) -> Vec<u8> {
+pub fn export_clip(parts: &[Part]) -> Vec<u8> {
     let mut writer = RecordingWriter::new(Vec::new()).unwrap();
     parts
         .iter()

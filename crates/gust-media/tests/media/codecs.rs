@@ -6,22 +6,18 @@ use gust_media::transmux::{MediaChunk, Tag, TagKind};
 use crate::support::*;
 
 /// Encodes one second of `source`. Returns an MP4 file and its Enhanced RTMP tags.
-fn encode_enhanced(
+pub fn encode_enhanced(
     source: &str,
     kind: TagKind,
     four_cc: &[u8],
     record_kind: &[u8],
 ) -> (Vec<u8>, Vec<Tag>) {
     let file = run_ffmpeg(
-        &format!("-f lavfi -i {source} -t 1 -movflags empty_moov+delay_moov -f mp4 -"),
+        &format!("-f lavfi -i {source} -t 1 -frag_duration 9000000 -movflags empty_moov+delay_moov -f mp4 -"),
         &[],
     )
     .stdout;
-    let find_body = |kind: &[u8]| {
-        let offset = file.windows(4).position(|window| window == kind).unwrap();
-        let size = u32::from_be_bytes(file[offset - 4..offset].try_into().unwrap());
-        &file[offset + 4..offset - 4 + size as usize]
-    };
+    let find_body = |kind: &[u8]| find_box(&file, kind).unwrap();
     let (config, interval_ms) = match kind {
         TagKind::Video => (find_body(record_kind), 40),
         TagKind::Audio => (&b"OpusHead\x01\x01\0\0\x80\xbb\0\0\0\0\0"[..], 20),
@@ -48,6 +44,19 @@ fn encode_enhanced(
         ));
     }
     (file, tags)
+}
+
+/// Encodes one second of HEVC from the lavfi `source`, with further x265 `parameters`.
+pub fn encode_hevc(source: &str, parameters: &str) -> (Vec<u8>, Vec<Tag>) {
+    let arguments = format!(
+        "{source} -c:v libx265 -tag:v hvc1 -x265-params bframes=0:log-level=none:{parameters}"
+    );
+    encode_enhanced(&arguments, TagKind::Video, b"hvc1", b"hvcC")
+}
+
+pub fn encode_av1(source: &str) -> (Vec<u8>, Vec<Tag>) {
+    let arguments = format!("{source} -c:v libaom-av1 -usage realtime -cpu-used 8");
+    encode_enhanced(&arguments, TagKind::Video, b"av01", b"av1C")
 }
 
 #[test]

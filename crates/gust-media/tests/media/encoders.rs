@@ -456,33 +456,13 @@ fn a_file_survives_a_change_of_the_audio_format() {
         .concat();
     let (file, result) = write_file(&split_into_parts(&chunks));
     assert_eq!(result, Ok(()));
-    let [video, audio] = decode_timed_frames("-i -", &file);
+    let file = save_file(&file);
+    let [video, audio] = decode_timed_frames(&format!("-i {}", file.path().display()), &[]);
     assert_eq!(video.len(), 180);
     let audio_counts = clips.iter().map(|clip| decode_frames(clip).audio.len());
     assert_eq!(audio.len(), audio_counts.sum::<usize>());
     assert!((audio.last().unwrap().0 - video[179].0).abs() <= MAX_TIME_ERROR_MS);
     assert!(audio.is_sorted_by(|first, second| second.0 - first.0 < 150));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_changed_audio_format_adds_adts_headers() {
-    let [first, second] = ["-t 2 -vn", "-t 2 -vn -ar 48000 -ac 2"]
-        .map(|options| transmux_tags(read_tags(&encode_clip(options))));
-    let fragment = second.last().unwrap().data.clone();
-    let mdat_offset = fragment
-        .windows(4)
-        .position(|kind| kind == b"mdat")
-        .unwrap();
-    let has_signed_samples = |chunks: &[_]| {
-        write_parts(&mut Default::default(), &split_into_parts(chunks))
-            .ends_with(&fragment[mdat_offset..])
-    };
-    assert!(has_signed_samples(&second));
-    assert!(
-        has_signed_samples(&[first, second].concat()),
-        "known issue: the samples are not raw AAC frames"
-    );
 }
 
 #[test]
@@ -499,7 +479,7 @@ fn an_output_that_lacks_media_is_an_error() {
     let mut malformed = parts.clone();
     malformed[0].payload = Bytes::from_static(b"\0\0\0\x08moof\0\0\0\x08mdat");
     assert!(write_file(&malformed).1.unwrap_err().contains("malformed"));
-    // A pipe stays readable without the added track, and a file gets it.
+    // Without a placeholder a pipe stays readable, and a file gets the added track.
     let piped = decode_frames(&write_parts(&mut OutputAssembler::default(), &parts));
     assert_eq!((piped.video.len(), piped.audio.len()), (120, 0));
     assert_eq!(decode_frames(&write_file(&parts).0).audio.len(), 88);

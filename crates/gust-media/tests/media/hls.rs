@@ -6,7 +6,7 @@ use gust_log::{
     RenditionSet,
 };
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
-use gust_media::transmux::MediaChunk;
+use gust_media::transmux::{MediaChunk, Tag};
 use gust_viewer::{Gap, GapReason, Play, PlayedRendition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -119,6 +119,55 @@ async fn higher_variants_carry_the_played_rendition_after_a_step_down() {
             (expected, &high.audio),
             "variant {index}"
         );
+    }
+}
+
+async fn fetch_master_playlist(tags: Vec<Tag>) -> String {
+    let (mut gateway, address) = start_gateway().await;
+    let chunks = transmux_tags(tags);
+    for (mut play, chunk) in sign_renditions(&chunks).into_iter().zip(&chunks) {
+        let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap().into();
+        play.rendition = Some(PlayedRendition { manifest, index: 0 });
+        gateway.push_play(&play).unwrap();
+    }
+    gateway.end_stream();
+    fetch_response(address, PLAYLIST_PATH).await
+}
+
+#[tokio::test]
+async fn bandwidth_falls_with_the_quality_although_the_highest_shows_a_still_picture() {
+    let options = [
+        "-t 1 -vf drawbox=t=fill:c=black,scale=1280:720",
+        "-t 1 -s 80x46 -qp 1",
+    ];
+    let playlist = fetch_master_playlist(crate::renditions::create_multitrack(&options)).await;
+    let parse_bandwidth = |text: &str| text.split(',').next().unwrap().parse::<u32>().unwrap();
+    let bandwidths = Vec::from_iter(playlist.split("BANDWIDTH=").skip(1).map(parse_bandwidth));
+    assert_eq!(bandwidths.len(), 4);
+    assert!(
+        bandwidths.is_sorted_by(|first, second| first > second),
+        "{playlist}"
+    );
+    assert!(bandwidths[0] > 2_000_000, "{playlist}");
+}
+
+#[tokio::test]
+async fn master_playlist_states_the_displayed_size_and_the_video_range() {
+    let options = [
+        "-t 1 -vf scale=64:64,setsar=2 -color_trc smpte2084",
+        "-t 1 -vf scale=80:46,setsar=1 -color_trc arib-std-b67",
+        "-t 1 -vf scale=64:32,setsar=1 -color_trc bt2020-10 -x264-params alternative-transfer=arib-std-b67",
+    ];
+    let mut tags = crate::renditions::create_multitrack(&options);
+    tags.retain(|tag| tag.timestamp_ms < 900);
+    let playlist = fetch_master_playlist(tags).await;
+    for expected in [
+        "=160x90\n",
+        "=128x64,VIDEO-RANGE=PQ\n",
+        "=80x46,VIDEO-RANGE=HLG\n",
+        "=64x32,VIDEO-RANGE=HLG\n",
+    ] {
+        assert!(playlist.contains(expected), "{playlist}");
     }
 }
 

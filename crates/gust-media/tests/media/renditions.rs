@@ -43,7 +43,7 @@ pub fn create_multitrack(options: &[&str]) -> Vec<Tag> {
     tags
 }
 
-fn list_names(chunk: &MediaChunk) -> Vec<String> {
+pub fn list_names(chunk: &MediaChunk) -> Vec<String> {
     let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap();
     manifest
         .renditions
@@ -53,7 +53,7 @@ fn list_names(chunk: &MediaChunk) -> Vec<String> {
 }
 
 /// Returns the file of a viewer that prefers `get_name(index)` at each chunk, and switches when it can.
-fn play_renditions(chunks: &[MediaChunk], get_name: impl Fn(usize) -> &'static str) -> Vec<u8> {
+pub fn play_renditions(chunks: &[MediaChunk], get_name: impl Fn(usize) -> &'static str) -> Vec<u8> {
     let mut name = get_name(0);
     let parts = chunks.iter().enumerate().map(|(chunk_index, chunk)| {
         let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap();

@@ -79,6 +79,51 @@ pub fn decode_timed_frames(input_options: &str, stdin: &[u8]) -> [Vec<(i64, Stri
     tracks
 }
 
+pub fn save_file(content: &[u8]) -> tempfile::NamedTempFile {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, content).unwrap();
+    file
+}
+
+/// Returns one line for each of the ffprobe `entries` of the video in `file`, without consecutive repeats.
+pub fn probe_video(file: &[u8], entries: &str) -> Vec<String> {
+    let file = save_file(file);
+    let output = Command::new("ffprobe")
+        .args("-v error -select_streams v -of csv=p=0 -show_entries".split(' '))
+        .arg(entries)
+        .arg(file.path())
+        .output()
+        .unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    let listing = String::from_utf8(output.stdout).unwrap();
+    let mut lines = Vec::from_iter(
+        listing
+            .lines()
+            .map(|line| line.trim_matches(',').to_owned()),
+    );
+    lines.retain(|line| !line.is_empty());
+    lines.dedup();
+    lines
+}
+
+/// Returns the body of the first box of type `kind`, at any depth.
+pub fn find_box<'a>(file: &'a [u8], kind: &[u8]) -> Option<&'a [u8]> {
+    let offset = file.windows(4).position(|window| window == kind)?;
+    let size = u32::from_be_bytes(*file[offset - 4..].first_chunk()?);
+    file.get(offset + 4..offset - 4 + size as usize)
+}
+
+/// Returns the tags of `streams` on one connection, each `interval_ms` after the one before.
+pub fn join_streams(streams: impl IntoIterator<Item = Vec<Tag>>, interval_ms: u32) -> Vec<Tag> {
+    let shift_stream = |(index, tags): (u32, Vec<Tag>)| {
+        tags.into_iter().map(move |tag| Tag {
+            timestamp_ms: tag.timestamp_ms + index * interval_ms,
+            ..tag
+        })
+    };
+    (0..).zip(streams).flat_map(shift_stream).collect()
+}
+
 pub fn read_tags(file: &Bytes) -> Vec<Tag> {
     let mut rest = file.slice(13..);
     std::iter::from_fn(|| Tag::take_from(&mut rest)).collect()

@@ -4,13 +4,14 @@ mod withdrawal;
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use gust_log::{ChannelId, Link, Position};
 
-use crate::Fragment;
+use crate::{Fragment, InitSegment};
 
 /// The target duration may never change, and the keyframe interval is unknown in advance, so long
 /// groups of pictures span several segments.
@@ -36,7 +37,8 @@ pub(super) struct Playlist {
     open_data: Vec<u8>,
     /// The number of the first segment in the playlist.
     first_listed_number: u64,
-    mime_type: String,
+    /// That of the newest fragment.
+    init: Option<Arc<InitSegment>>,
     is_ended: bool,
     /// The number after the highest segment that a player has requested.
     next_requested_number: AtomicU64,
@@ -91,7 +93,7 @@ impl Playlist {
         self.open_info.links.dedup();
         self.open_info.discontinuity_number += u64::from(is_discontinuity);
         self.open_info.init_number += u64::from(fragment.has_new_init);
-        self.mime_type.clone_from(&fragment.init.mime_type);
+        self.init = Some(fragment.init.clone());
         self.open_info.init = fragment.init.data.clone();
         self.open_info.duration += duration;
         self.open_data.extend_from_slice(&data);
@@ -108,16 +110,17 @@ impl Playlist {
         self.is_ended || !self.segments.is_empty()
     }
 
-    /// Returns the `BANDWIDTH` and `CODECS` attributes of this playlist in a master playlist.
-    pub fn format_attributes(&self) -> String {
+    /// Returns the initialization segment of the newest fragment.
+    pub fn get_newest_init(&self) -> Option<&InitSegment> {
+        self.init.as_deref()
+    }
+
+    /// Returns the highest bit rate of a retained segment.
+    pub fn measure_peak_rate(&self) -> u64 {
         let get_rate = |(info, data): &(SegmentInfo, Bytes)| {
             8000 * data.len() as u128 / info.duration.max(MIN_SEGMENT_DURATION).as_millis()
         };
-        let codecs = self.mime_type.split_once('=').unwrap_or_default().1;
-        format!(
-            "BANDWIDTH={},CODECS={codecs}",
-            self.segments.iter().map(get_rate).max().unwrap_or(0)
-        )
+        self.segments.iter().map(get_rate).max().unwrap_or(0) as u64
     }
 
     /// Returns the start of the first segment after `number`, if that is retained but no longer listed.

@@ -66,9 +66,9 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
                 error => classify_error(error),
             })?;
         clip.check_decodable().map_err(ClipError::Media)?;
-        Ok((unsigned, clip.contents))
+        Ok((unsigned, clip.has_variable_shape(), clip.contents))
     };
-    let (mut unsigned, mut contents) = write_clip(u64::MAX)?;
+    let (mut unsigned, mut has_variable_shape, mut contents) = write_clip(u64::MAX)?;
     // A clip is verified as a whole, so one segment without a vouch would invalidate all of it.
     if let Some((length, last)) = contents.find_vouched_length().zip(contents.segments.last())
         && (&recording).rewind().is_ok()
@@ -78,7 +78,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
             last.sequence
         );
         drop(unsigned);
-        (unsigned, contents) = write_clip(length)?;
+        (unsigned, has_variable_shape, contents) = write_clip(length)?;
     }
     contents
         .check_trust()
@@ -97,6 +97,11 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         args.output.display(),
         contents.segments.len()
     );
+    if has_variable_shape {
+        eprintln!(
+            "note: the aspect ratio changes; a player that scales a track to one size needs the ranges exported separately"
+        );
+    }
     super::verify::print_omissions(&contents);
     Ok(())
 }

@@ -81,6 +81,9 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if !args.lossless && !output.is_regular_file() {
         config.playback = Playback::Streamed;
     }
+    if args.rendition.trim().eq_ignore_ascii_case("audio") {
+        output.select_audio_only();
+    }
     config.follows_raids = !args.ignore_raids;
     config.rendition = match args.rendition.as_str().into() {
         // An HLS player chooses by itself.

@@ -54,6 +54,13 @@ impl Output {
         })
     }
 
+    /// Keeps a pipe free of the placeholder for video, which a viewer of the audio alone never gets.
+    pub fn select_audio_only(&mut self) {
+        self.writer
+            .iter_mut()
+            .for_each(OutputWriter::omit_late_tracks);
+    }
+
     pub fn is_regular_file(&self) -> bool {
         self.is_regular_file
     }
@@ -111,7 +118,10 @@ impl Output {
         {
             result?;
         }
-        Ok(())
+        match self.writer.map(OutputWriter::finish_output) {
+            Some(Err(error @ OutputError::KeptAdts(_))) => Err(error.into()),
+            _ => Ok(()),
+        }
     }
 }
 

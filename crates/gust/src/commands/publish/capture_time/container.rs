@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use bytes::Buf;
+use gust_media::transmux::unwrap_flv_timestamp;
 
 use super::transport_stream;
 
@@ -36,7 +37,8 @@ enum Format {
     #[default]
     Undetected,
     Other,
-    Flv,
+    /// With the time of the last tag.
+    Flv(Option<u64>),
     Matroska {
         tick_ns: u64,
         cluster_ticks: u64,
@@ -94,7 +96,7 @@ impl Format {
         match self {
             Self::Undetected => {
                 *self = match input.first_chunk::<8>()? {
-                    [b'F', b'L', b'V', 1, ..] => Self::Flv,
+                    [b'F', b'L', b'V', 1, ..] => Self::Flv(None),
                     [0x1a, 0x45, 0xdf, 0xa3, ..] => Self::Matroska {
                         tick_ns: 1_000_000,
                         cluster_ticks: 0,
@@ -102,19 +104,20 @@ impl Format {
                     [.., b'f', b't', b'y', b'p'] => Self::Mp4(FirstTrack::default()),
                     _ => Self::Other,
                 };
-                Some((FLV_HEADER_SIZE * u64::from(*self == Self::Flv), None))
+                Some((FLV_HEADER_SIZE * u64::from(*self == Self::Flv(None)), None))
             }
             Self::Other => None,
-            Self::Flv => {
+            Self::Flv(last_ms) => {
                 let (tag_type, size) = (input.try_get_u8().ok()?, input.try_get_uint(3).ok()?);
-                let time = Duration::from_millis(input.try_get_u32().ok()?.rotate_right(8).into());
+                let timestamp_ms = input.try_get_u32().ok()?.rotate_right(8);
+                let time_ms =
+                    unwrap_flv_timestamp(timestamp_ms, last_ms.unwrap_or(timestamp_ms.into()));
+                let time = matches!(tag_type, 8 | 9)
+                    .then(|| Duration::from_millis(*last_ms.insert(time_ms)));
                 if !matches!(tag_type, 8 | 9 | 18) {
                     *self = Self::Other;
                 }
-                Some((
-                    size + FLV_TAG_OVERHEAD,
-                    matches!(tag_type, 8 | 9).then_some(time),
-                ))
+                Some((size + FLV_TAG_OVERHEAD, time))
             }
             Self::Matroska {
                 tick_ns,

@@ -328,3 +328,17 @@ fn a_damaged_container_dates_no_input_after_its_read() {
         }
     }
 }
+
+#[test]
+fn the_time_of_an_flv_stream_continues_after_its_timestamps_wrap() {
+    // ffmpeg writes 31 bits of a timestamp.
+    for mask in [u32::MAX >> 1, u32::MAX] {
+        let mut clock = container::ContainerClock::default();
+        clock.read_clock(b"FLV\x01\x05\0\0\0\x09\0\0\0\0");
+        for time_ms in (0..100 * 86_400_000_u64).step_by(3_600_000) {
+            let timestamp = (time_ms as u32 & mask).rotate_left(8).to_be_bytes();
+            let tag = [&[9, 0, 0, 0][..], &timestamp, &[0; 7]].concat();
+            assert_eq!(clock.read_clock(&tag), Some(Duration::from_millis(time_ms)));
+        }
+    }
+}
