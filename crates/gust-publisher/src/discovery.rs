@@ -38,6 +38,15 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// Relays that the first search asks at once for a rare command that must not wait.
 const WIDE_SEARCH_WIDTH: usize = 4 * MIN_SEARCH_WIDTH;
 
+/// A relay that has proved its certified key to a client.
+#[derive(Clone, Debug)]
+pub struct AnsweringRelay {
+    /// The address that was dialled, which may differ from the advertised one.
+    pub contact: Contact,
+    /// The relay's roster entry.
+    pub advertisement: Advertisement,
+}
+
 /// Keeps the [`Directory`] and the [`ClockCheck`] supplied.
 #[derive(Debug)]
 pub(crate) struct Discovery {
@@ -48,6 +57,8 @@ pub(crate) struct Discovery {
     /// Tried once every bootstrap relay has been dialled.
     fallback: Vec<Contact>,
     lookups: RelayRequests,
+    /// The first [`MAX_BOOTSTRAP_COUNT`] relays that have answered a lookup.
+    answering_relays: Vec<AnsweringRelay>,
     lookup_count: usize,
     search_width: usize,
     /// The synchronized relays that have answered the first search.
@@ -73,6 +84,7 @@ impl Discovery {
             network: network.clone(),
             fallback: Vec::new(),
             lookups: queue_bootstrap_relays(network, RETRY_DELAY, &mut rng),
+            answering_relays: Vec::new(),
             lookup_count: 0,
             search_width: MIN_SEARCH_WIDTH,
             answer_count: 0,
@@ -121,6 +133,10 @@ impl Discovery {
     /// Returns whether some relay refused a lookup for lack of capacity, and so is running.
     pub fn has_busy_relay(&self) -> bool {
         self.lookups.has_busy_relay()
+    }
+
+    pub fn answering_relays(&self) -> &[AnsweringRelay] {
+        &self.answering_relays
     }
 
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
@@ -218,6 +234,15 @@ impl Discovery {
             SessionMessage::Welcome(welcome) => {
                 let opened_at = self.lookups[index].opened_at().unwrap_or(now);
                 self.clock_check.add_sample(now, opened_at, &welcome);
+                let (contact, relays) = (self.lookups[index].contact(), &mut self.answering_relays);
+                if relays.len() < MAX_BOOTSTRAP_COUNT
+                    && relays.iter().all(|relay| relay.contact != *contact)
+                {
+                    relays.push(AnsweringRelay {
+                        contact: contact.clone(),
+                        advertisement: welcome.advertisement,
+                    });
+                }
             }
             SessionMessage::Relays {
                 query: RelayQuery::Random,

@@ -22,6 +22,7 @@ pub use config::{
     Chunk, ChunkError, Credentials, DEFAULT_KEY_LIFETIME, DEFAULT_MAX_SPOOL_BYTES,
     MAX_BYTES_PER_SECOND, MAX_KEY_LIFETIME, PublisherConfig, SegmentHint,
 };
+pub use discovery::AnsweringRelay;
 pub use disk::{
     DiskRequest, DiskResponse, MemoryDisk, PublisherState, SpooledSegment, StoredState,
 };

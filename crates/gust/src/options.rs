@@ -1,6 +1,6 @@
 //! Options and defaults that several commands share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -100,7 +100,7 @@ impl ViewerOptions {
         let mut config = ViewerConfig::new(&link.network);
         match &self.only_relay {
             None => {
-                config.known_peers = find_known_peers(&link.network, is_playback).await?;
+                config.known_peers = find_known_peers(&link.network, None, is_playback).await?;
                 Ok((link, config))
             }
             Some(relay) if relay.transport() == Transport::Tls => {
@@ -146,9 +146,24 @@ pub fn open_peer_cache(network: &Network) -> Option<PeerCache> {
     Some(PeerCache::open(&get_state_home().ok()?, network.id()))
 }
 
+/// Returns the peer caches of `network` in `state_directory` and in the default state directory.
+pub fn list_peer_caches(network: &Network, state_directory: Option<&Path>) -> Vec<PeerCache> {
+    let other = state_directory.filter(|&path| get_state_home().ok().as_deref() != Some(path));
+    let other = other.map(|path| PeerCache::open(path, network.id()));
+    other.into_iter().chain(open_peer_cache(network)).collect()
+}
+
 /// Returns `network` with the relays of its seeds and of the peer cache in `bootstrap`.
 pub async fn add_known_peers(network: Network) -> anyhow::Result<Network> {
-    let peers = find_known_peers(&network, false).await?;
+    add_streamer_peers(network, None).await
+}
+
+/// The same for a command with `--state-directory`, which may be all that its machine keeps between runs.
+pub async fn add_streamer_peers(
+    network: Network,
+    state_directory: Option<&Path>,
+) -> anyhow::Result<Network> {
+    let peers = find_known_peers(&network, state_directory, false).await?;
     let bootstrap = peers.order_contacts(
         &network.bootstrap,
         Transport::Tls,
@@ -160,8 +175,16 @@ pub async fn add_known_peers(network: Network) -> anyhow::Result<Network> {
     })
 }
 
-async fn find_known_peers(network: &Network, is_playback: bool) -> anyhow::Result<KnownPeers> {
-    let cache = open_peer_cache(network);
+async fn find_known_peers(
+    network: &Network,
+    state_directory: Option<&Path>,
+    is_playback: bool,
+) -> anyhow::Result<KnownPeers> {
+    let caches = list_peer_caches(network, state_directory).into_iter();
+    let cache = caches.reduce(|mut cache, other| {
+        cache.append_entries(other);
+        cache
+    });
     let peers = match is_playback {
         true => discover_peers(network, cache.as_ref()).await,
         false => discover_all_peers(network, cache.as_ref()).await,

@@ -52,6 +52,15 @@ impl PeerCache {
         }
     }
 
+    /// Appends the entries of `other`, which may be the cache of another directory.
+    pub fn append_entries(&mut self, other: Self) {
+        for contact in other.contacts {
+            if !self.contacts.contains(&contact) {
+                self.contacts.push(contact);
+            }
+        }
+    }
+
     /// Writes `sample` ahead of the entries that were read, on another thread. A failure is logged.
     pub(super) fn save_sample(&self, sample: &[Contact]) {
         let older = self

@@ -6,8 +6,9 @@ use gust_publisher::{
     Chunk, ChunkError, DiskResponse, MemoryDisk, Publisher, PublisherConfig, PublisherEvent,
     StoredState,
 };
-use gust_wire::Now;
+use gust_wire::{Contact, Now};
 
+use super::PeerCache;
 use super::disk_thread::DiskThread;
 use super::state_directory::{OpenError, StateDirectory};
 use crate::{ConnectionFailure, Driver, DriverOptions};
@@ -36,6 +37,9 @@ use gust_platform::generate_seed;
 pub struct Publication {
     driver: Driver<Publisher>,
     disk: Disk,
+    peer_caches: Vec<PeerCache>,
+    /// The entries that were last written to `peer_caches`.
+    saved_peers: Vec<Contact>,
 }
 
 enum Disk {
@@ -68,7 +72,14 @@ impl Publication {
         Ok(Self {
             driver: Driver::new(publisher, options).with_priority(),
             disk,
+            peer_caches: Vec::new(),
+            saved_peers: Vec::new(),
         })
+    }
+
+    /// Keeps the relays that the publisher uses in `cache`, so that other clients on this machine find them.
+    pub fn add_peer_cache(&mut self, cache: PeerCache) {
+        self.peer_caches.push(cache);
     }
 
     /// Returns the state machine, for its status and session key.
@@ -110,6 +121,7 @@ impl Publication {
         loop {
             self.submit_disk_requests();
             if let Some(event) = self.driver.node_mut().poll_event() {
+                self.save_peers(&event);
                 return event;
             }
             let Disk::Thread(thread) = &mut self.disk else {
@@ -135,6 +147,18 @@ impl Publication {
         drop(self.driver);
         if let Disk::Thread(thread) = self.disk {
             thread.finish_requests().await;
+        }
+    }
+
+    /// Updates the peer caches at the end of each segment, if the relays have changed.
+    fn save_peers(&mut self, event: &PublisherEvent) {
+        if matches!(event, PublisherEvent::Published(part) if part.header.flags.is_last)
+            && let peers = self.publisher().list_peers()
+            && !peers.is_empty()
+            && peers != self.saved_peers
+        {
+            (self.peer_caches.iter()).for_each(|cache| cache.save_sample(&peers));
+            self.saved_peers = peers;
         }
     }
 

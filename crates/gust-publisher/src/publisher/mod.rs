@@ -4,6 +4,7 @@ mod backlog;
 mod broadcast;
 mod claims;
 mod confirmation;
+mod contacts;
 mod head_answers;
 mod homes;
 mod output;

@@ -155,8 +155,7 @@ fn a_start_among_blocking_relays_waits_for_busy_carriers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_live_publisher_that_its_relays_block_does_not_try_the_remaining_ranks() {
+fn live_publisher_that_its_relays_block_moves_to_the_remaining_ranks() {
     let mut network = TestNetwork::new(48, 48);
     network.set_behaviour(0..30, Behaviour::NotAdmitting);
     let mut encoder = Encoder::start_with(network, |_| {});
@@ -174,8 +173,8 @@ fn known_issue_live_publisher_that_its_relays_block_does_not_try_the_remaining_r
         encoder.network.send_to_publisher(index, refusal.clone());
     }
     encoder.stream_for(30);
-    let refusal = Some(Err(PublishError::NotAdmitted));
-    assert_ne!(encoder.get_result(), refusal, "known issue");
+    assert_eq!(encoder.get_result(), None);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
 }
 
 #[test]

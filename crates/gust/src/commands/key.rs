@@ -246,7 +246,8 @@ fn create_network_clock(unix_ms: u64) -> Arc<dyn Clock> {
 
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
-    let network = args.network.discover_network().await?;
+    let network = args.network.read_network()?;
+    let network = args.state_directory.add_known_peers(network).await?;
     let (floor, check_result) = match &args.session_key {
         _ if args.retire_channel => (
             submit_revocation(&identity, &network, u64::MAX).await?,

@@ -15,7 +15,7 @@ use gust_wire::Network;
 
 use super::verify::classify_error;
 use crate::credentials::CredentialOptions;
-use crate::options::{NetworkOption, add_known_peers, get_state_home, get_unix_ms};
+use crate::options::{NetworkOption, add_streamer_peers, get_state_home, get_unix_ms};
 use crate::output_file::is_same_file;
 use crate::staged_output::StagedOutput;
 
@@ -52,6 +52,11 @@ pub struct StateDirectoryOption {
 }
 
 impl StateDirectoryOption {
+    /// Returns `network` with every relay in `bootstrap` that `gust publish` would start from.
+    pub async fn add_known_peers(&self, network: Network) -> anyhow::Result<Network> {
+        add_streamer_peers(network, self.state_directory.as_deref()).await
+    }
+
     fn read_journal(
         &self,
         key: &SessionKey,
@@ -105,7 +110,13 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
     };
     eprintln!("Vouched for {}", describe_statements(&statements));
     match network {
-        Some(network) => store_statements(&add_known_peers(network).await?, statements).await,
+        Some(network) => {
+            store_statements(
+                &args.state_directory.add_known_peers(network).await?,
+                statements,
+            )
+            .await
+        }
         None => {
             eprintln!(
                 "note: only this file is restored; pass --network FILE to restore what relays hold too"

@@ -216,3 +216,41 @@ fn a_status_that_waited_for_a_silent_relay_reports_a_current_head() {
         "{status}"
     );
 }
+
+#[test]
+fn streamer_revokes_and_gets_a_working_link_after_the_bootstrap_relay_has_left() {
+    let cluster = Cluster::start(6, 6);
+    let (path, departed) = (cluster.path("network.toml"), &cluster.relays[0].address);
+    let mut network = read_network(&cluster);
+    network.bootstrap = vec![departed.parse().unwrap()];
+    fs::remove_file(&path).unwrap();
+    network.create_file(&path).unwrap();
+    let publish_link = |name| {
+        let arguments = [
+            "--synthetic",
+            "--duration",
+            "2s",
+            "--state-directory",
+            "streamer",
+        ];
+        let mut publisher = cluster.spawn_publisher(name, &arguments);
+        assert_eq!(publisher.wait_for_exit(), Some(0));
+        crate::video::wait_for_setting(&publisher, "Share link:")
+    };
+    let remove_default_cache = || fs::remove_dir_all(cluster.path("state/gust/peers")).unwrap();
+    assert!(publish_link("first").contains(departed));
+    cluster.kill_relay(0);
+
+    let link = publish_link("second");
+    assert!(!link.contains(departed), "{link}");
+    // A command without `--state-directory` uses the default cache.
+    assert_success(cluster.run(&["status", &cluster.channel, "--network", "network.toml"]));
+    remove_default_cache();
+    for command in ["vouch", "revoke"] {
+        let options = "--identity identity.key --network network.toml --state-directory streamer";
+        assert_success(cluster.run(&Vec::from_iter(
+            ["key", command].into_iter().chain(options.split(' ')),
+        )));
+    }
+    assert_success(cluster.run(&["status", &link]));
+}

@@ -117,20 +117,18 @@ impl Homes {
         self.dialer.iter_failures()
     }
 
-    /// Returns whether refusals show more than that some operators block the channel: most relays that had
-    /// accepted it now refuse too, or none has, all were tried, and none is only busy.
+    /// Returns whether refusals show more than that some operators block the channel: all ranks were tried,
+    /// none is only busy, and most relays that had accepted it, if any, now refuse too.
     pub fn is_denial_conclusive(&self, is_order_truncated: bool) -> bool {
         let get_failure = |&relay: &RelayId| self.dialer.get_failure(relay);
-        if self.acceptors.is_empty() {
-            let is_excluded =
-                |relay| !matches!(get_failure(relay), None | Some(LinkFailure::Busy(_)));
-            return !is_order_truncated && self.order.iter().all(is_excluded);
-        }
+        let is_excluded = |relay| !matches!(get_failure(relay), None | Some(LinkFailure::Busy(_)));
         let failures = self.acceptors.iter().filter_map(get_failure);
         let denial_count = failures
             .filter(|&failure| failure == LinkFailure::NotAdmitted)
             .count();
-        2 * denial_count > self.acceptors.len()
+        !is_order_truncated
+            && self.order.iter().all(is_excluded)
+            && (self.acceptors.is_empty() || 2 * denial_count > self.acceptors.len())
     }
 
     /// Returns whether most of the five homes are out of reach, or one of them and every third

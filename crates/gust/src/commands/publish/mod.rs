@@ -30,7 +30,9 @@ use self::source::Source;
 use crate::credentials::CredentialOptions;
 use crate::events::EventWriter;
 use crate::exit::UsageError;
-use crate::options::{NetworkOption, add_known_peers, get_state_home, parse_key_lifetime};
+use crate::options::{
+    NetworkOption, add_streamer_peers, get_state_home, list_peer_caches, parse_key_lifetime,
+};
 use crate::output_file::is_same_file;
 use crate::shutdown::ShutdownSignal;
 
@@ -109,7 +111,10 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
         key_lifetime: args.key_lifetime,
         max_spool_bytes: args.spool_mib << 20,
         connect_timeout: Some(CONNECT_TIMEOUT),
-        ..PublisherConfig::new(add_known_peers(network.clone()).await?, credentials)
+        ..PublisherConfig::new(
+            add_streamer_peers(network.clone(), args.state_directory.as_deref()).await?,
+            credentials,
+        )
     };
     let state_directory = args
         .state_directory
@@ -135,8 +140,10 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
         result = open_both => result?,
         () = shutdown.recv() => bail!("interrupted before the broadcast started"),
     };
+    for cache in list_peer_caches(&network, args.state_directory.as_deref()) {
+        publication.add_peer_cache(cache);
+    }
     let mut link = LinkPrinter::new(config.credentials.channel(), network);
-    link.print_link(publication.publisher(), &reporter);
     let mut recorder = args.record.as_deref().map(Recorder::create).transpose()?;
     let result = forward_source(
         &mut source,
@@ -248,6 +255,7 @@ async fn forward_source(
             event = publication.next_event() => match event {
                 PublisherEvent::Stopped(result) => return result.map_err(|error| explain_error(error, publication)).and(input_result),
                 event => {
+                    link.print_link(publication.publisher(), reporter);
                     recorder.iter_mut().for_each(|recorder| recorder.record_event(&event));
                     reporter.report_event(event)
                 }
