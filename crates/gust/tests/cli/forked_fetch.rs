@@ -17,8 +17,8 @@ use gust_wire::{
 
 use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify};
 
-#[derive(Default)]
 struct Uploader {
+    key: SessionKey,
     outbox: Outbox,
     messages: Vec<ArchiveMessage>,
     reply_count: usize,
@@ -27,8 +27,7 @@ struct Uploader {
 impl Node for Uploader {
     fn handle_input(&mut self, _: Now, input: Input) {
         if let Input::Connected { connection, peer } = input {
-            // No test revokes this serial.
-            let proof = create_key(1000, 0).sign_publisher_proof(peer.unwrap());
+            let proof = self.key.sign_publisher_proof(peer.unwrap());
             self.outbox
                 .send_control(connection, IngestMessage::Authenticate(proof));
             for message in &self.messages {
@@ -57,6 +56,21 @@ impl Node for Uploader {
 
 /// Stores `parts` on the first `relay_count` relays, sealed where they end.
 pub fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
+    store_parts_with_key(cluster, relay_count, create_upload_key(), parts);
+}
+
+/// Returns a key of the fixtures' channel that no test revokes.
+fn create_upload_key() -> SessionKey {
+    create_key(1000, 0)
+}
+
+/// Like [`store_parts`], on connections that prove `key`.
+pub fn store_parts_with_key(
+    cluster: &Cluster,
+    relay_count: usize,
+    key: SessionKey,
+    parts: &[Part],
+) {
     let last = &parts[parts.len() - 1].header;
     let seal = ArchiveMessage::Statement(Statement::sign_seal(
         &create_key(1, last.position.sequence),
@@ -69,20 +83,38 @@ pub fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
     let seal = (!last.flags.is_last).then_some(seal);
     let reply_count = usize::from(seal.is_some()) + parts.len().div_ceil(5);
     let messages = seal.into_iter().chain(uploads);
-    send_messages(cluster, relay_count, messages, reply_count);
+    send_with_key(cluster, relay_count, key, messages, reply_count);
 }
 
 /// Sends `messages` to the first `relay_count` relays, and awaits `reply_count` acknowledgements from each.
-#[tokio::main]
-async fn send_messages(
+fn send_messages(
     cluster: &Cluster,
     relay_count: usize,
     messages: impl Iterator<Item = ArchiveMessage>,
     reply_count: usize,
 ) {
+    send_with_key(
+        cluster,
+        relay_count,
+        create_upload_key(),
+        messages,
+        reply_count,
+    );
+}
+
+#[tokio::main]
+async fn send_with_key(
+    cluster: &Cluster,
+    relay_count: usize,
+    key: SessionKey,
+    messages: impl Iterator<Item = ArchiveMessage>,
+    reply_count: usize,
+) {
     let mut uploader = Uploader {
+        key,
         messages: messages.collect(),
-        ..Default::default()
+        outbox: Outbox::default(),
+        reply_count: 0,
     };
     for relay in &cluster.relays[..relay_count] {
         uploader.outbox.connect(relay.address.parse().unwrap());

@@ -9,7 +9,7 @@ use gust_log::SessionKey;
 use gust_log::fixtures::{create_stream, derive_key};
 use gust_net::files::TomlFile;
 
-use crate::forked_fetch::store_parts;
+use crate::forked_fetch::store_parts_with_key;
 use crate::harness::{
     Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, generate_bytes,
     run_fetch, run_verify, send_signal, wait_until,
@@ -266,7 +266,7 @@ fn plain_fetch_returns_the_owners_bytes_after_a_fork_and_its_revocation() {
     show.publisher.wait_for_events("saved", 3);
     let saved = show.get_sequences("saved");
     let rival = create_stream(&stolen_key, saved.start() - 5..=saved.end() + 2, 0);
-    store_parts(&cluster, 5, &rival);
+    store_parts_with_key(&cluster, 5, stolen_key, &rival);
     show.publisher.wait_for_events("conflict", 1);
     assert_success(cluster.run(REVOKE));
     let show = show.finish();

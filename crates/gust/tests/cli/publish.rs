@@ -311,10 +311,9 @@ fn a_failing_state_directory_loses_nothing_in_an_outage() {
     publisher.wait_for_events("saved", 1);
     let channel_directory = fs::read_dir(cluster.path("state/gust"))
         .unwrap()
-        .next()
-        .unwrap()
-        .unwrap()
-        .path();
+        .map(|entry| entry.unwrap().path())
+        .find(|path| !path.ends_with("peers"))
+        .unwrap();
     fs::rename(channel_directory, cluster.path("unmounted")).unwrap();
     wait_for_message(&publisher, "unsaved segments stay in memory");
     publisher.wait_for_events("saved", publisher.read_events("saved").len() + 2);
