@@ -100,6 +100,16 @@ impl ReplicaLinks {
         environment.silent_relays.measure_silence(relay) >= timeout
     }
 
+    /// Closes the link to the silent `relay` if no offer on it was answered. Its queued offers would otherwise
+    /// arrive when a partition ends, although other relays have had them since.
+    pub fn cancel_offers(&mut self, environment: &mut Environment, relay: RelayId) {
+        let is_new = |_: &RelayId, link: &mut Link| link.state == LinkState::New;
+        for (_, link) in self.by_relay.extract_if(relay..=relay, is_new) {
+            self.relays.remove(&link.connection);
+            environment.outbox.close(link.connection);
+        }
+    }
+
     /// Records a reply to an offer, and returns its sender.
     pub fn record_reply(&mut self, now: Instant, connection: ConnectionId) -> Option<RelayId> {
         let relay = *self.relays.get(&connection)?;

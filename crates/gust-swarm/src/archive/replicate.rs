@@ -655,6 +655,9 @@ impl Round {
             {
                 *outcome = Outcome::Skipped;
                 has_changed = true;
+                if !is_home {
+                    links.cancel_offers(environment, *relay);
+                }
             }
         }
         has_changed
