@@ -293,10 +293,10 @@ impl TestNetwork {
         Contact::from_relay(&self.get_relay_host(index).settings.advertisement)
     }
 
-    /// Returns the index of the relay with `id`.
+    /// Returns the index of the newest relay with `id`.
     pub fn find_relay(&self, id: RelayId) -> Option<usize> {
         let interfaces = &self.scheduler.get_topology().interfaces;
-        (0..self.relay_count).find(|&index| interfaces[index.into()].relay_id == Some(id))
+        (0..self.relay_count).rfind(|&index| interfaces[index.into()].relay_id == Some(id))
     }
 
     /// Returns the relays in the storage order of `channel`, by the roster of the relay at `index`. The first five
@@ -427,6 +427,12 @@ impl TestNetwork {
         if let Host::Relay(index) = host {
             self.update_relay(index, |host, _| host.lose_power());
         }
+    }
+
+    /// Like [`Self::cut_power`] for a relay's disk, but like [`Self::kill_process`] for its peers.
+    pub fn crash_relay(&mut self, index: usize) {
+        self.scheduler.set_state(index.into(), HostState::Stopped);
+        self.update_relay(index, |host, _| host.lose_power());
     }
 
     /// Pauses a running process as SIGSTOP does.

@@ -1,6 +1,5 @@
 //! Tests of `gust-relay` on real loopback sockets.
 
-mod archive;
 mod operator;
 mod overload;
 mod probe;

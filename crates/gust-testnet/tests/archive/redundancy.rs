@@ -9,16 +9,17 @@ use gust_swarm::archive::{DiskResponse, MemoryStore};
 use gust_viewer::fetch::{FetchItem, MissingReason};
 use gust_wire::{ArchiveMessage, Listing, Message};
 
-use super::network::{
-    START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_seal,
-    sign_sized_stream, sign_stream, sign_vouches,
-};
+use super::fixture::ArchiveNetwork;
 use super::repair::withhold_segments;
+use super::streams::{
+    START, collect_parts, get_channel, sign_large_stream, sign_seal, sign_sized_stream,
+    sign_stream, sign_vouches,
+};
 
 const SEQUENCES: RangeInclusive<u64> = START - 9..=START;
 
 pub fn request_listing(
-    network: &mut VirtualNetwork,
+    network: &mut ArchiveNetwork,
     index: usize,
     sequences: RangeInclusive<u64>,
 ) -> Listing {
@@ -35,16 +36,14 @@ pub fn request_listing(
 
 #[test]
 fn late_backlog_is_repaired_for_the_retention_despite_restarts_and_then_expires() {
-    let mut network = VirtualNetwork::start(5);
+    let mut network = ArchiveNetwork::start(5);
     let sequences = START - 10_809..=START - 10_800;
     network.store_parts(&[0, 1, 2, 3, 4], &sign_stream(1, sequences.clone(), 0));
     for delay_seconds in [30, 6800] {
         network.run_for_seconds(delay_seconds);
         for indices in [0, 1, 2, 3, 4].chunks(2) {
             (0..5).for_each(|index| network.restart_relay(index));
-            indices
-                .iter()
-                .for_each(|&index| network.replace_disk(index));
+            indices.iter().for_each(|&index| network.wipe_disk(index));
             network.run_for_seconds(30);
             assert_eq!(network.find_holders(sequences.clone()).len(), 5);
         }
@@ -52,19 +51,19 @@ fn late_backlog_is_repaired_for_the_retention_despite_restarts_and_then_expires(
     // A repaired copy inherits the time of the save, so repair cannot keep a segment for ever.
     network.run_for_seconds(400);
     (1..5).for_each(|index| network.restart_relay(index));
-    network.replace_disk(0);
+    network.wipe_disk(0);
     network.run_for_seconds(30);
     assert_eq!(network.find_holders(sequences).len(), 4);
 }
 
 #[test]
 fn relay_that_started_with_a_fast_clock_repairs_once_the_clock_is_corrected() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     network.store_parts(&[0], &sign_stream(1, SEQUENCES, 0));
-    network.now.unix_ms += 3 * 3_600_000;
+    network.step_clocks(3);
     network.restart_relay(0);
     network.run_for_seconds(5);
-    network.now.unix_ms -= 3 * 3_600_000;
+    network.step_clocks(-3);
     network.run_for_seconds(30);
     assert_eq!(network.find_holders(SEQUENCES).len(), 3);
 }
@@ -72,7 +71,7 @@ fn relay_that_started_with_a_fast_clock_repairs_once_the_clock_is_corrected() {
 #[test]
 fn segments_without_shards_outlast_a_withholding_fifth_and_two_crashes() {
     for (relay_count, delay_seconds) in [(15, 15), (23, 15), (30, 75)] {
-        let mut network = VirtualNetwork::start(relay_count);
+        let mut network = ArchiveNetwork::start(relay_count);
         let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
         let colluder_count = relay_count / 5;
         network.store_parts(&order[..HOME_COUNT], &parts);
@@ -83,7 +82,7 @@ fn segments_without_shards_outlast_a_withholding_fifth_and_two_crashes() {
         }
         order[..2]
             .iter()
-            .for_each(|&index| network.cut_power(index));
+            .for_each(|&index| network.crash_relay(index));
         assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
     }
 }
@@ -91,7 +90,7 @@ fn segments_without_shards_outlast_a_withholding_fifth_and_two_crashes() {
 #[test]
 fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
     for (has_receipt, is_home_lost) in [(false, false), (true, false), (false, true)] {
-        let mut network = VirtualNetwork::start(15);
+        let mut network = ArchiveNetwork::start(15);
         let (order, parts) = (network.get_order(), &sign_stream(1, SEQUENCES, 0));
         let (holder, later_sequences) = (order[HOME_COUNT], START + 45..=START + 49);
         network.store_parts(&order[..HOME_COUNT], parts);
@@ -103,13 +102,13 @@ fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
         }
         network.restart_relay(holder);
         if is_home_lost {
-            network.cut_power(order[0]);
+            network.crash_relay(order[0]);
         }
         network.run_for_seconds(30);
         let is_required = has_receipt || is_home_lost;
         let evictable_bytes = network.get_relay(holder).archive_stats().evictable_bytes;
         assert_eq!(evictable_bytes, stored_bytes * u64::from(!is_required));
-        network.hosts[holder].disk.set_quota(stored_bytes);
+        network.set_quota(holder, stored_bytes);
         network.store_parts(&[holder], &sign_stream(1, later_sequences.clone(), 0));
         let [is_kept, is_saved] = [SEQUENCES, later_sequences]
             .map(|sequences| network.find_holders(sequences).contains(&holder));
@@ -119,16 +118,16 @@ fn supplementary_copy_is_evicted_for_a_save_unless_it_became_required() {
 
 #[test]
 fn nearly_full_relay_takes_a_supplementary_copy_and_hands_it_on_after_an_eviction() {
-    let mut network = VirtualNetwork::start(15);
+    let mut network = ArchiveNetwork::start(15);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     let stored_bytes = network.get_relay(order[0]).archive_stats().stored_bytes;
     for &index in &order[HOME_COUNT..] {
-        network.hosts[index].disk.set_quota(stored_bytes);
+        network.set_quota(index, stored_bytes);
     }
     network.run_for_seconds(15);
     assert_eq!(network.find_holders(SEQUENCES), order[..=HOME_COUNT]);
-    let get_stats = |network: &VirtualNetwork| network.get_relay(order[HOME_COUNT]).archive_stats();
+    let get_stats = |network: &ArchiveNetwork| network.get_relay(order[HOME_COUNT]).archive_stats();
     assert!(!get_stats(&network).has_space_shortage);
 
     network.store_parts(
@@ -150,9 +149,9 @@ fn nearly_full_relay_takes_a_supplementary_copy_and_hands_it_on_after_an_evictio
 
 #[test]
 fn substitute_that_follows_a_live_channel_by_repair_counts_as_a_copy() {
-    let mut network = VirtualNetwork::start(20);
+    let mut network = ArchiveNetwork::start(20);
     let (order, parts) = (network.get_order(), sign_stream(1, START..=START + 119, 0));
-    network.cut_power(order[4]);
+    network.crash_relay(order[4]);
     for segment in parts.chunks(5) {
         network.store_parts(&order[..4], segment);
         network.run_for_seconds(1);
@@ -163,8 +162,8 @@ fn substitute_that_follows_a_live_channel_by_repair_counts_as_a_copy() {
 }
 
 /// Returns a network in which only the certificates of the first three relays outlast 100 s.
-fn start_with_expiring_certificates() -> VirtualNetwork {
-    let mut network = VirtualNetwork::start(3);
+fn start_with_expiring_certificates() -> ArchiveNetwork {
+    let mut network = ArchiveNetwork::start(3);
     network.expires_at_seconds = START + 100;
     network.add_relays(12, u64::MAX);
     network.store_parts(&[3, 4, 5], &sign_stream(1, SEQUENCES, 0));
@@ -182,7 +181,7 @@ fn segments_reach_other_relays_before_the_certificates_of_their_holders_expire()
 #[test]
 fn holders_hand_over_their_segments_after_their_certificates_expired() {
     let mut network = start_with_expiring_certificates();
-    (0..3).for_each(|index| network.cut_power(index));
+    (0..3).for_each(|index| network.crash_relay(index));
     network.run_for_seconds(200);
     (0..3).for_each(|index| network.start_relay(index));
     network.run_for_seconds(60);
@@ -196,11 +195,11 @@ fn holders_hand_over_their_segments_after_their_certificates_expired() {
 
 #[test]
 fn segments_with_under_three_copies_are_repaired_first_and_beyond_the_rate_limit() {
-    let mut network = VirtualNetwork::start(4);
+    let mut network = ArchiveNetwork::start(4);
     let (parts, rare_sequences) = (sign_large_stream(3000), START - 2999..=START - 1400);
     network.store_parts(&[0], &parts);
     network.store_parts(&[1, 2], &parts[1600 * 5..]);
-    (1..3).for_each(|index| network.hosts[index].disk.set_quota(0));
+    (1..3).for_each(|index| network.set_quota(index, 0));
     // The 400 MB with one copy take 32 s at the rate limit.
     network.run_for_seconds(30);
     assert!(network.find_holders(rare_sequences).contains(&3));
@@ -209,7 +208,7 @@ fn segments_with_under_three_copies_are_repaired_first_and_beyond_the_rate_limit
 
 /// Returns the most bytes that an empty relay repairs in five seconds, with segments of 4.7 MB.
 fn measure_peak_repair_bytes() -> u64 {
-    let mut network = VirtualNetwork::start(5);
+    let mut network = ArchiveNetwork::start(5);
     network.store_parts(&[0, 1, 2, 3], &sign_sized_stream(30, 94));
     let mut samples = vec![0; 5];
     for _ in 0..25 {
@@ -232,16 +231,16 @@ fn repair_of_large_segments_keeps_to_the_rate_limit_in_any_five_seconds() {
 
 #[test]
 fn test_downloads_wait_for_the_rate_limit() {
-    let mut network = VirtualNetwork::start(6);
+    let mut network = ArchiveNetwork::start(6);
     let order = network.get_order();
     network.store_parts(&order, &sign_sized_stream(1, 200));
     let request_count = Rc::new(Cell::new(0));
     let counter = request_count.clone();
-    network.hosts[order[1]].message_filter = Box::new(move |message| {
+    network.set_archive_filter(order[1], move |message| {
         counter.set(counter.get() + u32::from(matches!(message, ArchiveMessage::Get { .. })));
         Some(message)
     });
-    network.cut_power(order[0]);
+    network.crash_relay(order[0]);
     let counts = Vec::from_iter((0..40).map(|_| {
         network.run_for_seconds(1);
         request_count.take()
@@ -252,7 +251,7 @@ fn test_downloads_wait_for_the_rate_limit() {
 
 #[test]
 fn last_segments_of_a_dead_publisher_get_further_copies_within_20_seconds() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, sequences) = (network.get_order(), START + 4..=START + 33);
     let parts = sign_stream(1, sequences.clone(), 0);
     for segment in parts.chunks(5) {
@@ -269,19 +268,19 @@ fn last_segments_of_a_dead_publisher_get_further_copies_within_20_seconds() {
     network.run_for_seconds(19);
     order[..2]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     assert_eq!(collect_parts(&network.fetch_range(sequences)), parts);
 }
 
 #[test]
 fn colluders_that_pass_every_audit_and_withhold_later_cause_no_loss() {
-    let mut network = VirtualNetwork::start(23);
+    let mut network = ArchiveNetwork::start(23);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     let (colluders, honest) = order.split_at(4);
     network.store_parts(&order[..HOME_COUNT], &parts);
     for indices in honest[..10].chunks(2) {
         network.run_for_seconds(30);
-        indices.iter().for_each(|&index| network.cut_power(index));
+        indices.iter().for_each(|&index| network.crash_relay(index));
     }
     for &index in colluders {
         withhold_segments(&mut network, index);
@@ -291,11 +290,11 @@ fn colluders_that_pass_every_audit_and_withhold_later_cause_no_loss() {
 
 #[test]
 fn listing_of_an_emptied_relay_shows_no_absence_until_it_is_refilled() {
-    let mut network = VirtualNetwork::start(4);
+    let mut network = ArchiveNetwork::start(4);
     let sequences = START - 1199..=START;
     network.store_parts(&[0, 1, 2], &sign_large_stream(1200));
-    network.replace_disk(3);
-    let shows_absence = |network: &mut VirtualNetwork| {
+    network.wipe_disk(3);
+    let shows_absence = |network: &mut ArchiveNetwork| {
         request_listing(network, 3, 0..=0).shows_absence_of(*sequences.start())
     };
     while network.get_relay(3).archive_stats().segment_count < 1200 {
@@ -308,7 +307,7 @@ fn listing_of_an_emptied_relay_shows_no_absence_until_it_is_refilled() {
 
 #[test]
 fn listing_carries_a_vouch_and_a_seal_for_each_sequence_of_a_page() {
-    let mut network = VirtualNetwork::start(1);
+    let mut network = ArchiveNetwork::start(1);
     let sequences = START - 255..=START;
     let parts = sign_stream(1, sequences.clone(), 0);
     network.store_parts(&[0], &parts);
@@ -328,18 +327,18 @@ fn listing_carries_a_vouch_and_a_seal_for_each_sequence_of_a_page() {
 
 #[test]
 fn vouch_lasts_as_long_as_its_segment_even_on_a_full_disk() {
-    let mut network = VirtualNetwork::start(1);
+    let mut network = ArchiveNetwork::start(1);
     let parts = sign_stream(1, START..=START, 0);
     network.send_messages(0, sign_vouches(2, &parts));
     network.run_for_seconds(600);
     network.store_parts(&[0], &parts);
-    network.hosts[0].disk.set_quota(0);
+    network.set_quota(0, 0);
     network.run_for_seconds(7000);
     assert_eq!(
         request_listing(&mut network, 0, SEQUENCES).statements.len(),
         1
     );
-    network.hosts[0].disk.set_quota(u64::MAX);
+    network.set_quota(0, u64::MAX);
     network.run_for_seconds(100);
     network.restart_relay(0);
     assert_eq!(
@@ -350,7 +349,7 @@ fn vouch_lasts_as_long_as_its_segment_even_on_a_full_disk() {
 
 #[test]
 fn stolen_key_cannot_exclude_a_vouched_segment_of_the_same_key() {
-    let mut network = VirtualNetwork::start(2);
+    let mut network = ArchiveNetwork::start(2);
     for (index, variants) in [(0, [1, 2]), (1, [3, 4])] {
         for variant in variants {
             network.store_parts(&[index], &sign_stream(1, START..=START, variant));
@@ -370,7 +369,7 @@ fn stolen_key_cannot_exclude_a_vouched_segment_of_the_same_key() {
 
 #[test]
 fn fetch_reports_new_segments_unreachable_until_one_of_two_crashed_honest_homes_returns() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     assert_eq!(network.find_holders(SEQUENCES), order[..HOME_COUNT]);
@@ -379,7 +378,7 @@ fn fetch_reports_new_segments_unreachable_until_one_of_two_crashed_honest_homes_
     }
     order[..2]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     let items = network.fetch_range(SEQUENCES);
     assert!(
         matches!(&items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unreachable),
@@ -392,11 +391,11 @@ fn fetch_reports_new_segments_unreachable_until_one_of_two_crashed_honest_homes_
 
 #[test]
 fn thief_who_fills_the_slots_of_a_sequence_is_exposed_and_only_delays_the_save() {
-    let mut network = VirtualNetwork::start(1);
+    let mut network = ArchiveNetwork::start(1);
     for variant in 1..=8 {
         network.store_parts(&[0], &sign_stream(1, START..=START, variant));
     }
-    let is_saved = |network: &mut VirtualNetwork| {
+    let is_saved = |network: &mut ArchiveNetwork| {
         let replies = network.store_parts(&[0], &sign_stream(1, START..=START, 0));
         replies
             .iter()
@@ -412,7 +411,7 @@ fn thief_who_fills_the_slots_of_a_sequence_is_exposed_and_only_delays_the_save()
 #[test]
 fn vouch_on_a_relay_without_segments_reaches_the_homes() {
     for is_restarted in [false, true] {
-        let mut network = VirtualNetwork::start(8);
+        let mut network = ArchiveNetwork::start(8);
         let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
         network.store_parts(&order[..HOME_COUNT], &parts);
         network.send_messages(order[7], sign_vouches(2, &parts));
@@ -433,25 +432,26 @@ fn vouch_on_a_relay_without_segments_reaches_the_homes() {
 
 #[test]
 fn vouch_of_a_lost_file_is_written_again_once_the_disk_has_room() {
-    let mut network = VirtualNetwork::start(1);
+    let mut network = ArchiveNetwork::start(1);
     network.send_messages(0, sign_vouches(2, &sign_stream(1, SEQUENCES, 0)));
-    let host = &mut network.hosts[0];
-    host.disk = MemoryStore::new(0);
-    (host.relay.as_mut().unwrap())
-        .handle_disk_response(network.now, DiskResponse::StatementsLost { file: 0 });
+    network.set_store(0, MemoryStore::new(0));
+    network.update_relay(0, |host, now| {
+        let relay = host.get_relay_mut().unwrap();
+        relay.handle_disk_response(now, DiskResponse::StatementsLost { file: 0 })
+    });
     network.run_for_seconds(20);
     assert_eq!(
         network.send_messages(0, sign_vouches(2, &sign_stream(1, SEQUENCES, 0))),
         []
     );
-    network.hosts[0].disk.set_quota(u64::MAX);
+    network.set_quota(0, u64::MAX);
     network.run_for_seconds(20);
-    assert_eq!(network.hosts[0].disk.recover_index().statements.len(), 1);
+    assert_eq!(network.get_store(0).recover_index().statements.len(), 1);
 }
 
 #[test]
 fn vouch_of_a_late_backlog_reaches_the_homes_and_expires_with_its_segments() {
-    let (mut network, sequences) = (VirtualNetwork::start(8), START - 10_809..=START - 10_800);
+    let (mut network, sequences) = (ArchiveNetwork::start(8), START - 10_809..=START - 10_800);
     let (order, parts) = (network.get_order(), sign_stream(1, sequences.clone(), 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     network.send_messages(order[7], sign_vouches(2, &parts));
@@ -464,7 +464,7 @@ fn vouch_of_a_late_backlog_reaches_the_homes_and_expires_with_its_segments() {
     assert_eq!(other_count, 1);
     assert_eq!(home_count, 1);
     network.run_for_seconds(3600);
-    network.replace_disk(order[0]);
+    network.wipe_disk(order[0]);
     network.run_for_seconds(3900);
     let [repaired_count, expired_count] = [order[0], order[1]].map(|index| {
         request_listing(&mut network, index, sequences.clone())
@@ -476,15 +476,15 @@ fn vouch_of_a_late_backlog_reaches_the_homes_and_expires_with_its_segments() {
 
 #[test]
 fn vouch_that_full_homes_refused_reaches_them_after_its_acknowledger_is_lost() {
-    let mut network = VirtualNetwork::start(8);
+    let mut network = ArchiveNetwork::start(8);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     let homes = &order[..HOME_COUNT];
     network.store_parts(homes, &parts);
-    (homes.iter()).for_each(|&index| network.hosts[index].disk.set_quota(0));
+    (homes.iter()).for_each(|&index| network.set_quota(index, 0));
     network.send_messages(order[7], sign_vouches(2, &parts));
     network.run_for_seconds(30);
-    network.replace_disk(order[7]);
-    (homes.iter()).for_each(|&index| network.hosts[index].disk.set_quota(u64::MAX));
+    network.wipe_disk(order[7]);
+    (homes.iter()).for_each(|&index| network.set_quota(index, u64::MAX));
     network.run_for_seconds(30);
     assert_eq!(
         request_listing(&mut network, homes[0], SEQUENCES)
@@ -497,12 +497,11 @@ fn vouch_that_full_homes_refused_reaches_them_after_its_acknowledger_is_lost() {
 /// Returns whether a fetch finds a show that is saved on two crashed homes and three relays beyond
 /// rank 20, while all others block the channel.
 fn is_found_behind_blocking_relays(has_earlier_show: bool, delay_seconds: u64) -> bool {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     let carriers = [&order[..2], &order[24..27]].concat();
     for &index in order.iter().filter(|index| !carriers.contains(index)) {
-        network.hosts[index].channel_policy.blocked = [get_channel()].into();
-        network.restart_relay(index);
+        network.restart_with_block(index, true);
     }
     if has_earlier_show {
         network.store_parts(&carriers, &sign_stream(1, START - 500..=START - 500, 0));
@@ -512,19 +511,19 @@ fn is_found_behind_blocking_relays(has_earlier_show: bool, delay_seconds: u64) -
     network.run_for_seconds(delay_seconds);
     order[..2]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     let items = network.fetch_range(SEQUENCES);
     matches!(items[0], FetchItem::Segment(_)) && collect_parts(&items) == parts
 }
 
 #[test]
 fn listing_names_a_former_block_for_longer_than_the_retention() {
-    let mut network = VirtualNetwork::start(1);
+    let mut network = ArchiveNetwork::start(1);
     let mut former = gust_swarm::ChannelPolicy::default();
     former.blocked.insert(get_channel());
     for (age_seconds, expected) in [(0, true), (7300, true), (11_000, false)] {
-        network.hosts[0].channel_policy.former =
-            Some((START - age_seconds, Box::new(former.clone())));
+        let former = Some((START - age_seconds, Box::new(former.clone())));
+        network.update_relay(0, |host, _| host.settings.channel_policy.former = former);
         network.restart_relay(0);
         let listing = request_listing(&mut network, 0, SEQUENCES);
         assert_eq!((listing.is_blocked, listing.was_blocked), (false, expected));
@@ -539,13 +538,11 @@ fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() 
 
 #[test]
 fn show_is_found_just_after_the_relays_that_blocked_it_restart_without_the_block() {
-    let mut network = VirtualNetwork::start(60);
+    let mut network = ArchiveNetwork::start(60);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     for is_blocked in [true, false] {
         for &index in &order[..50] {
-            network.hosts[index].channel_policy.blocked =
-                is_blocked.then(get_channel).into_iter().collect();
-            network.restart_relay(index);
+            network.restart_with_block(index, is_blocked);
         }
         network.run_for_seconds(1);
         network.store_parts(&order[50..53], &parts);
@@ -558,13 +555,12 @@ fn show_is_found_just_after_the_relays_that_blocked_it_restart_without_the_block
 
 #[test]
 fn segments_whose_holders_block_the_channel_are_unreachable() {
-    let mut network = VirtualNetwork::start(10);
+    let mut network = ArchiveNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     for &index in &order[..HOME_COUNT] {
         assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
-        network.hosts[index].channel_policy.blocked = [get_channel()].into();
-        network.restart_relay(index);
+        network.restart_with_block(index, true);
     }
     network.run_for_seconds(30);
     for item in network.fetch_range(SEQUENCES) {
@@ -577,7 +573,7 @@ fn segments_whose_holders_block_the_channel_are_unreachable() {
 
 #[test]
 fn relay_on_a_new_host_is_refilled_although_its_old_connections_stay_open() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     network.store_parts(&[0, 1, 2], &sign_stream(1, SEQUENCES, 0));
     network.run_for_seconds(15);
     network.replace_host(0);

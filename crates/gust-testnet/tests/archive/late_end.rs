@@ -4,11 +4,12 @@ use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{LogWriter, PartDraft, PartFlags};
 use gust_wire::{LiveMessage, Message, Start, Subscription, SubscriptionMode};
 
-use super::network::{START, VirtualNetwork, get_channel, sign_stream};
+use super::fixture::ArchiveNetwork;
+use super::streams::{START, get_channel, sign_stream};
 
 #[test]
 fn waiting_and_later_viewers_of_every_relay_learn_of_an_uploaded_end() {
-    let mut network = VirtualNetwork::start(12);
+    let mut network = ArchiveNetwork::start(12);
     let order = network.get_order();
     let subscription = LiveMessage::Subscribe(Subscription {
         channel: get_channel(),
@@ -20,7 +21,7 @@ fn waiting_and_later_viewers_of_every_relay_learn_of_an_uploaded_end() {
     for &index in &order {
         network.send_messages(index, [subscription.clone()]);
     }
-    let sequence = network.now.unix_ms / 1000 + 2;
+    let sequence = network.now().unix_ms / 1000 + 2;
     let key = create_session_key(
         &derive_key("channel", 0),
         1,
@@ -43,7 +44,7 @@ fn waiting_and_later_viewers_of_every_relay_learn_of_an_uploaded_end() {
     network.run_for_seconds(20);
     let mut replies = network.store_parts(&order[..3], &parts);
     network.run_for_seconds(5);
-    replies.append(&mut network.replies);
+    replies.extend(network.take_replies());
 
     let is_end = |message: &&Message| matches!(message, Message::Live(LiveMessage::Header(header) | LiveMessage::Subscribed { head: gust_wire::Head::Known(header), .. }) if *header == end.header);
     assert_eq!(replies.iter().filter(is_end).count(), order.len());

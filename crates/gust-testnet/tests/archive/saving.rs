@@ -6,9 +6,8 @@ use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 use gust_viewer::fetch::{FetchItem, MissingReason};
 use gust_wire::{ArchiveMessage, Head, IngestMessage, LiveMessage, Message};
 
-use super::network::{
-    START, VirtualNetwork, collect_parts, get_channel, sign_seal, sign_stream, sign_vouches,
-};
+use super::fixture::ArchiveNetwork;
+use super::streams::{START, collect_parts, get_channel, sign_seal, sign_stream, sign_vouches};
 
 fn collect_receipts(replies: &[Message]) -> Vec<Link> {
     let mut links = Vec::new();
@@ -21,7 +20,7 @@ fn collect_receipts(replies: &[Message]) -> Vec<Link> {
     links
 }
 
-fn publish_parts(network: &mut VirtualNetwork, index: usize, parts: &[Part]) -> Vec<Message> {
+fn publish_parts(network: &mut ArchiveNetwork, index: usize, parts: &[Part]) -> Vec<Message> {
     let parts = parts
         .iter()
         .map(|part| Message::Live(LiveMessage::Part(part.clone())));
@@ -43,16 +42,16 @@ fn create_refusal(sequence: u64) -> Message {
 
 #[test]
 fn receipt_follows_fsync_and_survives_power_loss() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     let parts = sign_stream(1, START..=START + 1, 0);
     assert_eq!(
         collect_receipts(&network.store_parts(&[0], &parts[..5])),
         [parts[4].header.link()]
     );
-    network.hosts[0].is_sync_blocked = true;
+    network.set_sync_blocked(0, true);
     assert_eq!(network.store_parts(&[0, 0], &parts[5..]), []);
 
-    network.cut_power(0);
+    network.crash_relay(0);
     network.start_relay(0);
     assert_eq!(
         collect_parts(&network.fetch_range(START..=START)),
@@ -68,7 +67,7 @@ fn receipt_follows_fsync_and_survives_power_loss() {
 
 #[test]
 fn reordered_and_duplicated_live_parts_yield_one_receipt() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     let parts = sign_stream(1, START + 3..=START + 3, 0);
     let shuffled = [0, 3, 4, 3, 1, 2, 2].map(|index| parts[index].clone());
     assert_eq!(
@@ -83,13 +82,13 @@ fn reordered_and_duplicated_live_parts_yield_one_receipt() {
 
 #[test]
 fn segment_cut_short_gets_a_receipt_only_with_a_durable_seal_and_is_later_completed() {
-    let mut network = VirtualNetwork::start(5);
+    let mut network = ArchiveNetwork::start(5);
     let sequences = START + 3..=START + 3;
     let parts = sign_stream(1, sequences.clone(), 0);
     assert_eq!(network.store_parts(&[1, 2], &parts[..3]), []);
     publish_parts(&mut network, 0, &parts[..3]);
     network.run_for_seconds(20);
-    assert_eq!(collect_receipts(&network.replies), []);
+    assert_eq!(collect_receipts(&network.take_replies()), []);
     let items = network.fetch_range(sequences.clone());
     assert!(
         matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Partial)
@@ -97,11 +96,14 @@ fn segment_cut_short_gets_a_receipt_only_with_a_durable_seal_and_is_later_comple
 
     let older_seal = network.send_messages(0, [sign_seal(0, &parts[..3])]);
     assert_eq!(collect_receipts(&older_seal), []);
-    network.hosts[0].is_sync_blocked = true;
+    network.set_sync_blocked(0, true);
     assert_eq!(network.send_messages(0, [sign_seal(1, &parts[..3])]), []);
-    network.hosts[0].is_sync_blocked = false;
+    network.set_sync_blocked(0, false);
     network.run_for_seconds(1);
-    assert_eq!(collect_receipts(&network.replies), [parts[2].header.link()]);
+    assert_eq!(
+        collect_receipts(&network.take_replies()),
+        [parts[2].header.link()]
+    );
     assert_eq!(
         collect_parts(&network.fetch_range(sequences.clone())),
         parts[..3]
@@ -113,14 +115,14 @@ fn segment_cut_short_gets_a_receipt_only_with_a_durable_seal_and_is_later_comple
         parts
     );
     network.run_for_seconds(20);
-    network.cut_power(4);
+    network.crash_relay(4);
     assert_eq!(collect_parts(&network.fetch_range(sequences)), parts);
     assert!(!network.get_relay(0).records().is_compromised(get_channel()));
 }
 
 #[test]
 fn fetch_waits_for_the_segment_that_a_revocation_cuts_short() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     let sequences = START + 4..=START + 4;
     let parts = sign_stream(1, sequences.clone(), 0);
     for index in 0..3 {
@@ -134,11 +136,11 @@ fn fetch_waits_for_the_segment_that_a_revocation_cuts_short() {
 
 #[test]
 fn full_or_failing_disk_refuses_and_evicts_nothing() {
-    let mut network = VirtualNetwork::start(2);
+    let mut network = ArchiveNetwork::start(2);
     let parts = sign_stream(1, START..=START + 1, 0);
     network.store_parts(&[0, 1], &parts[..5]);
-    network.hosts[0].disk.set_quota(0);
-    network.hosts[1].disk_filter = Box::new(|request| match *request {
+    network.set_quota(0, 0);
+    network.set_disk_filter(1, |request| match *request {
         DiskRequest::Write { token, .. } => Some(DiskResponse::Written {
             token,
             result: Err(DiskError::Io),
@@ -154,7 +156,7 @@ fn full_or_failing_disk_refuses_and_evicts_nothing() {
         parts[..5]
     );
 
-    network.hosts[0].disk.set_quota(u64::MAX);
+    network.set_quota(0, u64::MAX);
     network.run_for_seconds(16);
     assert_eq!(
         collect_receipts(&network.store_parts(&[0], &parts[5..])),
@@ -164,10 +166,10 @@ fn full_or_failing_disk_refuses_and_evicts_nothing() {
 
 #[test]
 fn upload_is_saved_a_second_after_the_disk_has_room_again() {
-    let (mut network, parts) = (VirtualNetwork::start(1), sign_stream(1, START..=START, 0));
-    network.hosts[0].disk.set_quota(0);
+    let (mut network, parts) = (ArchiveNetwork::start(1), sign_stream(1, START..=START, 0));
+    network.set_quota(0, 0);
     assert_eq!(network.store_parts(&[0], &parts), [create_refusal(START)]);
-    network.hosts[0].disk.set_quota(u64::MAX);
+    network.set_quota(0, u64::MAX);
     network.run_for_seconds(1);
     assert_eq!(
         collect_receipts(&network.store_parts(&[0], &parts)),
@@ -177,7 +179,7 @@ fn upload_is_saved_a_second_after_the_disk_has_room_again() {
 
 #[test]
 fn invalid_uploads_store_nothing() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     network.revoke_keys(2);
     let [parts, rival] = [0, 1].map(|variant| sign_stream(2, START..=START, variant));
     let mut altered = parts.clone();
@@ -206,7 +208,7 @@ fn invalid_uploads_store_nothing() {
 
 #[test]
 fn revoked_segment_is_stored_only_if_an_unrevoked_key_vouches_for_it() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     network.revoke_keys(2);
     let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START, variant));
     let last = parts[4].header.link();
@@ -246,7 +248,7 @@ fn revoked_segment_is_stored_only_if_an_unrevoked_key_vouches_for_it() {
 
 #[test]
 fn expired_key_cannot_restore_a_revoked_segment() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     network.revoke_keys(2);
     let sequence = START - 3000;
     let parts = sign_stream(1, sequence..=sequence, 0);
@@ -261,7 +263,7 @@ fn expired_key_cannot_restore_a_revoked_segment() {
 
 #[test]
 fn stolen_key_cannot_exhaust_a_sequence() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     let mut count_receipts = |serial, variant| {
         collect_receipts(&network.store_parts(&[0], &sign_stream(serial, START..=START, variant)))
             .len()
@@ -276,11 +278,11 @@ fn stolen_key_cannot_exhaust_a_sequence() {
 
 #[test]
 fn late_rival_header_conflicts_with_the_disk_of_a_restarted_home() {
-    let mut network = VirtualNetwork::start(8);
+    let mut network = ArchiveNetwork::start(8);
     let order = network.get_order();
     let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START - 3600..=START - 3598, variant));
     network.store_parts(&order[..1], &parts);
-    network.cut_power(order[0]);
+    network.crash_relay(order[0]);
     network.start_relay(order[0]);
     network.run_for_seconds(2);
     for (header, is_rival) in [(&parts[6].header, false), (&rival[7].header, true)] {
@@ -298,15 +300,12 @@ fn late_rival_header_conflicts_with_the_disk_of_a_restarted_home() {
 
 #[test]
 fn segment_lasts_for_the_retention_despite_clock_steps_and_a_restart() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     let parts = sign_stream(1, START..=START, 0);
     network.store_parts(&[0, 1, 2], &parts);
     for step_hours in [24, -48, 24] {
-        network.now.unix_ms = network
-            .now
-            .unix_ms
-            .strict_add_signed(step_hours * 3_600_000);
-        network.cut_power(0);
+        network.step_clocks(step_hours);
+        network.crash_relay(0);
         network.start_relay(0);
         network.run_for_seconds(100);
     }
@@ -329,7 +328,7 @@ fn segment_lasts_for_the_retention_despite_clock_steps_and_a_restart() {
 
 #[test]
 fn retention_counts_from_a_late_receipt_for_a_held_segment() {
-    let mut network = VirtualNetwork::start(2);
+    let mut network = ArchiveNetwork::start(2);
     let parts = sign_stream(1, START..=START, 0);
     network.store_parts(&[0], &parts);
     network.run_for_seconds(600);
@@ -343,7 +342,7 @@ fn retention_counts_from_a_late_receipt_for_a_held_segment() {
 
 #[test]
 fn backlog_beyond_the_budget_is_saved_and_its_publisher_is_paused() {
-    let mut network = VirtualNetwork::start(1);
+    let mut network = ArchiveNetwork::start(1);
     let is_pause =
         |reply: &Message| matches!(reply, Message::Archive(ArchiveMessage::PauseBacklog { .. }));
     let replies = network.store_parts(&[0], &sign_stream(1, START - 1099..=START - 100, 0));
@@ -355,7 +354,7 @@ fn backlog_beyond_the_budget_is_saved_and_its_publisher_is_paused() {
 
 #[test]
 fn stolen_key_cannot_exhaust_the_space_for_vouches() {
-    let mut network = VirtualNetwork::start(1);
+    let mut network = ArchiveNetwork::start(1);
     let mut count_stored = |serial, variants: std::ops::Range<u32>| {
         let vouches = variants
             .flat_map(|variant| sign_vouches(serial, &sign_stream(1, START..=START, variant)));
@@ -367,13 +366,13 @@ fn stolen_key_cannot_exhaust_the_space_for_vouches() {
 
 #[test]
 fn hanging_disk_is_reported_until_it_answers() {
-    let mut network = VirtualNetwork::start(1);
-    network.hosts[0].is_sync_blocked = true;
+    let mut network = ArchiveNetwork::start(1);
+    network.set_sync_blocked(0, true);
     network.store_parts(&[0], &sign_stream(1, START..=START, 0));
     for (is_sync_blocked, seconds, expected) in
         [(true, 5, false), (true, 6, true), (false, 1, false)]
     {
-        network.hosts[0].is_sync_blocked = is_sync_blocked;
+        network.set_sync_blocked(0, is_sync_blocked);
         network.run_for_seconds(seconds);
         assert_eq!(
             network.get_relay(0).archive_stats().has_stalled_write,

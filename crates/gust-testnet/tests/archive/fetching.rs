@@ -8,9 +8,8 @@ use gust_viewer::fetch::MissingReason::{BeyondHead, Expired, NeverPublished, Unr
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason};
 use gust_wire::{ArchiveMessage, FetchMessage, MAX_PENDING_GETS, Message, SegmentId};
 
-use super::network::{
-    START, VirtualNetwork, collect_branches, collect_parts, get_channel, sign_seal, sign_stream,
-};
+use super::fixture::ArchiveNetwork;
+use super::streams::{START, collect_branches, collect_parts, get_channel, sign_seal, sign_stream};
 
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
 
@@ -35,11 +34,11 @@ fn assert_tolerated(
 ) {
     let parts = sign_stream(1, SEQUENCES, 0);
     for (honest_rank, is_pinned) in (0..5).flat_map(|rank| [(rank, false), (rank, true)]) {
-        let mut network = VirtualNetwork::start(8);
+        let mut network = ArchiveNetwork::start(8);
         let order = network.get_order();
         network.store_parts(&order[..5], &parts);
         for rank in (0..5).filter(|&rank| rank != honest_rank) {
-            network.hosts[order[rank]].message_filter = Box::new(filter.clone());
+            network.set_archive_filter(order[rank], filter.clone());
         }
         network.start_fetch(FetchConfig {
             is_pinned,
@@ -97,19 +96,19 @@ fn silent_and_withholding_holders_are_bypassed() {
 fn slow_copy_of_a_downloaded_revoked_segment_is_not_awaited() {
     let parts = sign_stream(1, START..=START, 0);
     for slow_index in 0..3 {
-        let mut network = VirtualNetwork::start(3);
+        let mut network = ArchiveNetwork::start(3);
         network.store_parts(&[0, 1, 2], &parts);
         network.revoke_keys(2);
-        network.hosts[slow_index].message_filter = Box::new(|message| {
+        network.set_archive_filter(slow_index, |message| {
             (!matches!(
                 message,
                 ArchiveMessage::Data { .. } | ArchiveMessage::Sent { .. }
             ))
             .then_some(message)
         });
-        let start = network.now.instant;
+        let start = network.now().instant;
         assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts);
-        assert!((network.now.instant - start).as_secs() < 2);
+        assert!((network.now().instant - start).as_secs() < 2);
     }
 }
 
@@ -153,7 +152,7 @@ fn false_listings_change_nothing() {
 fn range_longer_than_a_listing_is_paged_and_waits_for_the_consumer() {
     let sequences = START - 2499..=START;
     let (mut network, parts) = (
-        VirtualNetwork::start(3),
+        ArchiveNetwork::start(3),
         sign_stream(1, sequences.clone(), 0),
     );
     network.store_parts(&[0, 1, 2], &parts);
@@ -162,7 +161,7 @@ fn range_longer_than_a_listing_is_paged_and_waits_for_the_consumer() {
     network.start_fetch(config);
     // Long enough for the relays to close the idle connections.
     network.run_for_seconds(100);
-    let count_served = |network: &VirtualNetwork| {
+    let count_served = |network: &ArchiveNetwork| {
         [0, 1, 2].map(|index| network.get_relay(index).archive_stats().served_count)
     };
     assert_eq!(count_served(&network).iter().sum::<u64>(), window_segments);
@@ -178,7 +177,7 @@ fn range_longer_than_a_listing_is_paged_and_waits_for_the_consumer() {
 
 #[test]
 fn new_key_is_chosen_over_a_revoked_one() {
-    let mut network = VirtualNetwork::start(10);
+    let mut network = ArchiveNetwork::start(10);
     let order = network.get_order();
     network.store_parts(&order[..5], &sign_stream(1, SEQUENCES, 1));
     network.revoke_keys(2);
@@ -189,7 +188,7 @@ fn new_key_is_chosen_over_a_revoked_one() {
 
 #[test]
 fn spliced_fork_is_flagged() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START + 1, variant));
     network.store_parts(&[0], &[&parts[..5], &rival[5..]].concat());
     let items = network.fetch_range(START..=START + 1);
@@ -200,7 +199,7 @@ fn spliced_fork_is_flagged() {
 
 #[test]
 fn segment_is_returned_short_only_if_it_is_sealed() {
-    let mut network = VirtualNetwork::start(3);
+    let mut network = ArchiveNetwork::start(3);
     let parts = sign_stream(1, START - 9..=START - 8, 0);
     network.store_parts(&[0, 1, 2], &parts[..3]);
     let sequences = START - 9..=START - 9;
@@ -227,7 +226,7 @@ fn three_silent_domains_may_hide_the_rest_of_a_broadcast_or_a_later_one() {
         (true, 2, BeyondHead),
         (true, 3, Unreachable),
     ] {
-        let mut network = VirtualNetwork::start(5);
+        let mut network = ArchiveNetwork::start(5);
         network.run_for_seconds(40);
         let (order, mut parts) = (
             network.get_order(),
@@ -244,7 +243,7 @@ fn three_silent_domains_may_hide_the_rest_of_a_broadcast_or_a_later_one() {
         network.store_parts(&order[..5], &parts);
         order[..silent_count]
             .iter()
-            .for_each(|&index| network.cut_power(index));
+            .for_each(|&index| network.crash_relay(index));
         network.start_fetch(network.configure_fetch(order[4], START + 20..=START + 30));
         assert_eq!(
             retain_missing(network.finish_fetch()),
@@ -255,7 +254,7 @@ fn three_silent_domains_may_hide_the_rest_of_a_broadcast_or_a_later_one() {
 
 #[test]
 fn segments_are_found_in_time_when_27_of_30_relays_are_silent() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (
         network.get_order(),
         sign_stream(1, START - 20..=START - 20, 0),
@@ -269,16 +268,16 @@ fn segments_are_found_in_time_when_27_of_30_relays_are_silent() {
     );
     order[..27]
         .iter()
-        .for_each(|&index| network.cut_power(index));
-    let started_at = network.now.instant;
+        .for_each(|&index| network.crash_relay(index));
+    let started_at = network.now().instant;
     network.start_fetch(config);
     assert_eq!(collect_parts(&network.finish_fetch()), parts);
-    assert!((network.now.instant - started_at).as_secs() < 5);
+    assert!((network.now().instant - started_at).as_secs() < 5);
 }
 
 #[test]
 fn rival_that_was_cut_short_disputes_a_complete_segment_and_is_fetchable() {
-    let mut network = VirtualNetwork::start(5);
+    let mut network = ArchiveNetwork::start(5);
     let [parts, thief] = [0, 1].map(|variant| sign_stream(1, START..=START, variant));
     network.store_parts(&[0, 1, 2, 3, 4], &parts[..3]);
     network.store_parts(&[0, 1, 2], &thief);
@@ -289,7 +288,7 @@ fn rival_that_was_cut_short_disputes_a_complete_segment_and_is_fetchable() {
 
 #[test]
 fn pinned_fetch_finds_a_rival_after_its_relay_closed_the_idle_connection() {
-    let mut network = VirtualNetwork::start(10);
+    let mut network = ArchiveNetwork::start(10);
     let order = network.get_order();
     let [parts, rival] = [0, 1].map(|variant| sign_stream(1, SEQUENCES, variant));
     network.store_parts(&order[..5], &parts);
@@ -310,10 +309,10 @@ fn pinned_fetch_finds_a_rival_after_its_relay_closed_the_idle_connection() {
 
 #[test]
 fn each_absent_range_gets_its_own_reason() {
-    let mut network = VirtualNetwork::start(10);
+    let mut network = ArchiveNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..5], &[&parts[..50], &parts[60..]].concat());
-    let retained_from = network.now.unix_ms / 1000 - 7200;
+    let retained_from = network.now().unix_ms / 1000 - 7200;
     let expected = [
         create_missing(0..=retained_from - 1, Expired),
         create_missing(retained_from..=START - 100, NeverPublished),
@@ -327,7 +326,7 @@ fn each_absent_range_gets_its_own_reason() {
     );
 
     for failed in order.chunks(5) {
-        failed.iter().for_each(|&index| network.cut_power(index));
+        failed.iter().for_each(|&index| network.crash_relay(index));
         assert_eq!(
             network.fetch_range(SEQUENCES),
             [create_missing(SEQUENCES, Unreachable)]
@@ -337,7 +336,7 @@ fn each_absent_range_gets_its_own_reason() {
 
 #[test]
 fn proxy_limits_tunnels_and_dials_only_the_roster() {
-    let mut network = VirtualNetwork::start(40);
+    let mut network = ArchiveNetwork::start(40);
     let list = FetchMessage::List {
         channel: get_channel(),
         first_sequence: 0,
@@ -345,7 +344,7 @@ fn proxy_limits_tunnels_and_dials_only_the_roster() {
     };
     let relays = [gust_log::RelayId([7; 32])]
         .into_iter()
-        .chain(network.hosts.iter().map(|host| host.advertisement.id()));
+        .chain((0..40).map(|index| network.get_id(index)));
     let requests: Vec<_> = relays
         .map(|relay| ArchiveMessage::Proxied {
             relay,
@@ -363,9 +362,9 @@ fn proxy_limits_tunnels_and_dials_only_the_roster() {
 /// After a partition, TCP would resume the old tunnel only at its next retransmission.
 #[test]
 fn proxy_closes_a_tunnel_whose_holder_is_silent() {
-    let mut network = VirtualNetwork::start(3);
-    network.hosts[1].message_filter = Box::new(|_| None);
-    let [silent, answering] = [1, 2].map(|index| network.hosts[index].advertisement.id());
+    let mut network = ArchiveNetwork::start(3);
+    network.set_archive_filter(1, |_| None);
+    let [silent, answering] = [1, 2].map(|index| network.get_id(index));
     let requests = [silent, answering].map(|relay| ArchiveMessage::Proxied {
         relay,
         message: Box::new(FetchMessage::List {
@@ -377,14 +376,14 @@ fn proxy_closes_a_tunnel_whose_holder_is_silent() {
     assert_eq!(network.send_messages(0, requests).len(), 1);
     network.run_for_seconds(3);
     assert_eq!(
-        network.replies,
+        network.take_replies(),
         [ArchiveMessage::ProxyFailed { relay: silent }.into()]
     );
 }
 
 #[test]
 fn reader_that_never_acknowledges_gets_one_window() {
-    let (mut network, parts) = (VirtualNetwork::start(1), sign_stream(1, START..=START, 0));
+    let (mut network, parts) = (ArchiveNetwork::start(1), sign_stream(1, START..=START, 0));
     network.store_parts(&[0], &parts);
     let header = &parts[4].header;
     let replies = network.send_messages(
@@ -414,27 +413,27 @@ fn reader_that_never_acknowledges_gets_one_window() {
 
 #[test]
 fn pinned_playback_spreads_holders_over_five_connections_and_needs_only_one() {
-    let mut network = VirtualNetwork::start(10);
+    let mut network = ArchiveNetwork::start(10);
     let (order, sequences) = (network.get_order(), START - 40..=START - 21);
     let parts = sign_stream(1, sequences.clone(), 0);
     network.store_parts(&order[..1], &parts);
     let mut config = network.configure_fetch(order[9], sequences);
     (config.is_pinned, config.mode, config.window_segments) = (true, FetchMode::Playback, 1);
-    network.start_fetch(config);
+    let fetcher = network.start_fetch(config);
     network.run_for_seconds(1);
-    let connections = network.list_fetcher_connections();
+    let connections = network.list_connections(fetcher);
     assert_eq!(connections.len(), 5);
     connections[1..]
         .iter()
-        .for_each(|&endpoint| network.close_link(endpoint));
+        .for_each(|&(connection, _)| network.reset_connection(fetcher, connection));
     assert_eq!(collect_parts(&network.finish_fetch()), parts);
-    assert_eq!(network.list_fetcher_connections(), []);
+    assert_eq!(network.list_connections(fetcher), []);
 }
 
 #[test]
 fn waiting_reader_is_told_of_the_delay_and_of_new_segments_and_can_cancel() {
     let (mut network, parts) = (
-        VirtualNetwork::start(1),
+        ArchiveNetwork::start(1),
         sign_stream(1, START..=START + 1, 0),
     );
     network.store_parts(&[0], &parts[..5]);

@@ -10,17 +10,18 @@ use gust_wire::{
     ArchiveMessage, Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage,
 };
 
-use super::network::{
-    START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
-};
+use super::fixture::ArchiveNetwork;
 use super::redundancy::request_listing;
 use super::repair::withhold_segments;
 use super::scrubbing::damage_files;
+use super::streams::{
+    START, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
+};
 
 const SEQUENCES: RangeInclusive<u64> = START - 19..=START;
 
 /// Signs one block of `parts` with the key numbered `serial`, for the ranks after the homes.
-fn sign_block(network: &VirtualNetwork, serial: u64, parts: &[Part]) -> Block {
+fn sign_block(network: &ArchiveNetwork, serial: u64, parts: &[Part]) -> Block {
     let key = create_session_key(
         &derive_key("channel", 0),
         serial,
@@ -32,24 +33,23 @@ fn sign_block(network: &VirtualNetwork, serial: u64, parts: &[Part]) -> Block {
         .into_iter()
         .skip(HOME_COUNT)
         .take(SHARD_COUNT);
-    let holders: Vec<_> = indices
-        .map(|index| network.hosts[index].advertisement.id())
-        .collect();
+    let holders: Vec<_> = indices.map(|index| network.get_id(index)).collect();
     Block::sign_blocks(&key, &segments, &holders, Vec::new()).remove(0)
 }
 
 /// Returns a network whose homes have spread the stream and then failed, and the other ranks.
-fn start_with_shards(relay_count: usize) -> (VirtualNetwork, Vec<usize>, Vec<Part>) {
-    let mut network = VirtualNetwork::start(relay_count);
+fn start_with_shards(relay_count: usize) -> (ArchiveNetwork, Vec<usize>, Vec<Part>) {
+    let mut network = ArchiveNetwork::start(relay_count);
     let (mut order, parts) = (network.get_order(), spread_stream(&mut network));
     order
         .drain(..HOME_COUNT)
-        .for_each(|index| network.cut_power(index));
+        .for_each(|index| network.crash_relay(index));
     (network, order, parts)
 }
 
-fn count_shards(network: &VirtualNetwork) -> u64 {
-    let relays = network.hosts.iter().filter_map(|host| host.relay.as_ref());
+fn count_shards(network: &ArchiveNetwork) -> u64 {
+    let relays =
+        (0..network.count_relays()).filter_map(|index| network.get_relay_host(index).get_relay());
     relays.map(|relay| relay.archive_stats().shard_count).sum()
 }
 
@@ -64,7 +64,7 @@ fn count_receipts(replies: &[Message]) -> usize {
 #[test]
 fn eight_holders_suffice_after_a_power_loss() {
     let (mut network, order, parts) = start_with_shards(30);
-    order.iter().for_each(|&index| network.cut_power(index));
+    order.iter().for_each(|&index| network.crash_relay(index));
     order[..SHARD_COUNT]
         .iter()
         .step_by(3)
@@ -77,7 +77,7 @@ fn eight_holders_suffice_after_a_power_loss() {
 fn repair_outlasts_the_loss_of_more_holders_than_the_code_tolerates() {
     let (mut network, order, parts) = start_with_shards(50);
     for lost in order.chunks(6).take(3) {
-        lost.iter().for_each(|&index| network.cut_power(index));
+        lost.iter().for_each(|&index| network.crash_relay(index));
         network.run_for_seconds(600);
         assert_eq!(count_shards(&network), SHARD_COUNT as u64);
     }
@@ -86,7 +86,7 @@ fn repair_outlasts_the_loss_of_more_holders_than_the_code_tolerates() {
 
 #[test]
 fn altered_shards_and_those_of_a_revoked_key_get_no_receipt() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (holder, parts) = (
         network.get_order()[HOME_COUNT],
         sign_stream(1, SEQUENCES, 0),
@@ -107,7 +107,7 @@ fn altered_shards_and_those_of_a_revoked_key_get_no_receipt() {
 }
 
 /// Stores the stream on the homes, has it spread, and returns it.
-fn spread_stream(network: &mut VirtualNetwork) -> Vec<Part> {
+fn spread_stream(network: &mut ArchiveNetwork) -> Vec<Part> {
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     spread_block(network, &parts);
@@ -115,7 +115,7 @@ fn spread_stream(network: &mut VirtualNetwork) -> Vec<Part> {
     parts
 }
 
-fn spread_block(network: &mut VirtualNetwork, parts: &[Part]) {
+fn spread_block(network: &mut ArchiveNetwork, parts: &[Part]) {
     let (manifest, index_mask) = (sign_block(network, 1, parts).manifest().clone(), u32::MAX);
     let request = ShardMessage::Spread {
         manifest,
@@ -127,7 +127,7 @@ fn spread_block(network: &mut VirtualNetwork, parts: &[Part]) {
 
 #[test]
 fn spread_segments_keep_exactly_five_plain_copies_through_restarts_and_losses() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     spread_stream(&mut network);
     let order = network.get_order();
     network.run_for_seconds(130);
@@ -138,7 +138,7 @@ fn spread_segments_keep_exactly_five_plain_copies_through_restarts_and_losses() 
     }
     order[..2]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     network.run_for_seconds(130);
     assert_eq!(network.find_holders(SEQUENCES), order[2..2 + HOME_COUNT]);
 
@@ -154,16 +154,14 @@ fn spread_segments_keep_exactly_five_plain_copies_through_restarts_and_losses() 
 
 #[test]
 fn spread_segments_and_a_later_vouch_outlast_two_lost_disks_every_30_seconds() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     network.run_for_seconds(130);
     network.revoke_keys(2);
     network.send_messages(order[0], sign_vouches(2, &parts));
     for indices in order.chunks(2).chain(order[..6].chunks(2)) {
         network.run_for_seconds(30);
-        indices
-            .iter()
-            .for_each(|&index| network.replace_disk(index));
+        indices.iter().for_each(|&index| network.wipe_disk(index));
     }
     network.run_for_seconds(30);
     assert!(network.find_holders(SEQUENCES).len() >= HOME_COUNT);
@@ -176,11 +174,11 @@ fn spread_segments_and_a_later_vouch_outlast_two_lost_disks_every_30_seconds() {
 
 #[test]
 fn spread_segments_outlast_a_network_that_shrinks_below_eight_relays() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let parts = spread_stream(&mut network);
     network.run_for_seconds(130);
     for indices in network.get_order()[..24].chunks(2) {
-        indices.iter().for_each(|&index| network.cut_power(index));
+        indices.iter().for_each(|&index| network.crash_relay(index));
         network.run_for_seconds(30);
     }
     assert!(network.find_holders(SEQUENCES).len() >= HOME_COUNT);
@@ -198,10 +196,10 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
         .remove(0);
     for &index in &homes {
         let is_keeper = index == homes[0];
-        let disk = &mut network.hosts[index].disk;
-        if !is_keeper {
-            *disk = MemoryStore::new(u64::MAX);
-        }
+        let mut disk = match is_keeper {
+            true => network.get_store(index).clone(),
+            false => MemoryStore::new(u64::MAX),
+        };
         marker.index = 25 - u8::from(is_keeper);
         disk.submit(DiskRequest::WriteShard {
             token: 0,
@@ -209,6 +207,7 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
             shard: Box::new(marker.clone()),
         });
         disk.sync();
+        network.set_store(index, disk);
     }
     homes[1..]
         .iter()
@@ -231,17 +230,17 @@ fn copies_that_an_earlier_version_released_are_served_and_restored() {
 
 #[test]
 fn segments_of_which_only_shards_remain_get_five_plain_copies_again() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     order[..HOME_COUNT]
         .iter()
-        .for_each(|&index| network.replace_disk(index));
+        .for_each(|&index| network.wipe_disk(index));
     network.run_for_seconds(80);
     let holders = network.find_holders(SEQUENCES);
     assert!(holders.starts_with(&order[..HOME_COUNT]), "{holders:?}");
     assert_eq!(holders.len(), HOME_COUNT + 1);
     for indices in order[..24].chunks(2) {
-        indices.iter().for_each(|&index| network.cut_power(index));
+        indices.iter().for_each(|&index| network.crash_relay(index));
         network.run_for_seconds(30);
     }
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
@@ -249,7 +248,7 @@ fn segments_of_which_only_shards_remain_get_five_plain_copies_again() {
 
 #[test]
 fn unsealed_prefix_does_not_prevent_the_restoration_of_its_segment() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     let shard_holders = &order[HOME_COUNT..2 * HOME_COUNT];
     network.store_parts(shard_holders, &parts[..2]);
@@ -260,10 +259,10 @@ fn unsealed_prefix_does_not_prevent_the_restoration_of_its_segment() {
             .find_holders(sequence..=sequence)
             .ends_with(shard_holders)
     );
-    (order[..HOME_COUNT].iter()).for_each(|&index| network.replace_disk(index));
+    (order[..HOME_COUNT].iter()).for_each(|&index| network.wipe_disk(index));
     network.run_for_seconds(80);
     for indices in order[..24].chunks(2) {
-        indices.iter().for_each(|&index| network.cut_power(index));
+        indices.iter().for_each(|&index| network.crash_relay(index));
         network.run_for_seconds(30);
     }
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
@@ -272,12 +271,12 @@ fn unsealed_prefix_does_not_prevent_the_restoration_of_its_segment() {
 #[test]
 fn lost_shards_go_to_the_domains_that_hold_the_fewest() {
     const LARGE_DOMAIN: usize = 19;
-    let mut network = VirtualNetwork::start(0);
+    let mut network = ArchiveNetwork::start(0);
     network.add_relays_in_domains(39, u64::MAX, |index| index.min(LARGE_DOMAIN));
     spread_stream(&mut network);
-    let list_small_holders = |network: &VirtualNetwork| {
+    let list_small_holders = |network: &ArchiveNetwork| {
         let has_shard = |&index: &usize| {
-            let relay = network.hosts[index].relay.as_ref();
+            let relay = network.get_relay_host(index).get_relay();
             relay.is_some_and(|relay| relay.archive_stats().shard_count > 0)
         };
         Vec::from_iter((0..LARGE_DOMAIN).filter(has_shard))
@@ -285,7 +284,7 @@ fn lost_shards_go_to_the_domains_that_hold_the_fewest() {
     let holders = list_small_holders(&network);
     holders[..5]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     network.run_for_seconds(300);
     assert_eq!(count_shards(&network), SHARD_COUNT as u64);
     assert_eq!(list_small_holders(&network).len(), holders.len());
@@ -293,7 +292,7 @@ fn lost_shards_go_to_the_domains_that_hold_the_fewest() {
 
 #[test]
 fn shard_repair_keeps_to_the_rate_limit() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_large_stream(240));
     network.store_parts(&order[..HOME_COUNT], &parts);
     for block in parts.chunks(6 * 5) {
@@ -301,7 +300,7 @@ fn shard_repair_keeps_to_the_rate_limit() {
     }
     order[5..9]
         .iter()
-        .for_each(|&index| network.replace_disk(index));
+        .for_each(|&index| network.wipe_disk(index));
     let mut samples = Vec::new();
     for _ in 0..120 {
         network.run_for_seconds(1);
@@ -330,7 +329,7 @@ fn shard_repair_keeps_to_the_rate_limit() {
 
 #[test]
 fn corrupt_shards_are_found_and_replaced_without_a_reader() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     spread_stream(&mut network);
     let holders = network.get_order()[HOME_COUNT..][..6].to_vec();
     for &index in &holders {
@@ -358,21 +357,23 @@ fn key_outside_the_roster_cannot_read_shards() {
         block,
     }
     .into();
-    let relay = network.hosts[order[0]].relay.as_mut().unwrap();
-    relay.handle_input(network.now, Input::Accepted { connection, peer });
-    relay.handle_input(
-        network.now,
-        Input::Message {
-            connection,
-            message,
-        },
-    );
-    assert!(relay.poll_disk_request().is_none());
+    network.update_relay(order[0], |host, now| {
+        let relay = host.get_relay_mut().unwrap();
+        relay.handle_input(now, Input::Accepted { connection, peer });
+        relay.handle_input(
+            now,
+            Input::Message {
+                connection,
+                message,
+            },
+        );
+        assert!(relay.poll_disk_request().is_none());
+    });
 }
 
 #[test]
 fn one_corrupt_shard_makes_its_holder_verify_the_others() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, START - 59..=START, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
     parts
@@ -387,29 +388,27 @@ fn one_corrupt_shard_makes_its_holder_verify_the_others() {
 
 #[test]
 fn shards_alone_outlast_two_lost_disks_every_30_seconds() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let parts = spread_stream(&mut network);
     network.run_for_seconds(130);
     for indices in network.get_order().chunks(2) {
-        indices
-            .iter()
-            .for_each(|&index| network.replace_disk(index));
+        indices.iter().for_each(|&index| network.wipe_disk(index));
         network.run_for_seconds(30);
     }
     for index in network.find_holders(SEQUENCES) {
-        network.cut_power(index);
+        network.crash_relay(index);
     }
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
 #[test]
 fn holders_of_duplicate_shards_take_lost_ones() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     spread_stream(&mut network);
     let holders = network.get_order().split_off(HOME_COUNT);
     holders[..6]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     network.run_for_seconds(300);
     holders[..6]
         .iter()
@@ -417,11 +416,21 @@ fn holders_of_duplicate_shards_take_lost_ones() {
     assert_eq!(count_shards(&network), 30);
     holders[6..12]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     network.run_for_seconds(300);
-    let running = network.hosts.iter().filter(|host| host.relay.is_some());
+    let running = (0..30).filter(|&index| network.is_running(index));
     let indices: std::collections::BTreeSet<_> = running
-        .filter_map(|host| Some(host.disk.recover_index().shards.pop()?.0.index))
+        .filter_map(|index| {
+            Some(
+                network
+                    .get_store(index)
+                    .recover_index()
+                    .shards
+                    .pop()?
+                    .0
+                    .index,
+            )
+        })
         .collect();
     assert!(
         indices.len() >= SHARD_COUNT - gust_wire::MAX_MISSING_SHARD_COUNT,
@@ -431,16 +440,14 @@ fn holders_of_duplicate_shards_take_lost_ones() {
 
 #[test]
 fn holders_above_two_thirds_of_their_quota_restore_plain_copies() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     spread_stream(&mut network);
     let order = network.get_order();
     let plain_bytes = network.get_relay(order[0]).archive_stats().stored_bytes;
     for &index in &order[HOME_COUNT..] {
         let shard_bytes = network.get_relay(index).archive_stats().shard_bytes;
-        network.hosts[index]
-            .disk
-            .set_quota(shard_bytes + plain_bytes);
-        network.hosts[index].disk_filter = Box::new(|request| match *request {
+        network.set_quota(index, shard_bytes + plain_bytes);
+        network.set_disk_filter(index, |request| match *request {
             DiskRequest::Write { token, options, .. } if options.class.is_evictable() => {
                 Some(DiskResponse::Written {
                     token,
@@ -452,7 +459,7 @@ fn holders_above_two_thirds_of_their_quota_restore_plain_copies() {
     }
     order[..HOME_COUNT]
         .iter()
-        .for_each(|&index| network.replace_disk(index));
+        .for_each(|&index| network.wipe_disk(index));
     network.run_for_seconds(80);
     assert!(
         network
@@ -463,31 +470,31 @@ fn holders_above_two_thirds_of_their_quota_restore_plain_copies() {
 
 #[test]
 fn block_with_too_few_shards_for_lack_of_space_gets_supplementary_copies() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     for &index in &order[15..] {
-        network.hosts[index].disk.set_quota(0);
+        network.set_quota(index, 0);
     }
     network.store_parts(&order[..HOME_COUNT], &parts);
     for &index in &order[..HOME_COUNT] {
-        network.hosts[index].disk.set_quota(0);
+        network.set_quota(index, 0);
     }
     spread_block(&mut network, &parts);
     assert_eq!(count_shards(&network), 10);
     network.run_for_seconds(600);
     for &index in &order[2..8] {
         withhold_segments(&mut network, index);
-        network.hosts[index].disk = MemoryStore::new(0);
+        network.set_store(index, MemoryStore::new(0));
     }
     order[..2]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
 #[test]
 fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_listings() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     network.send_messages(order[0], sign_vouches(3, &parts));
     network.send_messages(order[20], sign_vouches(2, &parts));
@@ -501,7 +508,7 @@ fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_list
             2
         );
     }
-    network.hosts[order[20]].message_filter = Box::new(|message| {
+    network.set_archive_filter(order[20], |message| {
         assert!(!matches!(message, ArchiveMessage::Listing(_)));
         Some(message)
     });
@@ -510,11 +517,11 @@ fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_list
 
 #[test]
 fn block_that_was_spread_in_an_outage_gets_supplementary_copies_within_70_seconds() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     order[10..]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     network.store_parts(&order[..HOME_COUNT], &parts);
     spread_block(&mut network, &parts);
     assert_eq!(count_shards(&network), 5);
@@ -524,7 +531,7 @@ fn block_that_was_spread_in_an_outage_gets_supplementary_copies_within_70_second
 
 #[test]
 fn block_with_too_few_shards_gets_supplementary_copies_although_its_holders_restarted() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     let (earlier, last) = parts.split_at(parts.len() - 5);
     network.store_parts(&order[..HOME_COUNT], earlier);
@@ -533,7 +540,7 @@ fn block_with_too_few_shards_gets_supplementary_copies_although_its_holders_rest
         .for_each(|block| spread_block(&mut network, block));
     order[10..]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     network.store_parts(&order[..HOME_COUNT], last);
     spread_block(&mut network, last);
     (order[HOME_COUNT..].iter()).for_each(|&index| network.restart_relay(index));
@@ -563,13 +570,13 @@ fn count_archive_lines(relay: &gust_swarm::Relay) -> usize {
 
 #[test]
 fn archive_state_stops_growing_after_the_retention() {
-    let mut network = VirtualNetwork::start(0);
+    let mut network = ArchiveNetwork::start(0);
     network.retention = std::time::Duration::from_secs(100);
     network.add_relays(30, u64::MAX);
     let order = network.get_order();
     let mut measure_after_blocks = |block_count: u64| {
         for _ in 0..block_count {
-            let sequence = network.now.unix_ms / 1000;
+            let sequence = network.now().unix_ms / 1000;
             let parts = sign_stream(1, sequence - 9..=sequence, 0);
             for &index in &order[..HOME_COUNT] {
                 network.send_messages(index, sign_vouches(2, &parts));
@@ -592,7 +599,7 @@ fn archive_state_stops_growing_after_the_retention() {
 #[test]
 fn shards_of_recent_blocks_are_replaced_after_a_restore_from_older_snapshots() {
     const BLOCK_COUNT: u64 = 12;
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let order = network.get_order();
     let holders = &order[HOME_COUNT..][..6];
     let mut snapshots = Vec::new();
@@ -601,7 +608,7 @@ fn shards_of_recent_blocks_are_replaced_after_a_restore_from_older_snapshots() {
         snapshots = Vec::from_iter(
             holders
                 .iter()
-                .map(|&index| network.hosts[index].disk.clone()),
+                .map(|&index| network.get_store(index).clone()),
         );
         network.store_parts(&order[..HOME_COUNT], block);
         spread_block(&mut network, block);
@@ -610,7 +617,7 @@ fn shards_of_recent_blocks_are_replaced_after_a_restore_from_older_snapshots() {
     let shard_count = BLOCK_COUNT * SHARD_COUNT as u64;
     assert_eq!(count_shards(&network), shard_count);
     for (&index, snapshot) in holders.iter().zip(snapshots) {
-        network.hosts[index].disk = snapshot;
+        network.set_store(index, snapshot);
         network.restart_relay(index);
     }
     assert_eq!(count_shards(&network), shard_count - 6);

@@ -6,28 +6,27 @@ use gust_log::HOME_COUNT;
 use gust_viewer::fetch::FetchItem;
 use gust_wire::ArchiveMessage;
 
-use super::network::{
-    START, VirtualNetwork, collect_parts, sign_large_stream, sign_stream, sign_vouches,
-};
+use super::fixture::ArchiveNetwork;
 use super::repair::withhold_segments;
+use super::streams::{START, collect_parts, sign_large_stream, sign_stream, sign_vouches};
 
 const SEGMENT_COUNT: u64 = 100;
 const SEQUENCES: RangeInclusive<u64> = START + 1 - SEGMENT_COUNT..=START;
 
 /// Returns a network in which the first home holds every segment, and the others are full after 90 to 60.
-fn start_with_full_homes(relay_count: usize) -> VirtualNetwork {
-    let mut network = VirtualNetwork::start(relay_count);
+fn start_with_full_homes(relay_count: usize) -> ArchiveNetwork {
+    let mut network = ArchiveNetwork::start(relay_count);
     let parts = sign_large_stream(SEGMENT_COUNT);
     for (rank, &index) in network.get_order()[..HOME_COUNT].iter().enumerate() {
         network.store_parts(&[index], &parts[..parts.len() - 50 * rank]);
         let stored_bytes = network.get_relay(index).archive_stats().stored_bytes;
-        network.hosts[index].disk.set_quota(stored_bytes);
+        network.set_quota(index, stored_bytes);
     }
     network
 }
 
 #[track_caller]
-fn assert_copy_count(network: &VirtualNetwork, expected_count: usize) {
+fn assert_copy_count(network: &ArchiveNetwork, expected_count: usize) {
     for sequence in SEQUENCES {
         let holders = network.find_holders(sequence..=sequence);
         assert_eq!(holders.len(), expected_count, "{sequence}: {holders:?}");
@@ -40,7 +39,7 @@ fn next_ranks_get_only_the_segments_that_full_homes_lack() {
     network.run_for_seconds(120);
     assert_copy_count(&network, HOME_COUNT);
     for indices in network.get_order()[..6].chunks(2) {
-        indices.iter().for_each(|&index| network.cut_power(index));
+        indices.iter().for_each(|&index| network.crash_relay(index));
         network.run_for_seconds(30);
         assert_copy_count(&network, HOME_COUNT);
     }
@@ -71,7 +70,7 @@ fn segments_of_full_homes_get_their_supplementary_copies() {
 fn full_relay_that_answers_no_audit_counts_as_no_copy() {
     let mut network = start_with_full_homes(14);
     let liar = network.get_order()[1];
-    network.hosts[liar].message_filter = Box::new(|mut message| {
+    network.set_archive_filter(liar, |mut message| {
         if let ArchiveMessage::OfferReply {
             partial: Some(partial),
             ..
@@ -82,7 +81,7 @@ fn full_relay_that_answers_no_audit_counts_as_no_copy() {
         Some(message)
     });
     network.run_for_seconds(120);
-    network.hosts[liar].relay = None;
+    network.crash_relay(liar);
     assert_copy_count(&network, HOME_COUNT);
 }
 
@@ -98,12 +97,12 @@ fn full_relay_does_not_claim_to_be_rebuilding() {
 
 #[test]
 fn full_relays_do_not_displace_the_pointers_to_holders_beyond_the_searched_ranks() {
-    let mut network = VirtualNetwork::start(30);
+    let mut network = ArchiveNetwork::start(30);
     let (order, sequences) = (network.get_order(), START - 4..=START);
     let parts = sign_stream(1, sequences.clone(), 0);
     for (&index, sequence) in order[..20].iter().zip(START - 30..) {
         network.store_parts(&[index], &sign_stream(1, sequence..=sequence, 0));
-        network.hosts[index].disk.set_quota(0);
+        network.set_quota(index, 0);
     }
     network.store_parts(&order[20..23], &parts);
     network.run_for_seconds(40);
@@ -115,7 +114,7 @@ fn after_a_loss_full_relays_that_serve_nothing_are_replaced() {
     let mut network = start_with_full_homes(14);
     let order = network.get_order();
     (order[1..4].iter()).for_each(|&index| withhold_segments(&mut network, index));
-    network.cut_power(order[4]);
+    network.crash_relay(order[4]);
     network.run_for_seconds(120);
     let mut holders = network.find_holders(*SEQUENCES.start()..=*SEQUENCES.start());
     holders.retain(|index| !order[1..4].contains(index));
@@ -125,16 +124,14 @@ fn after_a_loss_full_relays_that_serve_nothing_are_replaced() {
 #[test]
 fn full_relays_take_the_vouches_for_their_revoked_segments() {
     let (mut network, parts) = (
-        VirtualNetwork::start(3),
+        ArchiveNetwork::start(3),
         sign_stream(1, START - 299..=START, 0),
     );
     let unstored = sign_stream(1, START - 320..=START - 301, 0);
     for index in 0..3 {
         network.store_parts(&[index], &parts);
         let stored_bytes = network.get_relay(index).archive_stats().stored_bytes;
-        network.hosts[index]
-            .disk
-            .set_quota(stored_bytes + stored_bytes / 100);
+        network.set_quota(index, stored_bytes + stored_bytes / 100);
         let vouches = unstored.chunks(5).flat_map(|parts| sign_vouches(2, parts));
         assert!(network.send_messages(index, vouches).len() < 20);
     }

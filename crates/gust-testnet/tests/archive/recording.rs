@@ -4,7 +4,7 @@ use gust_log::fixtures::derive_key;
 use gust_log::{ChannelId, Part, Rejection};
 use gust_viewer::fetch::{RecordingError, RecordingReader, RecordingWriter};
 
-use super::network::{START, get_channel, sign_revocation, sign_stream};
+use super::streams::{START, get_channel, sign_revocation, sign_stream};
 
 fn write_recording(parts: &[Part]) -> Vec<u8> {
     let mut writer = RecordingWriter::new(Vec::new()).unwrap();

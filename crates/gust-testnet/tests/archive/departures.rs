@@ -5,16 +5,17 @@ use std::ops::RangeInclusive;
 use gust_log::HOME_COUNT;
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 
-use super::network::{START, VirtualNetwork, sign_stream};
+use super::fixture::ArchiveNetwork;
+use super::streams::{START, sign_stream};
 
 const SEQUENCES: RangeInclusive<u64> = START - 9..=START;
 
 /// Returns a network whose homes hold the stream, and the storage order. No relay has space for a
 /// copy beyond the five.
-fn start_with_stream(relay_count: usize) -> (VirtualNetwork, Vec<usize>) {
-    let mut network = VirtualNetwork::start(relay_count);
-    for host in &mut network.hosts {
-        host.disk_filter = Box::new(|request| match *request {
+fn start_with_stream(relay_count: usize) -> (ArchiveNetwork, Vec<usize>) {
+    let mut network = ArchiveNetwork::start(relay_count);
+    for index in 0..relay_count {
+        network.set_disk_filter(index, |request| match *request {
             DiskRequest::Write { token, options, .. } if options.class.is_evictable() => {
                 let result = Err(DiskError::Reserved);
                 Some(DiskResponse::Written { token, result })
@@ -29,10 +30,10 @@ fn start_with_stream(relay_count: usize) -> (VirtualNetwork, Vec<usize>) {
 }
 
 /// Removes the two holders with the worst ranks, and returns the seconds until five hold the stream again.
-fn measure_repair_seconds(network: &mut VirtualNetwork) -> u64 {
+fn measure_repair_seconds(network: &mut ArchiveNetwork) -> u64 {
     let holders = network.find_holders(SEQUENCES);
     for &index in &holders[HOME_COUNT - 2..] {
-        network.remove_host(index);
+        network.cut_power(index);
     }
     let repair_seconds = (1..=30).find(|_| {
         network.run_for_seconds(1);
@@ -47,7 +48,7 @@ fn five_copies_return_within_30_seconds_behind_any_number_of_departed_ranks() {
     for departed_count in [0, 13, 36] {
         let (mut network, order) = start_with_stream(HOME_COUNT + departed_count + 14);
         for &index in &order[HOME_COUNT..][..departed_count] {
-            network.remove_host(index);
+            network.cut_power(index);
         }
         let durations = Vec::from_iter((0..6).map(|_| measure_repair_seconds(&mut network)));
         println!("{departed_count} departed ranks: {durations:?} s");
@@ -59,12 +60,11 @@ fn five_copies_return_within_30_seconds_behind_any_number_of_departed_ranks() {
 #[test]
 fn silent_relays_that_return_are_refilled_within_two_rounds() {
     let (mut network, order) = start_with_stream(12);
-    (order[4..8].iter()).for_each(|&index| network.remove_host(index));
+    (order[4..8].iter()).for_each(|&index| network.cut_power(index));
     network.run_for_seconds(120);
     assert!(network.find_holders(SEQUENCES).contains(&order[8]));
     for index in [order[5], order[4]] {
-        network.hosts[index].is_unreachable = false;
-        network.replace_disk(index);
+        network.wipe_disk(index);
         network.run_for_seconds(22);
         assert!(network.find_holders(SEQUENCES).contains(&index));
     }
@@ -74,9 +74,9 @@ fn silent_relays_that_return_are_refilled_within_two_rounds() {
 fn end_of_a_partition_adds_few_copies() {
     for reachable_count in [1, 2, 3] {
         let (mut network, order) = start_with_stream(40);
-        network.partition = order[..reachable_count].to_vec();
+        network.partition_hosts(order[..reachable_count].to_vec());
         network.run_for_seconds(60);
-        network.partition.clear();
+        network.heal_partitions();
         network.run_for_seconds(60);
         let holder_count = network.find_holders(SEQUENCES).len();
         println!("{reachable_count} holders cut off: {holder_count} copies");

@@ -2,9 +2,10 @@
 
 mod departures;
 mod fetching;
+mod fixture;
 mod full_relays;
 mod late_end;
-mod network;
+
 mod recording;
 mod redundancy;
 mod repair;
@@ -12,3 +13,4 @@ mod replays;
 mod saving;
 mod scrubbing;
 mod shards;
+mod streams;

@@ -7,9 +7,9 @@ use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, Memory
 use gust_viewer::fetch::FetchItem;
 use gust_wire::{ArchiveMessage, ReplicaStatus};
 
-use super::network::{
-    START, VirtualNetwork, collect_branches, collect_parts, sign_large_stream, sign_seal,
-    sign_stream, sign_vouches,
+use super::fixture::ArchiveNetwork;
+use super::streams::{
+    START, collect_branches, collect_parts, sign_large_stream, sign_seal, sign_stream, sign_vouches,
 };
 
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
@@ -18,8 +18,8 @@ const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
 fn start_with_stream(
     relay_count: usize,
     holder_count: usize,
-) -> (VirtualNetwork, Vec<usize>, Vec<Part>) {
-    let mut network = VirtualNetwork::start(relay_count);
+) -> (ArchiveNetwork, Vec<usize>, Vec<Part>) {
+    let mut network = ArchiveNetwork::start(relay_count);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..holder_count], &parts);
     (network, order, parts)
@@ -44,7 +44,7 @@ fn data_survives_two_losses_every_thirty_seconds() {
     for _ in 0..6 {
         network.find_holders(SEQUENCES)[..2]
             .iter()
-            .for_each(|&index| network.cut_power(index));
+            .for_each(|&index| network.crash_relay(index));
         assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
         network.run_for_seconds(30);
         assert!(network.find_holders(SEQUENCES).len() >= 5);
@@ -54,7 +54,7 @@ fn data_survives_two_losses_every_thirty_seconds() {
 #[test]
 fn liars_do_not_count_as_copies() {
     let (mut network, order, parts) = start_with_stream(15, 1);
-    network.hosts[order[1]].disk_filter = Box::new(|request| match *request {
+    network.set_disk_filter(order[1], |request| match *request {
         DiskRequest::Write { token, .. } => Some(DiskResponse::Written {
             token,
             result: Ok(Location {
@@ -77,8 +77,8 @@ fn liars_do_not_count_as_copies() {
         None,
     ];
     for (&index, status) in order[2..].iter().zip(false_statuses) {
-        network.hosts[index].disk.set_quota(0);
-        network.hosts[index].message_filter = Box::new(move |message| match message {
+        network.set_quota(index, 0);
+        network.set_archive_filter(index, move |message| match message {
             ArchiveMessage::OfferReply { channel, .. } => Some(ArchiveMessage::OfferReply {
                 channel,
                 status: status?,
@@ -90,7 +90,7 @@ fn liars_do_not_count_as_copies() {
     network.store_parts(&order[1..2], &parts);
     network.run_for_seconds(30);
     assert!(network.find_holders(SEQUENCES).len() >= 5);
-    network.cut_power(order[0]);
+    network.crash_relay(order[0]);
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
@@ -98,8 +98,8 @@ fn liars_do_not_count_as_copies() {
 fn claimed_progress_is_bounded_by_the_offer() {
     let (mut network, order, _) = start_with_stream(10, 4);
     let mut missing_count = 1_000_000;
-    network.hosts[order[4]].disk.set_quota(0);
-    network.hosts[order[4]].message_filter = Box::new(move |message| {
+    network.set_quota(order[4], 0);
+    network.set_archive_filter(order[4], move |message| {
         let ArchiveMessage::OfferReply { channel, .. } = message else {
             return None;
         };
@@ -118,7 +118,7 @@ fn claimed_progress_is_bounded_by_the_offer() {
 fn withholding_and_altering_sources_do_not_block_repair() {
     let (mut network, order, parts) = start_with_stream(10, 3);
     withhold_segments(&mut network, order[0]);
-    network.hosts[order[1]].message_filter = Box::new(|mut message| {
+    network.set_archive_filter(order[1], |mut message| {
         if let ArchiveMessage::Data { part, .. } = &mut message {
             part.payload = Payload::new("altered");
         }
@@ -127,13 +127,14 @@ fn withholding_and_altering_sources_do_not_block_repair() {
     network.run_for_seconds(30);
     order[..3]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
-pub fn withhold_segments(network: &mut VirtualNetwork, index: usize) {
-    network.hosts[index].message_filter =
-        Box::new(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
+pub fn withhold_segments(network: &mut ArchiveNetwork, index: usize) {
+    network.set_archive_filter(index, |message| {
+        (!matches!(message, ArchiveMessage::Data { .. })).then_some(message)
+    });
 }
 
 #[test]
@@ -146,7 +147,7 @@ fn after_a_loss_relays_that_keep_data_and_serve_none_are_replaced() {
         network.run_for_seconds(30);
         ranks
             .iter()
-            .for_each(|&rank| network.cut_power(order[rank]));
+            .for_each(|&rank| network.crash_relay(order[rank]));
     }
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
@@ -167,8 +168,8 @@ fn segments_that_one_source_withholds_come_from_another_without_a_new_offer() {
 #[test]
 fn emptied_home_is_refilled() {
     let (mut network, order, _) = start_with_stream(8, 5);
-    network.cut_power(order[0]);
-    network.hosts[order[0]].disk = MemoryStore::new(u64::MAX);
+    network.crash_relay(order[0]);
+    network.set_store(order[0], MemoryStore::new(u64::MAX));
     network.start_relay(order[0]);
     network.run_for_seconds(20);
     assert!(network.find_holders(SEQUENCES).contains(&order[0]));
@@ -177,7 +178,7 @@ fn emptied_home_is_refilled() {
 #[test]
 fn corrupt_record_is_fetched_elsewhere_and_repaired() {
     let (mut network, order, parts) = start_with_stream(8, 5);
-    network.hosts[order[0]].disk_filter = Box::new(|request| match *request {
+    network.set_disk_filter(order[0], |request| match *request {
         DiskRequest::Read { token, location } if location.file == 7 => Some(DiskResponse::Read {
             token,
             result: Err(DiskError::Corrupt),
@@ -222,7 +223,7 @@ fn corrupt_record_is_fetched_elsewhere_and_repaired() {
 fn pointers_keep_data_findable_when_full_relays_take_every_searched_rank() {
     let (mut network, _, parts) = start_with_stream(2, 2);
     while network.get_order().iter().take(20).any(|&index| index < 2) {
-        network.add_relays(network.hosts.len().min(20), 0);
+        network.add_relays(network.count_relays().min(20), 0);
     }
     network.run_for_seconds(15);
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
@@ -250,7 +251,7 @@ fn both_branches_of_a_fork_and_its_vouch_are_repaired_and_the_vouched_one_is_fet
         network.revoke_keys(floor);
         network.run_for_seconds(30);
         for index in [order[0], order[1], order[7]] {
-            network.cut_power(index);
+            network.crash_relay(index);
         }
         let items = network.fetch_range(SEQUENCES);
         assert_eq!(collect_parts(&items), parts);
@@ -267,7 +268,7 @@ fn both_branches_of_a_fork_and_its_vouch_are_repaired_and_the_vouched_one_is_fet
 
 #[test]
 fn shortened_branch_is_repaired_beside_a_complete_one_of_the_same_key() {
-    let mut network = VirtualNetwork::start(8);
+    let mut network = ArchiveNetwork::start(8);
     let order = network.get_order();
     let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START, variant));
     network.store_parts(&order[..3], &parts[..3]);
@@ -275,14 +276,14 @@ fn shortened_branch_is_repaired_beside_a_complete_one_of_the_same_key() {
     network.run_for_seconds(30);
     order[..3]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     let branches = collect_branches(&network.fetch_range(START..=START));
     assert!(branches.contains(&parts[..3].to_vec()));
 }
 
 #[test]
 fn third_complete_branch_of_one_key_survives_the_loss_of_its_ackers() {
-    let mut network = VirtualNetwork::start(8);
+    let mut network = ArchiveNetwork::start(8);
     let order = network.get_order();
     for (variant, ranks) in [(0, 0..5), (1, 0..5), (2, 5..8)] {
         network.store_parts(&order[ranks], &sign_stream(1, SEQUENCES, variant));
@@ -290,7 +291,7 @@ fn third_complete_branch_of_one_key_survives_the_loss_of_its_ackers() {
     network.run_for_seconds(30);
     order[5..]
         .iter()
-        .for_each(|&index| network.cut_power(index));
+        .for_each(|&index| network.crash_relay(index));
     for item in network.fetch_range(SEQUENCES) {
         assert!(matches!(item, FetchItem::Segment(segment) if segment.rivals.len() == 2));
     }
@@ -298,21 +299,21 @@ fn third_complete_branch_of_one_key_survives_the_loss_of_its_ackers() {
 
 #[test]
 fn shorter_fragments_do_not_exclude_a_saved_one_from_repair() {
-    let mut network = VirtualNetwork::start(5);
+    let mut network = ArchiveNetwork::start(5);
     for variant in 1..=4 {
         network.store_parts(&[3, 4], &sign_stream(1, START..=START, variant)[..1]);
     }
     let parts = sign_stream(1, START..=START, 0);
     network.store_parts(&[0, 1, 2], &parts[..4]);
     network.run_for_seconds(30);
-    (0..3).for_each(|index| network.cut_power(index));
+    (0..3).for_each(|index| network.crash_relay(index));
     let items = network.fetch_range(START..=START);
     assert!(matches!(&items[..], [FetchItem::Segment(segment)] if segment.rivals.len() == 4));
 }
 
 #[test]
 fn repair_keeps_to_its_rate_limit() {
-    let mut network = VirtualNetwork::start(4);
+    let mut network = ArchiveNetwork::start(4);
     network.store_parts(&[0, 2, 3], &sign_large_stream(400));
 
     let mut repair_seconds = 0;
@@ -330,7 +331,7 @@ fn repair_keeps_to_its_rate_limit() {
 
 #[test]
 fn seal_outlasts_its_first_holder_and_passes_a_proxy() {
-    let mut network = VirtualNetwork::start(12);
+    let mut network = ArchiveNetwork::start(12);
     let (order, sequences) = (network.get_order(), START - 9..=START - 9);
     let parts = sign_stream(1, START - 9..=START - 8, 0);
     network.store_parts(&order[..1], &parts[..3]);
@@ -343,7 +344,7 @@ fn seal_outlasts_its_first_holder_and_passes_a_proxy() {
     let seal = sign_seal(1, &parts[..3]);
     network.send_messages(order[0], [seal]);
     network.run_for_seconds(30);
-    network.cut_power(order[0]);
+    network.crash_relay(order[0]);
     for is_pinned in [false, true] {
         let mut config = network.configure_fetch(order[11], sequences.clone());
         config.is_pinned = is_pinned;
@@ -354,14 +355,14 @@ fn seal_outlasts_its_first_holder_and_passes_a_proxy() {
 
 #[test]
 fn seal_outlasts_a_power_loss_of_every_relay() {
-    let mut network = VirtualNetwork::start(12);
+    let mut network = ArchiveNetwork::start(12);
     let order = network.get_order();
     let parts = sign_stream(1, START - 9..=START - 8, 0);
     network.store_parts(&order[..1], &parts[..3]);
     network.store_parts(&order[..1], &parts[5..]);
     let seal = sign_seal(1, &parts[..3]);
     network.send_messages(order[0], [seal]);
-    (0..12).for_each(|index| network.cut_power(index));
+    (0..12).for_each(|index| network.crash_relay(index));
     (0..12).for_each(|index| network.start_relay(index));
     network.run_for_seconds(5);
     assert_eq!(
