@@ -81,6 +81,10 @@ export interface Fragment {
     hasVideo: boolean;
     mimeType: string;
     /**
+     * The rotation and flip of its pictures, as matrix entries.
+     */
+    orientation: [number, number, number, number];
+    /**
      * The name of its quality, if the stream has several.
      */
     rendition: string | undefined;
