@@ -7,7 +7,7 @@ use gust_log::{
 };
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
 use gust_media::transmux::{MediaChunk, Tag};
-use gust_viewer::{Gap, GapReason, Play, PlayedRendition};
+use gust_viewer::{Gap, GapReason, OmissionTracker, Play, PlayedRendition};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -202,6 +202,30 @@ async fn an_omitted_rendition_is_one_discontinuity_in_every_variant() {
             let count = playlist.matches("#EXT-X-DISCONTINUITY\n").count();
             assert_eq!(count, expected_count, "variant {index}: {playlist}");
         }
+    }
+}
+
+#[test]
+fn an_omission_covers_every_sequence_without_the_renditions_media() {
+    let tags = crate::renditions::create_two_tracks("-t 8 -g 999");
+    for (resume_ms, is_omitted) in [(3700, false), (u32::MAX, true)] {
+        let mut chunks =
+            crate::renditions::transmux_with_pauses(tags.clone(), &[(1200, resume_ms)]);
+        // Each chunk becomes a segment, which lasts a second in a real stream.
+        chunks.dedup_by_key(|chunk| chunk.media_time.as_millis() / 600);
+        let (mut tracker, mut omitted, mut empty) =
+            (OmissionTracker::default(), Vec::new(), Vec::new());
+        for (play, chunk) in sign_renditions(&chunks).iter().zip(&chunks) {
+            let (header, manifest) = (&play.part.header, Manifest::from_init(&chunk.init).unwrap());
+            omitted.extend(tracker.push_header(manifest.as_ref(), 1, header));
+            empty.extend(
+                header
+                    .has_empty_slice(1)
+                    .then_some(header.position.sequence),
+            );
+        }
+        assert!(empty.len() > 3);
+        assert_eq!(omitted, if is_omitted { empty } else { Vec::new() });
     }
 }
 

@@ -127,7 +127,68 @@ impl Output {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
+    use gust_media::transmux::{Tag, Transmuxer};
+
     use super::*;
+
+    /// Writes half a second of mono AAC at `sample_rate` to `output`, as a new encoder connection.
+    fn write_audio(output: &mut Output, sample_rate: u32) {
+        let arguments =
+            format!("-v error -f lavfi -i sine=r={sample_rate}:d=0.5 -c:a aac -f flv -");
+        let file = std::process::Command::new("ffmpeg")
+            .args(arguments.split(' '))
+            .output()
+            .unwrap();
+        let mut tags = bytes::Bytes::from(file.stdout).slice(13..);
+        let mut transmuxer = Transmuxer::new(Duration::from_secs(1));
+        while let Some(tag) = Tag::take_from(&mut tags) {
+            transmuxer.push_tag(tag, Instant::now()).unwrap();
+        }
+        transmuxer.flush();
+        let chunk = transmuxer.poll_chunk().unwrap();
+        let part = PlayedPart {
+            payload: chunk.data,
+            is_keyframe: true,
+            needs_init: true,
+            init: Some(chunk.init),
+            ..PlayedPart::default()
+        };
+        output.writer.as_mut().unwrap().write_part(part).unwrap();
+    }
+
+    #[tokio::test]
+    async fn shutdown_completes_a_file_whose_aac_format_has_changed() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut output = Output::open(Some(file.path())).unwrap();
+        write_audio(&mut output, 44_100);
+        write_audio(&mut output, 48_000);
+        output.close().await.unwrap();
+        assert_eq!(&std::fs::read(&file).unwrap()[28..32], b"mdat");
+    }
+
+    #[test]
+    fn pipe_has_a_video_placeholder_unless_only_the_audio_is_selected() {
+        for is_audio_only in [false, true] {
+            let (reader, writer) = io::pipe().unwrap();
+            let writer = Some(OutputWriter::new(std::os::fd::OwnedFd::from(writer).into()));
+            let mut output = Output {
+                writer,
+                ..Output::default()
+            };
+            if is_audio_only {
+                output.select_audio_only();
+            }
+            let read = std::thread::spawn(|| {
+                Vec::from_iter(io::Read::bytes(io::BufReader::new(reader)).flatten())
+            });
+            write_audio(&mut output, 48_000);
+            drop(output);
+            let has_video = read.join().unwrap().windows(4).any(|kind| kind == b"avc1");
+            assert_eq!(has_video, !is_audio_only);
+        }
+    }
 
     #[test]
     fn pipe_that_gets_video_without_a_keyframe_is_an_error() {
