@@ -1,5 +1,6 @@
 //! Sweeps over many seeds, which `scripts/release-checks` runs. Every run must keep the safety
-//! properties. The limits on missed timing promises are about twice the known rates.
+//! properties. The limits on missed timing promises lie two or three standard deviations above
+//! the known rates.
 
 use gust_check::{Property, Report};
 use gust_lab::explore::generate_scenario;
