@@ -10,8 +10,8 @@ use crate::host::Host;
 use crate::queue::EventQueue;
 use crate::topology::{HostState, Topology};
 
-/// The first retransmission of a SYN. Each further one takes twice as long.
-const SYN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The times of a SYN and its retransmissions.
+const SYN_SECONDS: [u64; 4] = [0, 1, 3, 7];
 /// `TCP_USER_TIMEOUT` of Gust's sockets.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// An idle connection to a lost host lasts this long: the keepalive time, then the timeout above.
@@ -21,10 +21,13 @@ const ACCEPTOR: usize = 1;
 
 /// A connection's number, and [`DIALLER`] or [`ACCEPTOR`].
 type EndId = (usize, usize);
+/// A packet's arrival time, and the number that orders packets with one time as they were sent.
+type Arrival = (Instant, u64);
 
 enum Event {
-    /// A SYN arrives. The next one follows after this time.
-    Dial(usize, Duration),
+    /// A SYN arrives.
+    Dial(usize),
+    FailDial(usize),
     Deliver(EndId),
     Send(EndId, Box<Message>),
     /// The sender gives up if this end is still stalled since the given time.
@@ -45,7 +48,7 @@ struct End {
     host: Option<Host>,
     /// `None` before the end is accepted, and after it is closed or lost.
     id: Option<ConnectionId>,
-    inbox: VecDeque<(Instant, Packet)>,
+    inbox: VecDeque<(Arrival, Packet)>,
     stalled_since: Option<Instant>,
 }
 
@@ -53,6 +56,8 @@ struct Connection {
     ends: [End; 2],
     /// Present until the dial is answered.
     contact: Option<Contact>,
+    /// Orders each end's handshake before what is sent after the dial.
+    handshake_numbers: [u64; 2],
 }
 
 #[derive(Default)]
@@ -60,6 +65,8 @@ pub(crate) struct Connections {
     connections: Vec<Option<Box<Connection>>>,
     open_ends: BTreeMap<(Host, ConnectionId), EndId>,
     stalled_ends: BTreeSet<EndId>,
+    /// Dials that the kernel of a paused host has accepted.
+    waiting_dials: BTreeSet<usize>,
     events: EventQueue<Instant, Event>,
 }
 
@@ -88,12 +95,17 @@ impl Connections {
         );
         let previous = self.open_ends.insert((host, id), (number, DIALLER));
         assert!(previous.is_none(), "{host} reused {id:?}");
+        let delay = topology.get_delay(host, target.unwrap_or(host));
+        for seconds in SYN_SECONDS {
+            let arrival = now + delay + Duration::from_secs(seconds);
+            self.events.push_event(arrival, Event::Dial(number));
+        }
+        (self.events).push_event(now + HANDSHAKE_TIMEOUT, Event::FailDial(number));
         self.connections.push(Some(Box::new(Connection {
             ends: [End::new(Some(host), Some(id)), End::new(target, None)],
             contact: Some(contact),
+            handshake_numbers: [(); 2].map(|()| self.events.reserve_key(now).1),
         })));
-        let delay = topology.get_delay(host, target.unwrap_or(host));
-        (self.events).push_event(now + delay, Event::Dial(number, SYN_TIMEOUT));
     }
 
     /// Returns the host at the other end of an open connection.
@@ -164,8 +176,11 @@ impl Connections {
 
     /// Tries the stalled connections again, after a change of the topology.
     pub fn retry_stalled(&mut self, now: Instant) {
+        for number in std::mem::take(&mut self.waiting_dials) {
+            self.events.push_event(now, Event::Dial(number));
+        }
         for end in std::mem::take(&mut self.stalled_ends) {
-            self.events.push_event(now, Event::Deliver(end));
+            self.schedule_delivery(end);
         }
     }
 
@@ -181,15 +196,20 @@ impl Connections {
     ) -> Option<(Host, Option<Host>, Input)> {
         match self.events.pop_event(now)?.1 {
             Event::Deliver(end) => return self.deliver_packet(now, topology, end),
-            Event::Dial(number, timeout) => self.answer_dial(now, topology, number, timeout)?,
+            Event::Dial(number) => self.answer_dial(now, topology, number)?,
+            Event::FailDial(number) => {
+                self.connections[number].as_ref()?.contact.as_ref()?;
+                self.abort_end(now, (number, DIALLER), CloseReason::ConnectFailed);
+            }
             Event::Send(end, message) => {
                 self.get_end(end)?.id?;
                 self.send_packet(now, topology, end, Packet::Message(message));
             }
             Event::CheckStall((number, side), since) => {
+                let arrival = self.events.reserve_key(now);
                 let end = self.get_end((number, side))?;
                 end.stalled_since.take_if(|time| *time == since)?;
-                end.inbox = [(now, Packet::Close)].into();
+                end.inbox = [(arrival, Packet::Close)].into();
                 self.abort_end(now, (number, 1 - side), CloseReason::Disconnected);
             }
             Event::Abort(end, reason) => self.abort_end(now, end, reason),
@@ -197,46 +217,41 @@ impl Connections {
         None
     }
 
-    fn answer_dial(
-        &mut self,
-        now: Instant,
-        topology: &Topology,
-        number: usize,
-        timeout: Duration,
-    ) -> Option<()> {
+    fn answer_dial(&mut self, now: Instant, topology: &Topology, number: usize) -> Option<()> {
         let connection = self.connections[number].as_mut()?;
-        let dialler = connection.ends[DIALLER].host?;
-        let failure = Event::Abort((number, DIALLER), CloseReason::ConnectFailed);
-        let target = connection.ends[ACCEPTOR].host;
-        let Some(target) = target.filter(|&target| topology.is_dial_answered(dialler, target))
-        else {
-            let elapsed = timeout - SYN_TIMEOUT;
-            match elapsed + timeout < HANDSHAKE_TIMEOUT {
-                true => (self.events).push_event(now + timeout, Event::Dial(number, 2 * timeout)),
-                false => (self.events).push_event(now + (HANDSHAKE_TIMEOUT - elapsed), failure),
-            }
-            return None;
-        };
+        let expected_id = connection.contact.as_ref()?.id;
+        let (dialler, target) = (
+            connection.ends[DIALLER].host?,
+            connection.ends[ACCEPTOR].host?,
+        );
+        topology.is_dial_answered(dialler, target).then_some(())?;
         let (interface, delay) = (
             &topology.interfaces[target],
             topology.get_delay(dialler, target),
         );
-        let expected_id = connection.contact.as_ref()?.id;
+        if interface.state == HostState::Paused {
+            self.waiting_dials.insert(number);
+            return None;
+        }
         if interface.state != HostState::Running
             || expected_id.is_some_and(|id| interface.relay_id != Some(id))
         {
-            self.events.push_event(now + delay, failure);
+            self.events.push_event(now + delay, Event::FailDial(number));
             return None;
         }
         connection.contact = None;
         let id = ConnectionId(2 * number as u64 + 1);
         connection.ends[ACCEPTOR].id = Some(id);
         self.open_ends.insert((target, id), (number, ACCEPTOR));
-        // The SYN has arrived. The two handshakes take the dialler three more trips, and the acceptor four.
-        for (side, trip_count) in [(DIALLER, 3), (ACCEPTOR, 4)] {
-            let arrival = now + delay * trip_count;
+        // The SYN has made the first trip. The acceptor also waits for the dialler's last one.
+        let trip_count = 2 * topology.handshake_round_trips;
+        for (side, trip_count) in [
+            (DIALLER, trip_count.saturating_sub(1)),
+            (ACCEPTOR, trip_count),
+        ] {
+            let arrival = (now + delay * trip_count, connection.handshake_numbers[side]);
             (connection.ends[side].inbox).push_front((arrival, Packet::Handshake));
-            (self.events).push_event(arrival, Event::Deliver((number, side)));
+            (self.events).insert_event(arrival, Event::Deliver((number, side)));
         }
         Some(())
     }
@@ -249,10 +264,12 @@ impl Connections {
         let [Some(first), Some(second)] = connection.ends.each_ref().map(|end| end.host) else {
             return;
         };
-        let arrival = now + topology.get_delay(first, second);
+        let arrival = self
+            .events
+            .reserve_key(now + topology.get_delay(first, second));
         let inbox = &mut connection.ends[1 - side].inbox;
         if inbox.is_empty() && connection.contact.is_none() {
-            (self.events).push_event(arrival, Event::Deliver((number, 1 - side)));
+            (self.events).insert_event(arrival, Event::Deliver((number, 1 - side)));
         }
         inbox.push_back((arrival, packet));
     }
@@ -267,8 +284,8 @@ impl Connections {
         let sender = connection.ends[1 - side].host;
         let end = &mut connection.ends[side];
         let (host, (arrival, packet)) = (end.host?, end.inbox.front()?);
-        if *arrival > now {
-            (self.events).push_event(*arrival, Event::Deliver((number, side)));
+        if arrival.0 > now {
+            (self.events).insert_event(*arrival, Event::Deliver((number, side)));
             return None;
         }
         if !matches!(packet, Packet::Abort(_)) && !topology.is_reachable(sender?, host) {
@@ -292,7 +309,7 @@ impl Connections {
         }
         let (_, packet) = end.inbox.pop_front()?;
         if let Some(&(arrival, _)) = end.inbox.front() {
-            (self.events).push_event(arrival.max(now), Event::Deliver((number, side)));
+            (self.events).insert_event(arrival, Event::Deliver((number, side)));
         }
         let (connection, peer) = (
             id,
@@ -317,11 +334,18 @@ impl Connections {
         Some((host, sender, input))
     }
 
+    fn schedule_delivery(&mut self, id: EndId) {
+        if let Some(&(arrival, _)) = self.get_end(id).and_then(|end| end.inbox.front()) {
+            self.events.insert_event(arrival, Event::Deliver(id));
+        }
+    }
+
     fn abort_end(&mut self, now: Instant, id: EndId, reason: CloseReason) {
+        let arrival = self.events.reserve_key(now);
         if let Some(end) = self.get_end(id).filter(|end| end.id.is_some()) {
-            end.inbox = [(now, Packet::Abort(reason))].into();
+            end.inbox = [(arrival, Packet::Abort(reason))].into();
             end.stalled_since = None;
-            self.events.push_event(now, Event::Deliver(id));
+            self.schedule_delivery(id);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Names of hosts.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::marker::PhantomData;
 
@@ -43,6 +44,26 @@ impl<N> Clone for Client<N> {
 }
 
 impl<N> Copy for Client<N> {}
+
+impl<N> PartialEq for Client<N> {
+    fn eq(&self, other: &Self) -> bool {
+        self.index == other.index
+    }
+}
+
+impl<N> Eq for Client<N> {}
+
+impl<N> PartialOrd for Client<N> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<N> Ord for Client<N> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.index.cmp(&other.index)
+    }
+}
 
 impl<N> fmt::Debug for Client<N> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

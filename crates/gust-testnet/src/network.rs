@@ -41,6 +41,8 @@ pub struct NetworkConfig {
     pub bootstrap_count: usize,
     /// Each host draws a one-way delay from this range. A path takes the mean of its two hosts' delays.
     pub delays: RangeInclusive<Duration>,
+    /// Two stand for TCP and TLS. With none, a connection opens as soon as its dial arrives.
+    pub handshake_round_trips: u32,
     /// The latency of each new host's disk.
     pub disk_latency: Duration,
 }
@@ -53,6 +55,7 @@ impl Default for NetworkConfig {
             domain_count: 5,
             bootstrap_count: 5,
             delays: Duration::from_millis(5)..=Duration::from_millis(40),
+            handshake_round_trips: 2,
             disk_latency: Duration::from_millis(5),
         }
     }
@@ -110,6 +113,9 @@ impl TestNetwork {
             scheduler: Scheduler::default(),
             config,
         };
+        let round_trips = network.config.handshake_round_trips;
+        (network.scheduler)
+            .update_topology(|topology| topology.handshake_round_trips = round_trips);
         for _ in 0..network.config.relay_count {
             network.add_relay();
         }

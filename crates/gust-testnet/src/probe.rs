@@ -4,13 +4,23 @@ use gust_wire::{Command, ConnectionId, Contact, Input, Instant, Message, Node, N
 
 type Responder = Box<dyn FnMut(&Message) -> Vec<Message>>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Dialling,
+    /// The connection is closed as soon as it opens, so that its queued messages arrive.
+    Closing,
+    Open,
+    Closed,
+}
+
 /// One connection to a relay, and what has arrived on it.
 pub struct Probe {
     /// The received messages, in order.
     pub messages: Vec<Message>,
     /// Returns the replies to a received message.
     pub responder: Responder,
-    connection: Option<ConnectionId>,
+    connection: ConnectionId,
+    state: State,
     outbox: Outbox,
 }
 
@@ -21,21 +31,33 @@ impl Probe {
         Self {
             messages: Vec::new(),
             responder: Box::new(|_| Vec::new()),
-            connection: Some(outbox.connect(contact)),
+            connection: outbox.connect(contact),
+            state: State::Dialling,
             outbox,
         }
     }
 
     /// Returns whether the connection is open or being opened.
     pub fn is_connected(&self) -> bool {
-        self.connection.is_some()
+        matches!(self.state, State::Dialling | State::Open)
     }
 
     /// Sends `message`, unless the connection has ended.
     pub fn send_message(&mut self, message: impl Into<Message>) {
-        if let Some(connection) = self.connection {
-            self.outbox.send_control(connection, message);
+        if self.is_connected() {
+            self.outbox.send_control(self.connection, message);
         }
+    }
+
+    /// Closes the connection after the messages that were sent.
+    pub fn close_connection(&mut self) {
+        self.state = match self.state {
+            State::Dialling | State::Closing => State::Closing,
+            State::Open | State::Closed => {
+                self.outbox.close(self.connection);
+                State::Closed
+            }
+        };
     }
 }
 
@@ -48,7 +70,12 @@ impl Node for Probe {
                 }
                 self.messages.push(message);
             }
-            Input::Closed { .. } => self.connection = None,
+            Input::Connected { .. } if self.state == State::Closing => {
+                self.state = State::Open;
+                self.close_connection();
+            }
+            Input::Connected { .. } => self.state = State::Open,
+            Input::Closed { .. } => self.state = State::Closed,
             _ => {}
         }
     }

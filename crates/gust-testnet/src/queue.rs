@@ -21,8 +21,19 @@ impl<Time, Event> Default for EventQueue<Time, Event> {
 impl<Time: Copy + Ord, Event> EventQueue<Time, Event> {
     /// Schedules `event` for `time`.
     pub fn push_event(&mut self, time: Time, event: Event) {
+        let key = self.reserve_key(time);
+        self.insert_event(key, event);
+    }
+
+    /// Returns the key of an event for `time`, which orders it as if it were pushed now.
+    pub fn reserve_key(&mut self, time: Time) -> (Time, u64) {
         self.event_count += 1;
-        self.events.insert((time, self.event_count), event);
+        (time, self.event_count)
+    }
+
+    /// Schedules `event` under a reserved `key`, in place of any other.
+    pub fn insert_event(&mut self, key: (Time, u64), event: Event) {
+        self.events.insert(key, event);
     }
 
     /// Removes the first event that is due by `deadline`.

@@ -33,6 +33,7 @@ pub(crate) struct Interface {
 #[derive(Default)]
 pub(crate) struct Topology {
     pub interfaces: HostMap<Interface>,
+    pub handshake_round_trips: u32,
     pub addresses: BTreeMap<Arc<str>, Host>,
     /// Packets from the first zone to the second are lost.
     pub blocked_paths: BTreeSet<(Zone, Zone)>,
@@ -50,11 +51,10 @@ impl Topology {
             && !self.blocked_paths.contains(&(sender.zone, receiver.zone))
     }
 
-    /// Returns whether `target` answers a dial of `dialler`, with a handshake or a refusal.
+    /// Returns whether the kernel of `target` answers a dial of `dialler`.
     pub fn is_dial_answered(&self, dialler: Host, target: Host) -> bool {
         let interface = &self.interfaces[target];
         interface.accepts_inbound
-            && interface.state != HostState::Paused
             && self.is_reachable(dialler, target)
             && self.is_reachable(target, dialler)
     }

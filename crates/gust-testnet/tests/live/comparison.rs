@@ -10,19 +10,19 @@ use gust_wire::{
 };
 
 use super::checkpoints::show_header;
+use super::fixture::{FIRST_SEQUENCE, LiveNetwork};
 use super::floods::find_rank_outside_home_groups;
 use super::forks::revoke_first_key;
-use super::network::{FIRST_SEQUENCE, TestNetwork};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MESSAGE_KIND_COUNT: usize = 8;
 
 /// Returns `part`, or its header, in each kind of message that can carry one.
-fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT] {
+fn wrap_part(network: &LiveNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT] {
     let (channel, header, relay) = (
         network.channel,
         &part.header,
-        network.relays[0].advertisement(),
+        network.get_relay(0).advertisement(),
     );
     [
         LiveMessage::Part(part.clone()).into(),
@@ -62,21 +62,21 @@ fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT
 }
 
 /// Returns part 1 of the first sequence, which is no checkpoint.
-fn sign_part(network: &TestNetwork, serial: u64, variant: u32) -> Part {
+fn sign_part(network: &LiveNetwork, serial: u64, variant: u32) -> Part {
     let key = network.create_key(serial);
     create_stream(&key, FIRST_SEQUENCE..=FIRST_SEQUENCE, variant).remove(1)
 }
 
-fn count_proofs(network: &TestNetwork) -> usize {
-    let relays = network.relays.iter();
+fn count_proofs(network: &LiveNetwork) -> usize {
+    let relays = network.iter_relays();
     relays
         .filter_map(|relay| relay.records().proof_serial(network.channel))
         .count()
 }
 
-fn create_network_with_isolated_relay() -> TestNetwork {
-    let mut network = TestNetwork::new(12);
-    network.is_reachable = |from, to| (from == 11) == (to == 11);
+fn create_network_with_isolated_relay() -> LiveNetwork {
+    let mut network = LiveNetwork::new(12);
+    network.set_reachability(|from, to| (from == 11) == (to == 11));
     network
 }
 
@@ -98,7 +98,7 @@ fn rivals_in_any_two_kinds_of_message_yield_a_proof_without_another_relay() {
 #[test]
 fn rival_in_a_message_that_the_relay_ignores_reaches_the_homes() {
     for kind in 0..MESSAGE_KIND_COUNT {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let mut encoder = network.add_encoder(0..5, 0);
         network.stream_for(&mut encoder, 1);
         let client = network.connect_client(11);
@@ -112,7 +112,7 @@ fn rival_in_a_message_that_the_relay_ignores_reaches_the_homes() {
 
 #[test]
 fn rival_in_a_rate_limited_message_is_compared() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 1);
     let client = network.connect_client(11);
@@ -121,7 +121,7 @@ fn rival_in_a_rate_limited_message_is_compared() {
     }
     network.send_message(client, LiveMessage::Show(sign_part(&network, 1, 1).header));
     network.stream_for(&mut encoder, 2);
-    assert_eq!(network.relays[11].stats().rate_limited_total, 1);
+    assert_eq!(network.get_relay(11).stats().rate_limited_total, 1);
     assert_eq!(network.count_compromised(), 12);
 }
 
@@ -129,19 +129,19 @@ fn rival_in_a_rate_limited_message_is_compared() {
 fn rival_that_a_relay_defers_while_catching_up_is_compared() {
     // The home holds the true header. The other relay must claim the rival after it has caught up.
     for (rank, expected_count) in [(0, 1), (11, 0)] {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let mut encoder = network.add_encoder([1, 0, 2, 3, 4], 0);
         network.stream_for(&mut encoder, 1);
-        network.paused.insert(rank);
+        network.pause_process(rank);
         network.stream_for(&mut encoder, 2);
-        network.is_reachable = |from, to| from % 11 != 0 && to % 11 != 0;
-        network.paused.clear();
+        network.set_reachability(|from, to| from % 11 != 0 && to % 11 != 0);
+        network.resume_relays();
         let link = network.add_encoder([rank], 1).links[0];
         network.send_message(link, LiveMessage::Part(sign_part(&network, 1, 1)));
         network.stream_for(&mut encoder, 4);
-        assert!(!network.relays[rank].is_ready(network.now));
+        assert!(!network.get_relay(rank).is_ready(network.now()));
         assert_eq!(network.count_compromised(), expected_count);
-        network.heal_partition();
+        network.heal_with_resets();
         network.stream_for(&mut encoder, 6);
         assert_eq!(network.count_compromised(), 12, "rank {rank}");
     }
@@ -149,7 +149,7 @@ fn rival_that_a_relay_defers_while_catching_up_is_compared() {
 
 #[test]
 fn rival_that_its_revocation_overtakes_yields_a_proof_and_no_mark() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 2);
     revoke_first_key(&mut network, 0);
@@ -205,7 +205,7 @@ fn forged_header_between_a_last_part_and_a_higher_one_hides_nothing() {
 
 #[test]
 fn rivals_of_two_later_keys_are_compared_with_each_other() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 1);
     for serial in [2, 3] {
@@ -220,7 +220,7 @@ fn rivals_of_two_later_keys_are_compared_with_each_other() {
 #[test]
 fn viewer_that_shows_a_header_past_the_end_of_the_stored_chain_receives_that_end() {
     for relay_count in [12, 70] {
-        let mut network = TestNetwork::new(relay_count);
+        let mut network = LiveNetwork::new(relay_count);
         let mut encoder = network.add_encoder(0..5, 0);
         network.stream_for(&mut encoder, 1);
         network.publish_part(&mut encoder);
@@ -244,7 +244,7 @@ fn viewer_that_shows_a_header_past_the_end_of_the_stored_chain_receives_that_end
 #[test]
 fn viewers_that_show_a_header_before_the_stored_chain_has_ended_receive_its_end_later() {
     for relay_count in [12, 70] {
-        let mut network = TestNetwork::new(relay_count as u64);
+        let mut network = LiveNetwork::new(relay_count as u64);
         let mut encoder = network.add_encoder(0..5, 0);
         let sequences = FIRST_SEQUENCE + 2..=FIRST_SEQUENCE + 6;
         let mut rivals = create_stream(&network.create_key(1), sequences, 1).into_iter();
@@ -279,16 +279,16 @@ fn announce_only_a_rival(message: &mut LiveMessage) -> Option<Duration> {
 #[test]
 fn rival_head_that_the_window_accepted_reaches_the_homes() {
     for viewer_leaves in [false, true] {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let mut encoder = network.add_encoder(0..5, 0);
         network.stream_for(&mut encoder, 1);
         for rank in 0..11 {
-            network.filters.insert(rank, announce_only_a_rival);
+            network.set_filter([rank], announce_only_a_rival);
         }
         // The homes must not receive the rival from each other.
-        network.is_reachable = |from, to| from == 11 || to == 11;
+        network.set_reachability(|from, to| from == 11 || to == 11);
         let viewer = network.add_viewer(11);
-        network.filters.insert(11, |message| {
+        network.set_filter([11], |message| {
             matches!(message, LiveMessage::Subscribe(_)).then_some(Duration::ZERO)
         });
         network.run_for(SECOND / 2);
@@ -297,16 +297,21 @@ fn rival_head_that_the_window_accepted_reaches_the_homes() {
         }
         assert_eq!(network.count_compromised(), 0);
         network.run_for(SECOND * 5);
-        assert!(network.relays[11].records().is_compromised(network.channel));
+        assert!(
+            network
+                .get_relay(11)
+                .records()
+                .is_compromised(network.channel)
+        );
     }
 }
 
 #[test]
 fn viewer_receives_the_last_header_of_a_chain_although_its_part_was_not_stored() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 1);
-    let last = encoder.sign_part(network.now).header;
+    let last = encoder.sign_part(network.now()).header;
     for &link in &encoder.links {
         network.send_message(link, LiveMessage::Header(last.clone()));
     }

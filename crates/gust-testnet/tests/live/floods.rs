@@ -6,10 +6,10 @@ use gust_log::fixtures::{create_session_key, create_stream};
 use gust_log::{Payload, Signed, SignedHeader};
 use gust_wire::{LiveMessage, is_checkpoint};
 
-use super::network::{Encoder, FIRST_SEQUENCE, TestNetwork};
+use super::fixture::{Encoder, FIRST_SEQUENCE, LiveNetwork};
 
 /// Streams for `seconds`, and returns the encoder and a rival of its first checkpoint.
-fn start_stream(network: &mut TestNetwork, seconds: u64) -> (Encoder, SignedHeader) {
+fn start_stream(network: &mut LiveNetwork, seconds: u64) -> (Encoder, SignedHeader) {
     let rivals = sign_headers(network, FIRST_SEQUENCE..FIRST_SEQUENCE + 5);
     let rival = rivals.into_iter().find(|header| is_checkpoint(header));
     let mut encoder = network.add_encoder(0..5, 0);
@@ -18,7 +18,7 @@ fn start_stream(network: &mut TestNetwork, seconds: u64) -> (Encoder, SignedHead
     (encoder, rival.unwrap())
 }
 
-fn sign_headers(network: &TestNetwork, sequences: Range<u64>) -> Vec<SignedHeader> {
+fn sign_headers(network: &LiveNetwork, sequences: Range<u64>) -> Vec<SignedHeader> {
     let sequences = sequences.start..=sequences.end - 1;
     let key = create_session_key(&network.identity, 1, sequences.clone());
     let parts = create_stream(&key, sequences, 1);
@@ -26,9 +26,16 @@ fn sign_headers(network: &TestNetwork, sequences: Range<u64>) -> Vec<SignedHeade
 }
 
 /// With 65 to 80 relays, the claims of the returned rank all pass an intermediate relay.
-pub fn find_rank_outside_home_groups(network: &TestNetwork) -> usize {
-    let get_group = |rank: usize| network.relays[rank].advertisement().certificate.rank_salt % 8;
-    let mut ranks = 5..network.relays.len();
+pub fn find_rank_outside_home_groups(network: &LiveNetwork) -> usize {
+    let get_group = |rank: usize| {
+        network
+            .get_relay(rank)
+            .advertisement()
+            .certificate
+            .rank_salt
+            % 8
+    };
+    let mut ranks = 5..network.count_relays();
     ranks
         .find(|&rank| (0..5).all(|home| get_group(home) != get_group(rank)))
         .unwrap()
@@ -36,7 +43,7 @@ pub fn find_rank_outside_home_groups(network: &TestNetwork) -> usize {
 
 /// Shows `headers` to the relay at `rank`, `chunk_length` of them on each connection.
 fn show_headers(
-    network: &mut TestNetwork,
+    network: &mut LiveNetwork,
     rank: usize,
     headers: &[SignedHeader],
     chunk_length: usize,
@@ -51,7 +58,7 @@ fn show_headers(
 
 #[test]
 fn old_rival_overtakes_a_flood_from_a_thousand_connections() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (mut encoder, rival) = start_stream(&mut network, 40);
     let mut flood = sign_headers(&network, FIRST_SEQUENCE - 7000..FIRST_SEQUENCE);
     // The attacker shows the rival first, where it will be dropped.
@@ -66,7 +73,7 @@ fn old_rival_overtakes_a_flood_from_a_thousand_connections() {
 
 #[test]
 fn rival_behind_a_flood_on_its_own_connection_is_found() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (mut encoder, rival) = start_stream(&mut network, 40);
     let mut flood = sign_headers(&network, FIRST_SEQUENCE - 80..FIRST_SEQUENCE);
     flood[399] = rival;
@@ -77,7 +84,7 @@ fn rival_behind_a_flood_on_its_own_connection_is_found() {
 
 #[test]
 fn rival_in_a_flood_passes_the_intermediate_relays() {
-    let mut network = TestNetwork::new(70);
+    let mut network = LiveNetwork::new(70);
     let (mut encoder, rival) = start_stream(&mut network, 5);
     let rank = find_rank_outside_home_groups(&network);
     let mut flood = sign_headers(&network, FIRST_SEQUENCE - 750..FIRST_SEQUENCE);
@@ -90,9 +97,9 @@ fn rival_in_a_flood_passes_the_intermediate_relays() {
 
 #[test]
 fn replays_do_not_keep_a_home_from_reading_its_archive() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (mut encoder, _) = start_stream(&mut network, 150);
-    network.is_reachable = |from, to| !(1..5).contains(&from) && !(1..5).contains(&to);
+    network.set_reachability(|from, to| !(1..5).contains(&from) && !(1..5).contains(&to));
     let stored = encoder.parts[25..425].iter();
     let mut flood: Vec<_> = stored.map(|part| part.header.clone()).collect();
     // Unlike a checkpoint, its true header has left the memory of the home.
@@ -104,8 +111,8 @@ fn replays_do_not_keep_a_home_from_reading_its_archive() {
 
 #[test]
 fn headers_far_ahead_of_the_clock_do_not_evict_a_rival_that_is_slightly_ahead() {
-    let mut network = TestNetwork::new(12);
-    network.is_reachable = |from, to| (from == 11) == (to == 11);
+    let mut network = LiveNetwork::new(12);
+    network.set_reachability(|from, to| (from == 11) == (to == 11));
     let rival = sign_headers(&network, FIRST_SEQUENCE + 5..FIRST_SEQUENCE + 6);
     let flood = sign_headers(&network, FIRST_SEQUENCE + 1000..FIRST_SEQUENCE + 8000);
     show_headers(&mut network, 11, &[rival, flood].concat(), 200);
@@ -117,7 +124,7 @@ fn headers_far_ahead_of_the_clock_do_not_evict_a_rival_that_is_slightly_ahead() 
 /// Streams for `age_seconds`, then shows a rival of the first checkpoint after `replay_count` connections have
 /// shown one old header each. Returns the number of relays that have the proof 10 s later.
 fn count_proofs_behind_single_replays(age_seconds: u64, replay_count: u64) -> usize {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (mut encoder, rival) = start_stream(&mut network, age_seconds);
     let mut flood = sign_headers(&network, FIRST_SEQUENCE - 5 * replay_count..FIRST_SEQUENCE);
     flood.retain(|header| is_checkpoint(header));
@@ -139,8 +146,8 @@ fn old_rival_is_found_in_time_behind_single_replays_from_a_thousand_connections(
 
 #[test]
 fn forged_headers_from_many_connections_do_not_evict_a_rival() {
-    let mut network = TestNetwork::new(12);
-    network.is_reachable = |from, to| (from == 11) == (to == 11);
+    let mut network = LiveNetwork::new(12);
+    network.set_reachability(|from, to| (from == 11) == (to == 11));
     let rivals = sign_headers(&network, FIRST_SEQUENCE - 300..FIRST_SEQUENCE - 299);
     show_headers(&mut network, 11, &rivals[1..2], 1);
     let mut flood = Vec::new();

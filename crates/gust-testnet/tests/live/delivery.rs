@@ -2,9 +2,10 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use gust_log::{Part, Payload};
+use gust_swarm::Relay;
 use gust_wire::{LiveMessage, Start, SubscriptionMode};
 
-use super::network::{Client, Encoder, Filter, PART_DURATION, PART_LENGTH, TestNetwork};
+use super::fixture::{Client, Encoder, Filter, LiveNetwork, PART_DURATION, PART_LENGTH};
 
 const SETTLE_DURATION: Duration = Duration::from_secs(2);
 
@@ -28,7 +29,7 @@ const ALTER_PARTS: Filter = |message| {
     Some(Duration::ZERO)
 };
 
-fn count_requests(network: &TestNetwork, links: &[Client]) -> usize {
+fn count_requests(network: &LiveNetwork, links: &[Client]) -> usize {
     let messages = links
         .iter()
         .flat_map(|&link| network.get_live_messages(link));
@@ -37,9 +38,9 @@ fn count_requests(network: &TestNetwork, links: &[Client]) -> usize {
         .count()
 }
 
-fn push_to_every_home(network: &mut TestNetwork, encoder: &mut Encoder, seconds: u64) {
+fn push_to_every_home(network: &mut LiveNetwork, encoder: &mut Encoder, seconds: u64) {
     for _ in 0..seconds * 5 {
-        let part = encoder.sign_part(network.now);
+        let part = encoder.sign_part(network.now());
         for &link in &encoder.links {
             network.send_message(link, LiveMessage::Part(part.clone()));
         }
@@ -50,7 +51,7 @@ fn push_to_every_home(network: &mut TestNetwork, encoder: &mut Encoder, seconds:
 #[test]
 fn viewer_waiting_on_any_relay_receives_every_part_once() {
     for relay_count in [1, 2, 6, 40] {
-        let mut network = TestNetwork::new(relay_count as u64);
+        let mut network = LiveNetwork::new(relay_count as u64);
         let viewers: Vec<_> = (0..relay_count)
             .map(|rank| network.add_viewer(rank))
             .collect();
@@ -63,8 +64,7 @@ fn viewer_waiting_on_any_relay_receives_every_part_once() {
         assert_eq!(count_requests(&network, &encoder.links), 0);
         assert!(
             network
-                .relays
-                .iter()
+                .iter_relays()
                 .all(|relay| relay.stats().duplicate_bytes_total == 0)
         );
     }
@@ -72,7 +72,7 @@ fn viewer_waiting_on_any_relay_receives_every_part_once() {
 
 #[test]
 fn new_feed_sends_the_backlog_of_a_failover_in_order() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 3);
     let expected: Vec<_> = (encoder.parts[7..].iter())
@@ -90,7 +90,7 @@ fn new_feed_sends_the_backlog_of_a_failover_in_order() {
 
 #[test]
 fn late_viewer_starts_at_the_newest_keyframe_or_its_position() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 8);
     let resume = Start::Position(encoder.parts[22].header.position);
@@ -109,15 +109,11 @@ fn late_viewer_starts_at_the_newest_keyframe_or_its_position() {
 fn one_honest_home_is_enough() {
     for filter in [WITHHOLD_ALL, WITHHOLD_PARTS, DELAY_ALL, ALTER_PARTS] {
         for honest_rank in 0..5 {
-            let mut network = TestNetwork::new(12);
+            let mut network = LiveNetwork::new(12);
             let viewer = network.add_viewer(11);
             let mut encoder = network.add_encoder(0..5, 0);
             network.stream_for(&mut encoder, 3);
-            network.filters.extend(
-                (0..5)
-                    .filter(|&rank| rank != honest_rank)
-                    .map(|rank| (rank, filter)),
-            );
+            network.set_filter((0..5).filter(|&rank| rank != honest_rank), filter);
             network.stream_for(&mut encoder, 6);
             network.run_for(SETTLE_DURATION);
             network.assert_received(viewer, &encoder.parts);
@@ -128,7 +124,7 @@ fn one_honest_home_is_enough() {
 #[test]
 fn slow_source_is_replaced() {
     for fast_rank in 0..3 {
-        let mut network = TestNetwork::new(4);
+        let mut network = LiveNetwork::new(4);
         let viewer = network.add_viewer(3);
         let mut encoder = network.add_encoder(0..3, 0);
         for second in 0..8 {
@@ -142,14 +138,10 @@ fn slow_source_is_replaced() {
                         },
                     ))
                 };
-                network.filters.extend(
-                    (0..3)
-                        .filter(|&rank| rank != fast_rank)
-                        .map(|rank| (rank, delay)),
-                );
+                network.set_filter((0..3).filter(|&rank| rank != fast_rank), delay);
             }
             for _ in 0..5 {
-                let part = encoder.sign_part(network.now);
+                let part = encoder.sign_part(network.now());
                 for &link in &encoder.links {
                     network.send_message(link, LiveMessage::Part(part.clone()));
                 }
@@ -162,8 +154,8 @@ fn slow_source_is_replaced() {
 
 #[test]
 fn relays_find_the_substitutes_of_unreachable_homes() {
-    let mut network = TestNetwork::new(30);
-    network.is_reachable = |from, to| (from < 5) == (to < 5);
+    let mut network = LiveNetwork::new(30);
+    network.set_reachability(|from, to| (from < 5) == (to < 5));
     let viewer = network.add_viewer(29);
     let mut encoder = network.add_encoder(5..10, 0);
     network.stream_for(&mut encoder, 4);
@@ -177,8 +169,8 @@ fn relays_find_the_substitutes_of_unreachable_homes() {
 
 #[test]
 fn relay_cut_off_from_every_lower_rank_takes_a_detour() {
-    let mut network = TestNetwork::new(12);
-    network.is_reachable = |from, to| from.max(to) != 5;
+    let mut network = LiveNetwork::new(12);
+    network.set_reachability(|from, to| from.max(to) != 5);
     let mut encoder = network.add_encoder(0..5, 0);
     let viewer = network.add_viewer(5);
     network.stream_for(&mut encoder, 4);
@@ -191,27 +183,24 @@ fn relay_cut_off_from_every_lower_rank_takes_a_detour() {
 #[test]
 fn memory_stays_within_the_cache_limit() {
     let limit = 20 * PART_LENGTH as u64;
-    let mut network = TestNetwork::with_settings(1, |settings| settings.cache_bytes = limit);
+    let mut network = LiveNetwork::with_settings(1, |_, settings| settings.cache_bytes = limit);
     let mut encoder = network.add_encoder([0], 0);
     network.stream_for(&mut encoder, 9);
-    assert_eq!(network.relays[0].stats().cache_bytes, limit);
+    assert_eq!(network.get_relay(0).stats().cache_bytes, limit);
     network.close_client(encoder.links[0]);
     network.run_for(Duration::from_secs(35));
-    assert_eq!(network.relays[0].stats().cache_bytes, 0);
+    assert_eq!(network.get_relay(0).stats().cache_bytes, 0);
 }
 
 #[test]
 fn draining_homes_hand_their_children_over_without_loss() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let viewers: Vec<_> = (5..12).map(|rank| network.add_viewer(rank)).collect();
     let mut encoder = network.add_encoder([0], 0);
     network.stream_for(&mut encoder, 3);
-    let now = network.now;
-    network.relays[1..5]
-        .iter_mut()
-        .for_each(|relay| relay.begin_drain(now));
+    (1..5).for_each(|rank| network.update_state(rank, Relay::begin_drain));
     network.stream_for(&mut encoder, 2);
-    assert!(network.relays[1..5].iter().all(|relay| relay.is_drained()));
+    assert!((1..5).all(|rank| network.get_relay(rank).is_drained()));
     for viewer in viewers {
         network.assert_received(viewer, &encoder.parts);
     }
@@ -228,13 +217,13 @@ fn congestion_on_every_link_does_not_multiply_the_traffic() {
             },
         ))
     };
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     network.add_viewer(11);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 2);
-    network.filters.extend((0..12).map(|rank| (rank, delay)));
+    network.set_filter(0..12, delay);
     network.stream_for(&mut encoder, 40);
-    let stats = network.relays[11].stats();
+    let stats = network.get_relay(11).stats();
     assert!(
         stats.parts_total >= 190 && stats.duplicate_bytes_total < stats.payload_bytes_total / 2,
         "{stats:?}"
@@ -251,14 +240,10 @@ fn cold_relay_soon_gets_past_homes_that_only_accept() {
         .then_some(Duration::ZERO)
     };
     for honest_rank in 0..5 {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let mut encoder = network.add_encoder((0..5).map(|offset| (honest_rank + offset) % 5), 0);
         network.stream_for(&mut encoder, 3);
-        network.filters.extend(
-            (0..5)
-                .filter(|&rank| rank != honest_rank)
-                .map(|rank| (rank, only_accept)),
-        );
+        network.set_filter((0..5).filter(|&rank| rank != honest_rank), only_accept);
         let start = Start::Position(encoder.parts[10].header.position);
         let viewer = network.subscribe_client(11, SubscriptionMode::Push, start, true);
         network.stream_for(&mut encoder, 2);
@@ -268,19 +253,20 @@ fn cold_relay_soon_gets_past_homes_that_only_accept() {
 
 #[test]
 fn relay_on_the_small_side_of_a_partition_finds_a_distant_substitute_within_two_seconds() {
-    let mut network = TestNetwork::new(40);
-    let order = network.relays[0]
+    let mut network = LiveNetwork::new(40);
+    let order = network
+        .get_relay(0)
         .records()
         .roster()
         .storage_order(network.channel, 40);
     let get_depth = |rank: &usize| {
         order
             .iter()
-            .position(|relay| relay == network.relays[*rank].advertisement())
+            .position(|relay| relay == network.get_relay(*rank).advertisement())
     };
     let mut ranks = [36, 37, 38, 39];
     ranks.sort_by_key(get_depth);
-    network.is_reachable = |from, to| (from < 36) == (to < 36);
+    network.set_reachability(|from, to| (from < 36) == (to < 36));
     let viewer = network.add_viewer(ranks[0]);
     let mut encoder = network.add_encoder([ranks[3]], 0);
     network.stream_for(&mut encoder, 2);
@@ -294,13 +280,13 @@ fn source_that_skips_parts_is_replaced_after_the_repair_budget_was_spent() {
             .then_some(Duration::ZERO)
     };
     for malicious_rank in 0..5 {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let viewer = network.add_viewer(11);
         let mut encoder = network.add_encoder(0..5, 0);
         push_to_every_home(&mut network, &mut encoder, 2);
-        network.filters.extend((0..5).map(|rank| (rank, skip_most)));
+        network.set_filter(0..5, skip_most);
         push_to_every_home(&mut network, &mut encoder, 40);
-        network.filters.retain(|&rank, _| rank == malicious_rank);
+        network.remove_filters((0..5).filter(|&rank| rank != malicious_rank));
         push_to_every_home(&mut network, &mut encoder, 4);
         let recovered_index = encoder.parts.len();
         push_to_every_home(&mut network, &mut encoder, 10);
@@ -323,20 +309,19 @@ fn replayed_parts_do_not_lengthen_the_failover_timeout() {
         Some(Duration::ZERO)
     };
     for malicious_rank in 0..5 {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let viewer = network.add_viewer(11);
         let mut encoder = network.add_encoder(0..5, 0);
         push_to_every_home(&mut network, &mut encoder, 2);
         // The relay has to request the parts of this second.
-        network
-            .filters
-            .extend((0..5).map(|rank| (rank, WITHHOLD_PARTS)));
+        network.set_filter(0..5, WITHHOLD_PARTS);
         push_to_every_home(&mut network, &mut encoder, 1);
         REPLAYED.get_or_init(|| encoder.parts[10].clone());
-        network.filters = [(malicious_rank, replay)].into();
+        network.remove_filters(0..5);
+        network.set_filter([malicious_rank], replay);
         push_to_every_home(&mut network, &mut encoder, 5);
-        let accomplices = [1, 2].map(|offset| ((malicious_rank + offset) % 5, WITHHOLD_PARTS));
-        network.filters.extend(accomplices);
+        let accomplices = [1, 2].map(|offset| (malicious_rank + offset) % 5);
+        network.set_filter(accomplices, WITHHOLD_PARTS);
         push_to_every_home(&mut network, &mut encoder, 2);
         assert!(
             network.get_parts(viewer).contains(&encoder.parts[40]),

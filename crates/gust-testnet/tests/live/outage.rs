@@ -9,14 +9,13 @@ use gust_wire::{
     SubscriptionMode,
 };
 
-use super::network::{Client, PART_DURATION, TestNetwork};
+use super::fixture::{Client, LiveNetwork, PART_DURATION};
 
 const RELAY_COUNT: usize = 30;
 
-fn count_upstreams(network: &TestNetwork) -> usize {
+fn count_upstreams(network: &LiveNetwork) -> usize {
     let channels = network
-        .relays
-        .iter()
+        .iter_relays()
         .flat_map(|relay| relay.channel_stats());
     channels.map(|channel| channel.upstream_count).sum()
 }
@@ -25,21 +24,16 @@ fn create_channel(index: u64) -> ChannelId {
     derive_key("other channel", index).public_key().into()
 }
 
-/// Advances the time without running any relay.
-fn pause_all(network: &mut TestNetwork, duration: Duration) {
-    network.now = network.now + duration;
-}
-
 #[test]
 fn paused_network_resumes_at_the_edge_with_the_same_upstreams() {
-    let mut network = TestNetwork::new(RELAY_COUNT as u64);
+    let mut network = LiveNetwork::new(RELAY_COUNT as u64);
     let viewers = [0, 3, 8, 20].map(|rank| network.add_viewer(rank));
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 6);
     let (upstream_count, paused_index) = (count_upstreams(&network), encoder.parts.len());
     for _ in 0..50 {
         network.publish_part(&mut encoder);
-        pause_all(&mut network, PART_DURATION);
+        network.skip_time(PART_DURATION);
     }
     let resumed_index = encoder.parts.len();
     for _ in 0..30 {
@@ -55,17 +49,16 @@ fn paused_network_resumes_at_the_edge_with_the_same_upstreams() {
     }
     assert!(
         network
-            .relays
-            .iter()
+            .iter_relays()
             .all(|relay| relay.stats().rejections_total.is_empty())
     );
 }
 
 #[test]
 fn late_relay_starts_few_feeds_for_stalled_viewers_and_says_when_to_retry() {
-    let mut network = TestNetwork::new(RELAY_COUNT as u64);
-    let own_id = network.relays[0].advertisement().id();
-    let roster = network.relays[0].records().roster().clone();
+    let mut network = LiveNetwork::new(RELAY_COUNT as u64);
+    let own_id = network.get_relay(0).advertisement().id();
+    let roster = network.get_relay(0).records().roster().clone();
     let is_foreign = |&channel: &ChannelId| {
         roster
             .rank_order(channel, 5)
@@ -78,6 +71,8 @@ fn late_relay_starts_few_feeds_for_stalled_viewers_and_says_when_to_retry() {
         .take(100)
         .collect();
     let clients: Vec<_> = channels.iter().map(|_| network.connect_client(0)).collect();
+    // A dial would time out during the pause.
+    network.run_for(Duration::from_millis(20));
     for (&client, &channel) in clients.iter().zip(&channels) {
         let (mode, start) = (SubscriptionMode::Headers, Start::Keyframe);
         network.send_message(
@@ -91,7 +86,7 @@ fn late_relay_starts_few_feeds_for_stalled_viewers_and_says_when_to_retry() {
             }),
         );
     }
-    pause_all(&mut network, Duration::from_secs(10));
+    network.skip_time(Duration::from_secs(10));
     network.run_for(Duration::from_millis(1800));
     let is_busy = |&&client: &&Client| {
         network.get_live_messages(client).any(|message| {
@@ -106,25 +101,25 @@ fn late_relay_starts_few_feeds_for_stalled_viewers_and_says_when_to_retry() {
         })
     };
     assert!(clients.iter().filter(is_busy).count() >= 98);
-    assert!(network.relays[0].stats().channel_count <= 2);
+    assert!(network.get_relay(0).stats().channel_count <= 2);
 }
 
 #[test]
 fn old_parts_of_an_honest_publisher_are_dropped_and_not_rejected() {
-    let mut network = TestNetwork::new(5);
+    let mut network = LiveNetwork::new(5);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 15);
     for part in &encoder.parts[..10] {
         network.send_message(encoder.links[0], LiveMessage::Part(part.clone()));
     }
     network.run_for(PART_DURATION);
-    let stats = network.relays[0].stats();
+    let stats = network.get_relay(0).stats();
     assert_eq!((stats.expired_total, stats.rejections_total.len()), (10, 0));
 }
 
 #[test]
 fn publishers_beyond_the_capacity_are_refused_and_the_earlier_channel_stays_whole() {
-    let mut network = TestNetwork::with_settings(5, |settings| settings.bandwidth_mbit = 40);
+    let mut network = LiveNetwork::with_settings(5, |_, settings| settings.bandwidth_mbit = 40);
     let viewer = network.add_viewer(1);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 4);
@@ -153,7 +148,7 @@ fn publishers_beyond_the_capacity_are_refused_and_the_earlier_channel_stays_whol
 
 #[test]
 fn cancelled_request_is_confirmed_and_never_served() {
-    let mut network = TestNetwork::new(5);
+    let mut network = LiveNetwork::new(5);
     let standbys = [(); 2]
         .map(|()| network.subscribe_client(1, SubscriptionMode::Headers, Start::Keyframe, true));
     let mut encoder = network.add_encoder(0..5, 0);
@@ -188,10 +183,10 @@ fn cancelled_request_is_confirmed_and_never_served() {
 
 #[test]
 fn relay_says_that_no_broadcast_is_running_only_once_an_upstream_has() {
-    let mut network = TestNetwork::new(7);
-    network.is_reachable = |from, to| from != 6 && to != 6;
+    let mut network = LiveNetwork::new(7);
+    network.set_reachability(|from, to| from != 6 && to != 6);
     let viewer = network.subscribe_client(6, SubscriptionMode::Headers, Start::Keyframe, true);
-    let list_heads = |network: &TestNetwork| {
+    let list_heads = |network: &LiveNetwork| {
         Vec::from_iter(
             network
                 .get_live_messages(viewer)
@@ -204,7 +199,7 @@ fn relay_says_that_no_broadcast_is_running_only_once_an_upstream_has() {
     };
     network.run_for(Duration::from_secs(3));
     assert_eq!(list_heads(&network), [Head::Unknown]);
-    network.is_reachable = |_, _| true;
+    network.set_reachability(|_, _| true);
     network.run_for(Duration::from_secs(10));
     assert_eq!(list_heads(&network), [Head::Unknown, Head::NoBroadcast]);
 }

@@ -7,15 +7,15 @@ use gust_wire::{
     SubscriptionMode,
 };
 
-use super::network::{Client, FIRST_SEQUENCE, Filter, TestNetwork};
+use super::fixture::{Client, FIRST_SEQUENCE, Filter, LiveNetwork};
 
-fn ask_relay(network: &mut TestNetwork, rank: usize) -> Client {
+fn ask_relay(network: &mut LiveNetwork, rank: usize) -> Client {
     network.subscribe_client(rank, SubscriptionMode::Push, Start::Keyframe, false)
 }
 
 #[test]
 fn viewer_of_a_small_channel_is_referred_to_three_homes_and_a_substitute() {
-    let mut network = TestNetwork::new(30);
+    let mut network = LiveNetwork::new(30);
     let mut encoder = network.add_encoder(0..5, 0);
     let viewer = ask_relay(&mut network, 20);
     network.stream_for(&mut encoder, 1);
@@ -27,7 +27,7 @@ fn viewer_of_a_small_channel_is_referred_to_three_homes_and_a_substitute() {
 
 #[test]
 fn swarm_grows_in_tiers_during_a_surge_and_shrinks_afterwards() {
-    let mut network = TestNetwork::new(40);
+    let mut network = LiveNetwork::new(40);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 1);
     let viewers: Vec<_> = (0..40 * 40)
@@ -36,7 +36,7 @@ fn swarm_grows_in_tiers_during_a_surge_and_shrinks_afterwards() {
     network.stream_for(&mut encoder, 2);
     assert_eq!(network.count_carriers(), 40);
     assert_eq!(
-        [4, 5, 24, 25].map(|rank| network.relays[rank].channel_stats()[0].tier),
+        [4, 5, 24, 25].map(|rank| network.get_relay(rank).channel_stats()[0].tier),
         [0, 1, 1, 2]
     );
     assert_eq!(
@@ -52,7 +52,7 @@ fn swarm_grows_in_tiers_during_a_surge_and_shrinks_afterwards() {
 
 #[test]
 fn full_relay_refers_newcomers_and_keeps_room_for_children() {
-    let mut network = TestNetwork::with_settings(6, |settings| settings.bandwidth_mbit = 40);
+    let mut network = LiveNetwork::with_settings(6, |_, settings| settings.bandwidth_mbit = 40);
     let viewers: Vec<_> = (0..5 * 20)
         .map(|index| network.add_viewer(index % 5))
         .collect();
@@ -80,7 +80,7 @@ fn full_relay_refers_newcomers_and_keeps_room_for_children() {
 #[test]
 fn blocked_channel_is_neither_ingested_nor_served() {
     let channel: ChannelId = derive_key("identity", 0).public_key().into();
-    let mut network = TestNetwork::with_settings(2, |settings| {
+    let mut network = LiveNetwork::with_settings(2, |_, settings| {
         settings.channel_policy.blocked = [channel].into()
     });
     let viewer = network.add_viewer(0);
@@ -98,16 +98,15 @@ fn blocked_channel_is_neither_ingested_nor_served() {
             .into()
         )
     );
-    assert_eq!(network.relays[0].stats().parts_total, 0);
+    assert_eq!(network.get_relay(0).stats().parts_total, 0);
 }
 
 #[test]
 fn relay_behind_blocking_ones_is_not_full_and_finds_the_publisher() {
     let channel: ChannelId = derive_key("identity", 0).public_key().into();
     for (blocking_count, rank) in [(10, 20), (20, 29), (27, 29)] {
-        // The seed of a relay is its rank.
-        let mut network = TestNetwork::with_settings(30, |settings| {
-            if settings.seed < blocking_count as u64 {
+        let mut network = LiveNetwork::with_settings(30, |rank, settings| {
+            if rank < blocking_count {
                 settings.channel_policy.blocked = [channel].into();
             }
         });
@@ -122,20 +121,20 @@ fn relay_behind_blocking_ones_is_not_full_and_finds_the_publisher() {
 
 #[test]
 fn idle_and_impersonating_connections_are_closed_and_floods_are_limited() {
-    let mut network = TestNetwork::new(2);
+    let mut network = LiveNetwork::new(2);
     let subscriber = network.subscribe_client(0, SubscriptionMode::Control, Start::Keyframe, false);
     let [flooder, impostor] = [0; 2].map(|rank| network.connect_client(rank));
     network.send_message(
         impostor,
-        SessionMessage::Hello(network.relays[1].advertisement().clone()),
+        SessionMessage::Hello(network.get_relay(1).advertisement().clone()),
     );
     for _ in 0..1000 {
         network.send_message(flooder, SessionMessage::Ping);
     }
     network.run_for(Duration::from_secs(1));
-    assert_eq!(network.relays[0].stats().rate_limited_total, 800);
+    assert_eq!(network.get_relay(0).stats().rate_limited_total, 800);
     assert_eq!(
-        network.relays[0].stats().rejections_total,
+        network.get_relay(0).stats().rejections_total,
         [("wrong_relay", 1)].into()
     );
     assert_eq!(
@@ -151,7 +150,7 @@ fn idle_and_impersonating_connections_are_closed_and_floods_are_limited() {
 
 #[test]
 fn raid_notice_reaches_each_viewer_once_and_warms_the_target() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let viewer = network.add_viewer(11);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 15);
@@ -177,7 +176,8 @@ fn raid_notice_reaches_each_viewer_once_and_warms_the_target() {
         });
     assert_eq!(sequences.collect::<Vec<_>>(), [FIRST_SEQUENCE + 14]);
     assert!(
-        network.relays[11]
+        network
+            .get_relay(11)
             .channel_stats()
             .iter()
             .any(|stats| stats.channel == target)
@@ -186,11 +186,11 @@ fn raid_notice_reaches_each_viewer_once_and_warms_the_target() {
 
 #[test]
 fn viewer_left_over_from_a_large_audience_is_advised_to_regroup_and_still_served() {
-    let mut network = TestNetwork::new(30);
+    let mut network = LiveNetwork::new(30);
     let mut encoder = network.add_encoder(0..5, 0);
     let mut viewers: Vec<_> = (0..60).map(|_| ask_relay(&mut network, 20)).collect();
     let remaining = viewers.pop().unwrap();
-    let is_advised = |network: &TestNetwork| {
+    let is_advised = |network: &LiveNetwork| {
         network.get_live_messages(remaining).any(
             |message| matches!(message, LiveMessage::Regroup { relays, .. } if !relays.is_empty()),
         )
@@ -207,11 +207,11 @@ fn viewer_left_over_from_a_large_audience_is_advised_to_regroup_and_still_served
 
 #[test]
 fn standby_costs_no_payload_until_it_becomes_a_source() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     let viewer = network.subscribe_client(11, SubscriptionMode::Headers, Start::Keyframe, true);
     network.stream_for(&mut encoder, 4);
-    assert_eq!(network.relays[11].stats().parts_total, 0);
+    assert_eq!(network.get_relay(11).stats().parts_total, 0);
     assert_eq!(
         network.get_live_messages(viewer).last(),
         Some(&LiveMessage::Header(encoder.parts[19].header.clone()))
@@ -233,7 +233,7 @@ fn standby_costs_no_payload_until_it_becomes_a_source() {
 
 #[test]
 fn referred_viewers_do_not_widen_the_swarm() {
-    let mut network = TestNetwork::new(40);
+    let mut network = LiveNetwork::new(40);
     let mut encoder = network.add_encoder(0..5, 0);
     for _ in 0..200 {
         network.subscribe_client(30, SubscriptionMode::Headers, Start::Keyframe, true);
@@ -252,12 +252,10 @@ fn idle_relay_admits_a_new_channel_while_the_upstreams_of_another_withhold() {
         }
         Some(Duration::ZERO)
     };
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     network.add_viewer(11);
     let mut encoder = network.add_encoder(0..5, 0);
-    network
-        .filters
-        .extend((0..11).map(|rank| (rank, withhold_parts)));
+    network.set_filter(0..11, withhold_parts);
     // The unanswered requests spend the relay's repair budget within this time.
     for second in 0..60 {
         let viewer = network.connect_client(11);
@@ -278,7 +276,7 @@ fn idle_relay_admits_a_new_channel_while_the_upstreams_of_another_withhold() {
 
 #[test]
 fn a_crowd_from_one_link_counts_once_and_does_not_settle_on_its_introducer() {
-    let mut network = TestNetwork::new(40);
+    let mut network = LiveNetwork::new(40);
     let mut encoder = network.add_encoder(0..5, 0);
     // The link names one relay, which therefore sees all 120 viewers. The homes alone can serve them.
     let viewers = [(); 120].map(|()| {
@@ -324,40 +322,40 @@ fn relay_whose_parents_are_full_refers_its_viewers_and_stops_asking() {
         };
         Some(Duration::ZERO)
     };
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 1);
-    (network.filters).extend((0..11).map(|rank| (rank, refuse_subscriptions)));
+    network.set_filter(0..11, refuse_subscriptions);
     let viewer = network.add_viewer(11);
     network.stream_for(&mut encoder, 3);
     let reason = network.get_referral(viewer).map(|(reason, _)| reason);
     assert_eq!(reason, Some(ReferralReason::Full));
-    let retry_count = network.relays[11].stats().retries_total;
+    let retry_count = network.get_relay(11).stats().retries_total;
     network.stream_for(&mut encoder, 5);
-    let stats = network.relays[11].stats();
+    let stats = network.get_relay(11).stats();
     assert_eq!((stats.retries_total, stats.channel_count), (retry_count, 0));
 }
 
 #[test]
 fn homes_that_cannot_feed_every_other_home_form_a_chain() {
     let rate = {
-        let mut network = TestNetwork::new(5);
+        let mut network = LiveNetwork::new(5);
         let mut encoder = network.add_encoder(0..5, 0);
         network.stream_for(&mut encoder, 3);
-        network.relays[0].channel_stats()[0].bytes_per_second
+        network.get_relay(0).channel_stats()[0].bytes_per_second
     };
     // Viewers fill each home, which has room for about eight streams.
     let bandwidth_mbit = (rate * 8 * 9).div_ceil(1_000_000) as u32;
     let mut network =
-        TestNetwork::with_settings(5, |settings| settings.bandwidth_mbit = bandwidth_mbit);
+        LiveNetwork::with_settings(5, |_, settings| settings.bandwidth_mbit = bandwidth_mbit);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 3);
     let viewers: Vec<_> = (0..50).map(|index| network.add_viewer(index % 5)).collect();
     network.stream_for(&mut encoder, 2);
     encoder.links.swap(0, 4);
-    network.filters.insert(0, |_| None);
+    network.set_filter([0], |_| None);
     network.stream_for(&mut encoder, 10);
-    for relay in &network.relays[1..] {
+    for relay in network.iter_relays().skip(1) {
         let committed_mbit = relay.stats().committed_bytes_per_second * 8 / 1_000_000;
         assert!(committed_mbit < bandwidth_mbit.into(), "{committed_mbit}");
     }
@@ -370,7 +368,7 @@ fn homes_that_cannot_feed_every_other_home_form_a_chain() {
 
 #[test]
 fn raid_notice_reaches_a_viewer_that_returns_through_a_new_relay_but_no_new_viewer() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 5);
     let notice = LiveMessage::Raid(encoder.key.sign_record(RaidNotice {
@@ -393,7 +391,7 @@ fn raid_notice_reaches_a_viewer_that_returns_through_a_new_relay_but_no_new_view
 
 #[test]
 fn viewer_that_returns_at_the_live_edge_is_told_of_a_past_raid() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     let connected = network.add_viewer(0);
     network.stream_for(&mut encoder, 5);
@@ -443,7 +441,7 @@ fn viewer_that_returns_at_the_live_edge_is_told_of_a_past_raid() {
 
 #[test]
 fn relay_whose_certificate_expires_refers_its_viewers() {
-    let mut network = TestNetwork::with_settings(5, |settings| {
+    let mut network = LiveNetwork::with_settings(5, |_, settings| {
         let mut entry = settings.advertisement.content().clone();
         let mut certificate = entry.certificate.content().clone();
         certificate.expires_at_seconds = FIRST_SEQUENCE + 3;
@@ -462,7 +460,7 @@ fn relay_whose_certificate_expires_refers_its_viewers() {
 
 #[test]
 fn backlog_notice_reaches_each_subscriber_once_until_it_expires() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     let connected = network.add_viewer(11);
     network.stream_for(&mut encoder, 5);

@@ -3,22 +3,22 @@
 use gust_log::{Part, Payload, RenditionChunk, RenditionSet};
 use gust_wire::{LiveMessage, Start, Subscription, SubscriptionMode};
 
-use super::network::{Client, Encoder, Filter, TestNetwork};
+use super::fixture::{Client, Encoder, Filter, LiveNetwork};
 
 const LENGTHS: [usize; 4] = [40_000, 10_000, 4000, 1000];
 
-fn add_encoder(network: &mut TestNetwork) -> Encoder {
+fn add_encoder(network: &mut LiveNetwork) -> Encoder {
     let mut chunks = LENGTHS.map(|length| RenditionChunk {
         data: vec![1; length].into(),
         is_keyframe: true,
     });
     Encoder {
         payload: Payload::take_renditions(&mut chunks),
-        ..network.add_encoder(0..network.relays.len().min(5), 0)
+        ..network.add_encoder(0..network.count_relays().min(5), 0)
     }
 }
 
-fn select_rendition(network: &mut TestNetwork, viewer: Client, index: usize) {
+fn select_rendition(network: &mut LiveNetwork, viewer: Client, index: usize) {
     let (channel, renditions) = (network.channel, RenditionSet::from_index(index));
     network.send_message(
         viewer,
@@ -29,7 +29,7 @@ fn select_rendition(network: &mut TestNetwork, viewer: Client, index: usize) {
     );
 }
 
-fn add_viewer(network: &mut TestNetwork, rank: usize, index: usize) -> Client {
+fn add_viewer(network: &mut LiveNetwork, rank: usize, index: usize) -> Client {
     let viewer = network.connect_client(rank);
     select_rendition(network, viewer, index);
     let (channel, mode, start) = (network.channel, SubscriptionMode::Push, Start::Keyframe);
@@ -54,7 +54,7 @@ fn select_parts(parts: &[Part], index: usize) -> Vec<Part> {
         .collect()
 }
 
-fn list_limits(network: &TestNetwork, viewer: Client) -> Vec<u8> {
+fn list_limits(network: &LiveNetwork, viewer: Client) -> Vec<u8> {
     let limits = network
         .get_live_messages(viewer)
         .filter_map(|message| match message {
@@ -65,15 +65,15 @@ fn list_limits(network: &TestNetwork, viewer: Client) -> Vec<u8> {
 }
 
 /// Returns the payload bytes of each part that the relay at `rank` receives in the next second.
-fn measure_fetched_length(network: &mut TestNetwork, encoder: &mut Encoder, rank: usize) -> usize {
-    let before = network.relays[rank].stats().payload_bytes_total;
+fn measure_fetched_length(network: &mut LiveNetwork, encoder: &mut Encoder, rank: usize) -> usize {
+    let before = network.get_relay(rank).stats().payload_bytes_total;
     network.stream_for(encoder, 1);
-    (network.relays[rank].stats().payload_bytes_total - before) as usize / 5
+    (network.get_relay(rank).stats().payload_bytes_total - before) as usize / 5
 }
 
 #[test]
 fn relay_fetches_the_union_of_the_selections_as_they_change() {
-    let mut network = TestNetwork::new(10);
+    let mut network = LiveNetwork::new(10);
     let viewers = [1, 2].map(|index| add_viewer(&mut network, 8, index));
     let mut encoder = add_encoder(&mut network);
     network.stream_for(&mut encoder, 2);
@@ -99,7 +99,7 @@ fn relay_fetches_the_union_of_the_selections_as_they_change() {
 
 #[test]
 fn held_part_that_lacks_a_requested_rendition_is_fetched_again() {
-    let mut network = TestNetwork::new(10);
+    let mut network = LiveNetwork::new(10);
     let first_viewer = add_viewer(&mut network, 8, 2);
     let mut encoder = add_encoder(&mut network);
     network.stream_for(&mut encoder, 3);
@@ -111,7 +111,7 @@ fn held_part_that_lacks_a_requested_rendition_is_fetched_again() {
 
 #[test]
 fn push_from_a_keyframe_omits_the_parts_before_it() {
-    let mut network = TestNetwork::new(1);
+    let mut network = LiveNetwork::new(1);
     let mut encoder = add_encoder(&mut network);
     for is_keyframe in [true, false, true] {
         let mut chunks = LENGTHS.map(|length| RenditionChunk {
@@ -145,10 +145,8 @@ fn parents_that_send_another_rendition_are_replaced() {
         }
         Some(std::time::Duration::ZERO)
     };
-    let mut network = TestNetwork::new(10);
-    network
-        .filters
-        .extend((1..5).map(|rank| (rank, send_lowest)));
+    let mut network = LiveNetwork::new(10);
+    network.set_filter(1..5, send_lowest);
     let viewer = add_viewer(&mut network, 8, 0);
     let mut encoder = add_encoder(&mut network);
     network.stream_for(&mut encoder, 8);
@@ -161,7 +159,7 @@ fn parents_that_send_another_rendition_are_replaced() {
 
 #[test]
 fn busy_relay_advises_a_lower_rendition_and_refuses_a_higher_one() {
-    let mut network = TestNetwork::with_settings(1, |settings| settings.bandwidth_mbit = 40);
+    let mut network = LiveNetwork::with_settings(1, |_, settings| settings.bandwidth_mbit = 40);
     let mut encoder = add_encoder(&mut network);
     let low_viewer = add_viewer(&mut network, 0, 2);
     network.stream_for(&mut encoder, 2);

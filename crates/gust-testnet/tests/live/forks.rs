@@ -3,20 +3,20 @@ use std::time::Duration;
 use gust_log::{ControlRecord, Hash, Link, LogWriter, PartHeader, Position, Revocation, Signed};
 use gust_wire::{ControlMessage, LiveMessage, Message, Start, SubscriptionMode};
 
-use super::network::{
-    Client, FIRST_SEQUENCE, PART_DURATION, Reachability, TestNetwork, create_writer,
+use super::fixture::{
+    Client, FIRST_SEQUENCE, LiveNetwork, PART_DURATION, Reachability, create_writer,
 };
 
 type Mutation = fn(&mut PartHeader);
 
-fn has_proof(network: &TestNetwork, client: Client) -> bool {
+fn has_proof(network: &LiveNetwork, client: Client) -> bool {
     network.get_messages(client).iter().any(|message| {
         matches!(message, Message::Control(ControlMessage::Records(records))
             if records.iter().any(|record| matches!(record, ControlRecord::Conflict(_))))
     })
 }
 
-pub fn revoke_first_key(network: &mut TestNetwork, rank: usize) {
+pub fn revoke_first_key(network: &mut LiveNetwork, rank: usize) {
     let revocation = Signed::sign(
         Revocation {
             channel: network.channel,
@@ -58,7 +58,7 @@ fn every_kind_of_rival_marks_every_node_wherever_it_enters() {
             (4, 11, true),
             (4, 10, false),
         ] {
-            let mut network = TestNetwork::new(12);
+            let mut network = LiveNetwork::new(12);
             let viewers = [
                 network.add_viewer(10),
                 network.subscribe_client(9, SubscriptionMode::Control, Start::Keyframe, false),
@@ -102,10 +102,10 @@ fn fork_of_an_unwatched_channel_is_found_after_a_partition_heals() {
         (4, |from, to| (from < 4) == (to < 4)),
     ];
     for (thief_rank, is_reachable) in partitions {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let mut encoder = network.add_encoder(0..4, 0);
         network.stream_for(&mut encoder, 2);
-        network.is_reachable = is_reachable;
+        network.set_reachability(is_reachable);
         let mut thief = network.add_encoder([thief_rank], 1);
         thief.writer = LogWriter::from_head(&encoder.parts[9].header);
         for _ in 0..10 {
@@ -116,7 +116,7 @@ fn fork_of_an_unwatched_channel_is_found_after_a_partition_heals() {
         network.close_client(thief.links[0]);
         network.stream_for(&mut encoder, 40);
         assert_eq!(network.count_compromised(), 0);
-        network.heal_partition();
+        network.heal_with_resets();
         network.stream_for(&mut encoder, 6);
         assert_eq!(network.count_compromised(), 12);
     }
@@ -124,7 +124,7 @@ fn fork_of_an_unwatched_channel_is_found_after_a_partition_heals() {
 
 #[test]
 fn new_key_is_followed_after_a_thief_jumped_ahead() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let viewer = network.add_viewer(11);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 2);
@@ -147,10 +147,10 @@ fn new_key_is_followed_after_a_thief_jumped_ahead() {
 
 #[test]
 fn resumed_relay_serves_nothing_from_a_key_revoked_meanwhile() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 2);
-    network.paused.insert(0);
+    network.pause_process(0);
     let viewer = network.add_viewer(0);
     let first = Position::new(FIRST_SEQUENCE, 0);
     network.send_message(
@@ -164,7 +164,7 @@ fn resumed_relay_serves_nothing_from_a_key_revoked_meanwhile() {
     network.stream_for(&mut encoder, 1);
     revoke_first_key(&mut network, 7);
     network.run_for(Duration::from_secs(1));
-    network.paused.clear();
+    network.resume_relays();
     network.stream_for(&mut encoder, 3);
     network.assert_received(viewer, &[]);
     assert!(matches!(
@@ -182,12 +182,12 @@ fn old_rival_is_found_with_and_without_the_homes() {
         (80, |_, _| true, 12),
     ];
     for (age_seconds, is_reachable, expected_count) in cases {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let viewer = network.add_viewer(11);
-        let rival = network.add_encoder([], 1).sign_part(network.now);
+        let rival = network.add_encoder([], 1).sign_part(network.now());
         let mut encoder = network.add_encoder(0..5, 0);
         network.stream_for(&mut encoder, age_seconds);
-        network.is_reachable = is_reachable;
+        network.set_reachability(is_reachable);
         network.send_message(viewer, LiveMessage::Show(rival.header));
         network.stream_for(&mut encoder, 1);
         assert_eq!(network.count_compromised(), expected_count);
@@ -196,15 +196,15 @@ fn old_rival_is_found_with_and_without_the_homes() {
 
 #[test]
 fn rival_is_found_without_the_homes_after_the_relay_has_left_the_channel() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let viewer = network.add_viewer(11);
-    let rival = network.add_encoder([], 1).sign_part(network.now);
+    let rival = network.add_encoder([], 1).sign_part(network.now());
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 2);
     network.close_client(viewer);
     network.stream_for(&mut encoder, 10);
     assert_eq!(network.count_carriers(), 5);
-    network.is_reachable = |from, to| (from < 5) == (to < 5);
+    network.set_reachability(|from, to| (from < 5) == (to < 5));
     let client = network.connect_client(11);
     network.send_message(client, LiveMessage::Show(rival.header));
     network.stream_for(&mut encoder, 1);
@@ -213,8 +213,8 @@ fn rival_is_found_without_the_homes_after_the_relay_has_left_the_channel() {
 
 #[test]
 fn old_rival_shown_to_a_relay_that_never_carried_the_channel_is_found_in_the_archive() {
-    let mut network = TestNetwork::new(12);
-    let rival = network.add_encoder([], 1).sign_part(network.now);
+    let mut network = LiveNetwork::new(12);
+    let rival = network.add_encoder([], 1).sign_part(network.now());
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 80);
     let client = network.connect_client(11);

@@ -9,7 +9,7 @@ use gust_wire::{
     SubscriptionMode,
 };
 
-use super::network::{Client, Encoder, TestNetwork};
+use super::fixture::{Client, Encoder, LiveNetwork};
 
 fn create_subscription(channel: ChannelId, mode: SubscriptionMode) -> LiveMessage {
     LiveMessage::Subscribe(Subscription {
@@ -25,7 +25,7 @@ fn create_channel(index: u64) -> ChannelId {
     PublicKey(gust_log::Hash::compute(&index.to_le_bytes()).0).into()
 }
 
-fn fill_channel_table(network: &mut TestNetwork) -> Vec<Client> {
+fn fill_channel_table(network: &mut LiveNetwork) -> Vec<Client> {
     let clients = (0..5000).map(|client_index| {
         let client = network.connect_client(0);
         for index in 0..16 {
@@ -40,10 +40,10 @@ fn fill_channel_table(network: &mut TestNetwork) -> Vec<Client> {
     clients.collect()
 }
 
-fn request_windows(network: &mut TestNetwork, encoder: &mut Encoder, clients: &[Client]) {
+fn request_windows(network: &mut LiveNetwork, encoder: &mut Encoder, clients: &[Client]) {
     let request = LiveMessage::GetParts {
         channel: network.channel,
-        first: Position::new(network.now.unix_ms / 1000 - 9, 0),
+        first: Position::new(network.now().unix_ms / 1000 - 9, 0),
         last: Position::new(u64::MAX, 0),
     };
     network.publish_part(encoder);
@@ -56,7 +56,7 @@ fn request_windows(network: &mut TestNetwork, encoder: &mut Encoder, clients: &[
 }
 
 /// Requests the first segment of `encoder` on a new connection, which never acknowledges it.
-fn request_segment(network: &mut TestNetwork, encoder: &Encoder) -> Client {
+fn request_segment(network: &mut LiveNetwork, encoder: &Encoder) -> Client {
     let (client, last) = (network.connect_client(0), &encoder.parts[4].header);
     let request = ArchiveMessage::Get {
         request: 0,
@@ -69,7 +69,7 @@ fn request_segment(network: &mut TestNetwork, encoder: &Encoder) -> Client {
     client
 }
 
-fn has_segment(network: &TestNetwork, client: Client) -> bool {
+fn has_segment(network: &LiveNetwork, client: Client) -> bool {
     let is_sent =
         |message: &Message| matches!(message, Message::Archive(ArchiveMessage::Sent { .. }));
     network.is_connected(client) && network.get_messages(client).iter().any(is_sent)
@@ -77,7 +77,7 @@ fn has_segment(network: &TestNetwork, client: Client) -> bool {
 
 #[test]
 fn full_channel_table_admits_a_new_channel_and_keeps_waiting_viewers() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let waiting_viewer = network.connect_client(0);
     let subscription = create_subscription(create_channel(u64::MAX), SubscriptionMode::Control);
     network.send_message(waiting_viewer, subscription);
@@ -92,7 +92,7 @@ fn full_channel_table_admits_a_new_channel_and_keeps_waiting_viewers() {
 
 #[test]
 fn repeated_requests_for_parts_do_not_exclude_new_viewers() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let mut encoder = network.add_encoder(0..3, 0);
     network.stream_for(&mut encoder, 10);
     let mut clients = Vec::from_iter((0..30).map(|_| network.connect_client(0)));
@@ -107,60 +107,63 @@ fn repeated_requests_for_parts_do_not_exclude_new_viewers() {
 
 #[test]
 fn subscription_on_a_dialled_link_takes_no_capacity() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let mut encoder = network.add_encoder(0..3, 0);
     network.stream_for(&mut encoder, 2);
     let subscription = create_subscription(network.channel, SubscriptionMode::Push);
     for connection in (0..20).step_by(2).map(ConnectionId) {
         for message in [subscription.clone().into(), SessionMessage::Draining.into()] {
-            network.relays[0].handle_input(
-                network.now,
-                Input::Message {
-                    connection,
-                    message,
-                },
-            );
+            network.update_state(0, |relay, now| {
+                relay.handle_input(
+                    now,
+                    Input::Message {
+                        connection,
+                        message,
+                    },
+                )
+            });
         }
     }
     network.stream_for(&mut encoder, 2);
-    assert_eq!(network.relays[0].stats().viewer_count, 0);
+    assert_eq!(network.get_relay(0).stats().viewer_count, 0);
 }
 
 #[test]
 fn link_that_the_relay_closes_leaves_no_verification_budget() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let mut encoder = network.add_encoder(0..3, 0);
     network.stream_for(&mut encoder, 2);
     let record = ControlRecord::Delegation(encoder.parts[0].header.delegation.clone());
-    let relay = &mut network.relays[0];
-    for connection in (0..20).step_by(2).map(ConnectionId) {
-        let submission = ControlMessage::Submit(record.clone());
-        for message in [submission.into(), SessionMessage::Draining.into()] {
-            relay.handle_input(
-                network.now,
-                Input::Message {
-                    connection,
-                    message,
-                },
-            );
+    network.update_state(0, |relay, now| {
+        for connection in (0..20).step_by(2).map(ConnectionId) {
+            let submission = ControlMessage::Submit(record.clone());
+            for message in [submission.into(), SessionMessage::Draining.into()] {
+                relay.handle_input(
+                    now,
+                    Input::Message {
+                        connection,
+                        message,
+                    },
+                );
+            }
         }
-    }
-    let state = format!("{relay:?}");
-    let (_, fields) = state.split_once("verification_budgets").unwrap();
-    let (budgets, _) = fields.split_once("muted").unwrap();
-    let mut closed_count = 0;
-    while let Some(command) = relay.poll_command() {
-        if let Command::Close { connection } = command {
-            assert!(!budgets.contains(&format!("{connection:?}")), "{budgets}");
-            closed_count += 1;
+        let state = format!("{relay:?}");
+        let (_, fields) = state.split_once("verification_budgets").unwrap();
+        let (budgets, _) = fields.split_once("muted").unwrap();
+        let mut closed_count = 0;
+        while let Some(command) = relay.poll_command() {
+            if let Command::Close { connection } = command {
+                assert!(!budgets.contains(&format!("{connection:?}")), "{budgets}");
+                closed_count += 1;
+            }
         }
-    }
-    assert!(closed_count > 0);
+        assert!(closed_count > 0);
+    });
 }
 
 #[test]
 fn unacknowledged_reads_do_not_exclude_another_reader() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let mut encoder = network.add_encoder(0..3, 0);
     encoder.payload = Payload::new(vec![0; 65_536]);
     network.stream_for(&mut encoder, 3);
@@ -181,11 +184,11 @@ fn unacknowledged_reads_do_not_exclude_another_reader() {
 
 #[test]
 fn gauges_return_to_their_idle_level_after_hostile_clients_leave() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let mut encoder = network.add_encoder(0..3, 0);
     network.stream_for(&mut encoder, 40);
-    let read_gauges = |network: &TestNetwork| {
-        let stats = network.relays[0].stats();
+    let read_gauges = |network: &LiveNetwork| {
+        let stats = network.get_relay(0).stats();
         (
             stats.viewer_count,
             stats.channel_count,
@@ -221,7 +224,7 @@ fn gauges_return_to_their_idle_level_after_hostile_clients_leave() {
 #[test]
 fn whole_state_returns_to_its_idle_size_after_each_kind_of_hostile_client() {
     let measure_state = |client_count: u64| {
-        let mut network = TestNetwork::new(3);
+        let mut network = LiveNetwork::new(3);
         let mut encoder = network.add_encoder(0..3, 0);
         encoder.payload = Payload::new("media");
         network.stream_for(&mut encoder, 5);
@@ -254,7 +257,7 @@ fn whole_state_returns_to_its_idle_size_after_each_kind_of_hostile_client() {
                 ArchiveMessage::Expedite.into(),
                 ArchiveMessage::from(list.clone()).into(),
                 ArchiveMessage::Proxied {
-                    relay: network.relays[1].advertisement().id(),
+                    relay: network.get_relay(1).advertisement().id(),
                     message: Box::new(list.clone()),
                 }
                 .into(),
@@ -270,7 +273,7 @@ fn whole_state_returns_to_its_idle_size_after_each_kind_of_hostile_client() {
                 .for_each(|client| network.close_client(client));
         }
         network.run_for(Duration::from_millis(200_000 - 10 * client_count));
-        format!("{:?}", network.relays[0]).len()
+        format!("{:?}", network.get_relay(0)).len()
     };
     let (idle_length, length) = (measure_state(0), measure_state(500));
     // One `ConnectionId` for each client of one kind would add 9,000.
@@ -279,20 +282,24 @@ fn whole_state_returns_to_its_idle_size_after_each_kind_of_hostile_client() {
 
 /// Returns whether an encoder keeps its link beside 16 others that replay its headers and `replayed_proof`.
 fn is_encoder_kept(
-    create_replayed_proof: impl Fn(&mut TestNetwork) -> Option<IngestMessage>,
+    create_replayed_proof: impl Fn(&mut LiveNetwork) -> Option<IngestMessage>,
 ) -> bool {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let replayed_proof = create_replayed_proof(&mut network);
     let (mut encoder, link) = (network.add_encoder([], 0), network.connect_client(0));
     (encoder.key, encoder.links) = (network.create_key(5), vec![link]);
     let proof = encoder
         .key
-        .sign_publisher_proof(network.relays[0].advertisement().id());
+        .sign_publisher_proof(network.get_relay(0).advertisement().id());
     network.send_message(link, IngestMessage::Authenticate(proof));
     network.send_message(link, IngestMessage::Publish(network.channel));
     let viewer = network.add_viewer(0);
     network.stream_for(&mut encoder, 1);
-    let is_protected = |client: Client| network.relays[0].is_relay_or_publisher(client.0.1);
+    let is_protected = |client: Client| {
+        network
+            .get_relay(0)
+            .is_relay_or_publisher(network.find_connection(0, client))
+    };
     assert!(is_protected(link) && !is_protected(viewer));
     for _ in 0..16 {
         let client = network.connect_client(0);
@@ -308,8 +315,8 @@ fn is_encoder_kept(
 
 #[test]
 fn only_a_key_of_the_channel_displaces_an_authenticated_publisher() {
-    let create_proof = |network: &TestNetwork, serial, rank: usize| {
-        let relay = network.relays[rank].advertisement().id();
+    let create_proof = |network: &LiveNetwork, serial, rank: usize| {
+        let relay = network.get_relay(rank).advertisement().id();
         Some(IngestMessage::Authenticate(
             network.create_key(serial).sign_publisher_proof(relay),
         ))
@@ -331,11 +338,11 @@ fn only_a_key_of_the_channel_displaces_an_authenticated_publisher() {
 
 #[test]
 fn only_a_current_claim_delays_another_encoder() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let key = network.create_key(5);
     let [first, second, third] = [(); 3].map(|()| network.connect_publisher(0, &key));
     network.run_for(CLAIM_LIFETIME);
-    let assert_index = |network: &mut TestNetwork, link, index, other_link_count| {
+    let assert_index = |network: &mut LiveNetwork, link, index, other_link_count| {
         let (channel, message_count) = (network.channel, network.get_messages(link).len());
         network.send_message(link, IngestMessage::Claim(channel));
         network.run_for(CLAIM_LIFETIME / 10);
@@ -364,7 +371,7 @@ fn only_a_current_claim_delays_another_encoder() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_readers_that_need_seconds_for_a_segment_lose_it_at_the_limit_on_reads() {
-    let mut network = TestNetwork::new(3);
+    let mut network = LiveNetwork::new(3);
     let mut encoder = network.add_encoder(0..3, 0);
     encoder.payload = Payload::new(vec![0; 65_536]);
     network.stream_for(&mut encoder, 3);

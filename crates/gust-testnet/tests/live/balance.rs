@@ -4,10 +4,10 @@ use std::time::Duration;
 use gust_log::{Payload, Position};
 use gust_wire::{LiveMessage, ReferralReason, Start, SubscriptionMode};
 
-use super::network::{Client, PART_LENGTH, TestNetwork};
+use super::fixture::{Client, LiveNetwork, PART_LENGTH};
 
 /// Returns the ranks to which any of `viewers` was advised to move.
-fn get_advised_ranks(network: &TestNetwork, viewers: &[Client]) -> BTreeSet<usize> {
+fn get_advised_ranks(network: &LiveNetwork, viewers: &[Client]) -> BTreeSet<usize> {
     let messages = viewers
         .iter()
         .flat_map(|&viewer| network.get_live_messages(viewer));
@@ -18,15 +18,14 @@ fn get_advised_ranks(network: &TestNetwork, viewers: &[Client]) -> BTreeSet<usiz
         })
         .filter_map(|relay| {
             network
-                .relays
-                .iter()
+                .iter_relays()
                 .position(|other| other.advertisement() == relay)
         })
         .collect()
 }
 
 /// Adds viewers that ask for no backlog.
-fn add_viewers(network: &mut TestNetwork, rank: usize, count: usize) -> Vec<Client> {
+fn add_viewers(network: &mut LiveNetwork, rank: usize, count: usize) -> Vec<Client> {
     let start = Start::Position(Position::new(u64::MAX, 0));
     (0..count)
         .map(|_| network.subscribe_client(rank, SubscriptionMode::Push, start, true))
@@ -35,11 +34,9 @@ fn add_viewers(network: &mut TestNetwork, rank: usize, count: usize) -> Vec<Clie
 
 #[test]
 fn busy_relay_sheds_viewers_only_to_a_peer_that_delivers_and_has_room() {
-    let mut network = TestNetwork::new(5);
-    network.filters.insert(1, |_| None);
-    network
-        .filters
-        .insert(2, |_| Some(Duration::from_millis(250)));
+    let mut network = LiveNetwork::new(5);
+    network.set_filter([1], |_| None);
+    network.set_filter([2], |_| Some(Duration::from_millis(250)));
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 4);
     add_viewers(&mut network, 3, 300);
@@ -51,7 +48,7 @@ fn busy_relay_sheds_viewers_only_to_a_peer_that_delivers_and_has_room() {
 
 #[test]
 fn equally_busy_relays_shed_nothing() {
-    let mut network = TestNetwork::new(5);
+    let mut network = LiveNetwork::new(5);
     let viewers: Vec<_> = (0..5)
         .flat_map(|rank| add_viewers(&mut network, rank, 330))
         .collect();
@@ -62,9 +59,9 @@ fn equally_busy_relays_shed_nothing() {
 
 #[test]
 fn lone_viewer_is_handed_to_a_home_that_delivers() {
-    let mut network = TestNetwork::new(30);
+    let mut network = LiveNetwork::new(30);
     for rank in 1..5 {
-        network.filters.insert(rank, |_| None);
+        network.set_filter([rank], |_| None);
     }
     let mut encoder = network.add_encoder(0..5, 0);
     let lone_viewer = add_viewers(&mut network, 20, 1);
@@ -76,12 +73,12 @@ fn lone_viewer_is_handed_to_a_home_that_delivers() {
 
 #[test]
 fn relays_that_underestimate_the_audience_do_not_all_attach_to_the_homes() {
-    let mut network = TestNetwork::with_settings(200, |settings| settings.bandwidth_mbit = 200);
+    let mut network = LiveNetwork::with_settings(200, |_, settings| settings.bandwidth_mbit = 200);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 2);
     let viewers: Vec<_> = (25..200).map(|rank| network.add_viewer(rank)).collect();
     network.stream_for(&mut encoder, 3);
-    for home in &network.relays[..5] {
+    for home in network.iter_relays().take(5) {
         let child_count = home.stats().child_count;
         assert!(child_count <= 25, "a home pushes to {child_count} relays");
     }
@@ -92,21 +89,21 @@ fn relays_that_underestimate_the_audience_do_not_all_attach_to_the_homes() {
 
 #[test]
 fn rate_of_a_publisher_that_was_idle_is_known_within_two_seconds() {
-    let mut network = TestNetwork::new(1);
+    let mut network = LiveNetwork::new(1);
     let mut encoder = network.add_encoder([0], 0);
     let payload = std::mem::replace(&mut encoder.payload, Payload::new(Vec::new()));
     network.stream_for(&mut encoder, 10);
     encoder.payload = payload;
     network.stream_for(&mut encoder, 2);
     assert_eq!(
-        network.relays[0].channel_stats()[0].bytes_per_second,
+        network.get_relay(0).channel_stats()[0].bytes_per_second,
         PART_LENGTH as u64 * 5
     );
 }
 
 #[test]
 fn full_relay_refuses_the_requests_of_a_standby_unless_it_admitted_the_first() {
-    let mut network = TestNetwork::with_settings(1, |settings| settings.bandwidth_mbit = 40);
+    let mut network = LiveNetwork::with_settings(1, |_, settings| settings.bandwidth_mbit = 40);
     let [admitted, refused] = [0; 2].map(|rank| {
         network.subscribe_client(rank, SubscriptionMode::Headers, Start::Keyframe, true)
     });
@@ -135,7 +132,7 @@ fn full_relay_refuses_the_requests_of_a_standby_unless_it_admitted_the_first() {
 
 #[test]
 fn request_waits_for_every_part_of_its_range() {
-    let mut network = TestNetwork::new(1);
+    let mut network = LiveNetwork::new(1);
     let standby = network.subscribe_client(0, SubscriptionMode::Headers, Start::Keyframe, true);
     let mut encoder = network.add_encoder([0], 0);
     network.stream_for(&mut encoder, 1);
@@ -152,21 +149,21 @@ fn request_waits_for_every_part_of_its_range() {
 
 #[test]
 fn cpu_bound_relay_sheds_a_small_share_of_its_viewers_at_a_time() {
-    let mut network = TestNetwork::new(5);
+    let mut network = LiveNetwork::new(5);
     let mut encoder = network.add_encoder(0..5, 0);
     encoder.payload = Payload::new(vec![0; 400]);
     add_viewers(&mut network, 0, 400);
     network.stream_for(&mut encoder, 3);
-    network.relays[0].handle_cpu_load(80);
+    network.update_state(0, |relay, _| relay.handle_cpu_load(80));
     network.stream_for(&mut encoder, 1);
-    let count = network.relays[0].stats().regroups_total;
+    let count = network.get_relay(0).stats().regroups_total;
     // The second can include two periods, each of which sheds 8%.
     assert!((1..=70).contains(&count), "{count} viewers were advised");
 }
 
 #[test]
 fn relay_that_left_the_channel_offers_no_stale_head() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);
     let first_viewer = network.add_viewer(11);
     // An idle publisher link keeps the feed in memory.
@@ -181,10 +178,10 @@ fn relay_that_left_the_channel_offers_no_stale_head() {
 
 #[test]
 fn late_part_reaches_only_the_viewers_that_asked_for_it() {
-    let mut network = TestNetwork::new(1);
+    let mut network = LiveNetwork::new(1);
     let mut encoder = network.add_encoder([0], 0);
     network.stream_for(&mut encoder, 1);
-    let late = encoder.sign_part(network.now);
+    let late = encoder.sign_part(network.now());
     let position = late.header.position;
     let next = late.header.next_position();
     let viewers = [position, next, next].map(|start| {

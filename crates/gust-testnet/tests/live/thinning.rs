@@ -3,9 +3,9 @@
 use gust_log::Position;
 use gust_wire::{LiveMessage, Start, SubscriptionMode};
 
-use super::network::{Client, TestNetwork};
+use super::fixture::{Client, LiveNetwork};
 
-fn list_announced(network: &TestNetwork, viewer: Client) -> Vec<Position> {
+fn list_announced(network: &LiveNetwork, viewer: Client) -> Vec<Position> {
     let messages = network.get_live_messages(viewer);
     let positions = messages.filter_map(|message| match message {
         LiveMessage::Header(header) => Some(header.position),
@@ -18,7 +18,7 @@ fn list_announced(network: &TestNetwork, viewer: Client) -> Vec<Position> {
 fn thinned_standby_gets_first_headers_until_it_resumes() {
     // The last relay is no home, and carries the channel for this standby alone.
     for rank in [0, 7] {
-        let mut network = TestNetwork::new(8);
+        let mut network = LiveNetwork::new(8);
         let (channel, mut encoder) = (network.channel, network.add_encoder(0..5, 0));
         let viewer =
             network.subscribe_client(rank, SubscriptionMode::Headers, Start::Keyframe, true);
@@ -48,7 +48,7 @@ fn thinned_standby_gets_first_headers_until_it_resumes() {
 
 #[test]
 fn resumption_is_answered_only_for_a_thinned_standby_that_is_behind() {
-    let mut network = TestNetwork::new(5);
+    let mut network = LiveNetwork::new(5);
     let (channel, mut encoder) = (network.channel, network.add_encoder(0..5, 0));
     let standby = network.subscribe_client(0, SubscriptionMode::Headers, Start::Keyframe, true);
     let (player, stranger) = (network.add_viewer(0), network.connect_client(0));
@@ -74,10 +74,10 @@ fn resumption_is_answered_only_for_a_thinned_standby_that_is_behind() {
 #[test]
 fn prefetching_relay_announces_only_the_parts_that_arrive() {
     for is_withheld in [false, true] {
-        let mut network = TestNetwork::new(8);
+        let mut network = LiveNetwork::new(8);
         let (channel, mut encoder) = (network.channel, network.add_encoder(0..5, 0));
         for rank in (0..5).filter(|_| is_withheld) {
-            network.filters.insert(rank, |message| {
+            network.set_filter([rank], |message| {
                 if let LiveMessage::Part(part) = message {
                     *message = LiveMessage::Header(part.header.clone());
                 }

@@ -5,11 +5,12 @@ mod balance;
 mod checkpoints;
 mod comparison;
 mod delivery;
+mod fixture;
 mod floods;
 mod forks;
 mod freshness;
 mod hostile_clients;
-mod network;
+
 mod outage;
 mod renditions;
 mod stats;

@@ -6,42 +6,42 @@ use gust_log::SignedHeader;
 use gust_wire::{LiveMessage, Start, SubscriptionMode, is_checkpoint};
 
 use super::checkpoints::{show_header, sign_old_headers};
-use super::network::{Client, TestNetwork};
+use super::fixture::{Client, LiveNetwork};
 
 const MEETING_DEADLINE: Duration = Duration::from_secs(10);
 /// What remains of it after the longest wait for a checkpoint.
 const CHECKPOINT_DEADLINE: Duration = Duration::from_secs(5);
 
 /// Cuts the homes off from the other relays.
-fn isolate_homes(network: &mut TestNetwork) {
-    network.is_reachable = |from, to| (from < 5) == (to < 5);
+fn isolate_homes(network: &mut LiveNetwork) {
+    network.set_reachability(|from, to| (from < 5) == (to < 5));
 }
 
 /// Ends every outage, and asserts that every relay has the proof by the deadline.
-fn assert_proof_after_outage(network: &mut TestNetwork) {
-    network.heal_partition();
-    network.paused.clear();
+fn assert_proof_after_outage(network: &mut LiveNetwork) {
+    network.heal_with_resets();
+    network.resume_relays();
     network.run_for(MEETING_DEADLINE);
-    assert_eq!(network.count_compromised(), network.relays.len());
+    assert_eq!(network.count_compromised(), network.count_relays());
 }
 
 /// Returns a viewer of the relay at `rank` that has shown `header`.
-fn add_holder(network: &mut TestNetwork, rank: usize, header: &SignedHeader) -> Client {
+fn add_holder(network: &mut LiveNetwork, rank: usize, header: &SignedHeader) -> Client {
     let viewer = network.subscribe_client(rank, SubscriptionMode::Control, Start::Keyframe, false);
     network.send_message(viewer, LiveMessage::Show(header.clone()));
     viewer
 }
 
 /// Returns the headers of the first 6 s of branch `variant`.
-fn sign_branch(network: &mut TestNetwork, variant: u8) -> Vec<SignedHeader> {
+fn sign_branch(network: &mut LiveNetwork, variant: u8) -> Vec<SignedHeader> {
     let mut encoder = network.add_encoder([], variant);
     (0..30)
-        .map(|_| encoder.sign_part(network.now).header)
+        .map(|_| encoder.sign_part(network.now()).header)
         .collect()
 }
 
 /// Returns the first checkpoint of each of two branches.
-fn sign_rivals(network: &mut TestNetwork) -> [SignedHeader; 2] {
+fn sign_rivals(network: &mut LiveNetwork) -> [SignedHeader; 2] {
     [0, 1].map(|variant| {
         sign_branch(network, variant)
             .into_iter()
@@ -53,9 +53,9 @@ fn sign_rivals(network: &mut TestNetwork) -> [SignedHeader; 2] {
 /// Shows a branch to each of the last two ranks as a partition starts. Returns the number of
 /// relays that have the proof at the deadline.
 fn count_proofs_in_partition(relay_count: usize, is_reachable: fn(usize, usize) -> bool) -> usize {
-    let mut network = TestNetwork::new(relay_count as u64);
+    let mut network = LiveNetwork::new(relay_count as u64);
     let rivals = sign_rivals(&mut network);
-    network.is_reachable = is_reachable;
+    network.set_reachability(is_reachable);
     show_header(&mut network, relay_count - 1, &rivals[0]);
     show_header(&mut network, relay_count - 2, &rivals[1]);
     network.run_for(CHECKPOINT_DEADLINE);
@@ -72,9 +72,9 @@ fn branches_meet_in_a_partition_without_homes() {
 
 #[test]
 fn branches_on_a_side_without_witnesses_meet_after_the_partition() {
-    let mut network = TestNetwork::new(64);
+    let mut network = LiveNetwork::new(64);
     let rivals = sign_rivals(&mut network);
-    network.is_reachable = |from, to| (from < 56) == (to < 56);
+    network.set_reachability(|from, to| (from < 56) == (to < 56));
     show_header(&mut network, 63, &rivals[0]);
     show_header(&mut network, 62, &rivals[1]);
     network.run_for(Duration::from_secs(60));
@@ -107,7 +107,7 @@ fn branches_meet_when_their_relays_reach_disjoint_homes() {
 
 #[test]
 fn rival_of_a_checkpoint_from_before_the_outage_is_found_after_it() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let [_, rival] = sign_rivals(&mut network);
     let mut encoder = network.add_encoder(0..5, 0);
     for index in 0..4 {
@@ -127,13 +127,13 @@ fn rival_of_a_checkpoint_from_before_the_outage_is_found_after_it() {
 
 #[test]
 fn offer_is_repeated_after_an_outage() {
-    let mut network = TestNetwork::new(300);
+    let mut network = LiveNetwork::new(300);
     let [_, rival] = sign_rivals(&mut network);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 6);
     network.run_for(Duration::from_secs(20));
     // Contacts hold the true header too, so the relay is cut off from all of them.
-    network.is_reachable = |from, to| (from == 298) == (to == 298);
+    network.set_reachability(|from, to| (from == 298) == (to == 298));
     show_header(&mut network, 298, &rival);
     network.run_for(Duration::from_secs(30));
     assert_eq!(network.count_compromised(), 0);
@@ -144,7 +144,7 @@ fn offer_is_repeated_after_an_outage() {
 fn branches_meet_whenever_the_outage_starts() {
     for (relay_count, step_ms) in [(12, 10), (100, 250)] {
         for delay_ms in (0..2000).step_by(step_ms) {
-            let mut network = TestNetwork::new(relay_count as u64);
+            let mut network = LiveNetwork::new(relay_count as u64);
             let rivals = sign_rivals(&mut network);
             show_header(&mut network, relay_count - 1, &rivals[0]);
             network.run_for(Duration::from_millis(delay_ms));
@@ -164,7 +164,7 @@ fn branches_meet_whenever_the_outage_starts() {
 #[test]
 fn end_of_a_short_branch_reaches_the_viewers_of_another_relay_once() {
     for relay_count in [12, 100] {
-        let mut network = TestNetwork::new(relay_count as u64);
+        let mut network = LiveNetwork::new(relay_count as u64);
         let branch = sign_branch(&mut network, 0);
         let rival = sign_branch(&mut network, 1).remove(2);
         let checkpoint = branch[3..].iter().find(|header| is_checkpoint(header));
@@ -186,14 +186,14 @@ fn end_of_a_short_branch_reaches_the_viewers_of_another_relay_once() {
 
 #[test]
 fn branches_meet_when_the_homes_resume_after_a_paused_relay() {
-    let mut network = TestNetwork::new(40);
+    let mut network = LiveNetwork::new(40);
     let rivals = sign_rivals(&mut network);
     show_header(&mut network, 39, &rivals[0]);
     network.run_for(Duration::from_secs(20));
-    network.paused.extend((0..5).chain([39]));
+    network.pause_relays((0..5).chain([39]));
     show_header(&mut network, 38, &rivals[1]);
     network.run_for(Duration::from_secs(40));
-    network.paused.remove(&39);
+    network.resume_process(39);
     network.run_for(MEETING_DEADLINE);
     assert_eq!(network.count_compromised(), 35);
     assert_proof_after_outage(&mut network);
@@ -201,7 +201,7 @@ fn branches_meet_when_the_homes_resume_after_a_paused_relay() {
 
 #[test]
 fn headers_are_not_shared_while_every_home_answers() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let branch = sign_branch(&mut network, 0);
     let viewer = add_holder(&mut network, 11, &branch[0]);
     for header in branch {
@@ -214,11 +214,11 @@ fn headers_are_not_shared_while_every_home_answers() {
 
 #[test]
 fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     isolate_homes(&mut network);
     let mut encoder = network.add_encoder([], 0);
     let headers: Vec<_> = (0..2001)
-        .map(|_| encoder.sign_part(network.now).header)
+        .map(|_| encoder.sign_part(network.now()).header)
         .collect();
     let viewer = add_holder(&mut network, 11, &headers[2000]);
     network.run_for(CHECKPOINT_DEADLINE);
@@ -236,12 +236,19 @@ fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
 
 #[test]
 fn branches_meet_after_an_outage_of_the_groups_of_the_homes() {
-    let mut network = TestNetwork::new(70);
-    let get_group = |rank: usize| network.relays[rank].advertisement().certificate.rank_salt % 8;
+    let mut network = LiveNetwork::new(70);
+    let get_group = |rank: usize| {
+        network
+            .get_relay(rank)
+            .advertisement()
+            .certificate
+            .rank_salt
+            % 8
+    };
     let (cut_off, side): (Vec<_>, Vec<_>) = (0..70)
         .partition(|&rank| rank < 50 || (0..5).any(|home| get_group(home) == get_group(rank)));
     let rivals = sign_rivals(&mut network);
-    network.paused.extend(cut_off);
+    network.pause_relays(cut_off);
     network.run_for(CHECKPOINT_DEADLINE);
     show_header(&mut network, side[0], &rivals[0]);
     show_header(&mut network, side[1], &rivals[1]);
@@ -252,7 +259,7 @@ fn branches_meet_after_an_outage_of_the_groups_of_the_homes() {
 
 #[test]
 fn rival_of_a_sequence_that_the_homes_lack_reaches_the_relay_that_holds_it() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let [held, rival] = [0, 1].map(|variant| sign_branch(&mut network, variant).remove(2));
     show_header(&mut network, 11, &held);
     network.run_for(MEETING_DEADLINE);
@@ -263,7 +270,7 @@ fn rival_of_a_sequence_that_the_homes_lack_reaches_the_relay_that_holds_it() {
 
 #[test]
 fn end_that_only_the_homes_were_shown_meets_its_rival_after_their_outage() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let [end, rival] = [0, 1].map(|variant| sign_branch(&mut network, variant).remove(1));
     let later = sign_branch(&mut network, 1).remove(4);
     show_header(&mut network, 11, &end);
@@ -278,7 +285,7 @@ fn end_that_only_the_homes_were_shown_meets_its_rival_after_their_outage() {
 
 #[test]
 fn replays_do_not_keep_a_recent_header_from_a_viewer() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let rival = sign_branch(&mut network, 1).remove(2);
     let replays = sign_old_headers(&network);
     let later = sign_branch(&mut network, 0).remove(10);
@@ -309,16 +316,16 @@ fn branches_meet_during_a_partition_without_witnesses() {
 
 #[test]
 fn branches_meet_when_two_sides_without_witnesses_join_minutes_later() {
-    let mut network = TestNetwork::new(26);
+    let mut network = LiveNetwork::new(26);
     let rivals = sign_rivals(&mut network);
-    network.paused.extend(0..20);
-    network.is_reachable = |from, to| (from < 23) == (to < 23);
+    network.pause_relays(0..20);
+    network.set_reachability(|from, to| (from < 23) == (to < 23));
     network.run_for(MEETING_DEADLINE);
     show_header(&mut network, 22, &rivals[0]);
     show_header(&mut network, 23, &rivals[1]);
     network.run_for(Duration::from_secs(120));
     assert_eq!(network.count_compromised(), 0);
-    network.heal_partition();
+    network.heal_with_resets();
     network.run_for(3 * MEETING_DEADLINE);
     assert_eq!(network.count_compromised(), 6);
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 use gust_log::{FreshnessStatement, Hash};
 use gust_wire::LiveMessage;
 
-use super::network::{Client, Encoder, Filter, PART_DURATION, TestNetwork};
+use super::fixture::{Client, Encoder, Filter, LiveNetwork, PART_DURATION};
 
 fn answer_challenges(
-    network: &mut TestNetwork,
+    network: &mut LiveNetwork,
     encoder: &Encoder,
     answered: &mut BTreeSet<(Client, Hash)>,
 ) {
@@ -26,7 +26,7 @@ fn answer_challenges(
                 delegation_hash: encoder.key.delegation.hash(),
                 broadcast: encoder.writer.broadcast(),
                 root,
-                time_ms: network.now.unix_ms,
+                time_ms: network.now().unix_ms,
                 head: encoder.writer.head().unwrap(),
             });
             network.send_message(
@@ -46,10 +46,8 @@ fn every_nonce_is_proved_at_a_bounded_cost_to_the_publisher() {
     let drop_challenges: Filter =
         |message| (!matches!(message, LiveMessage::Challenge { .. })).then_some(Duration::ZERO);
     for malicious_count in [0, 4] {
-        let mut network = TestNetwork::new(40);
-        network
-            .filters
-            .extend((0..malicious_count).map(|rank| (rank, drop_challenges)));
+        let mut network = LiveNetwork::new(40);
+        network.set_filter(0..malicious_count, drop_challenges);
         let mut encoder = network.add_encoder(0..5, 0);
         let (mut viewers, mut answered) = (Vec::new(), BTreeSet::new());
         for step in 0..20 {

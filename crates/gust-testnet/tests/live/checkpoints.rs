@@ -10,19 +10,19 @@ use gust_wire::{
     Node, OfferEntry, OfferedHeader, SessionMessage, is_checkpoint,
 };
 
-use super::network::{Encoder, FIRST_SEQUENCE, TestNetwork};
+use super::fixture::{Encoder, FIRST_SEQUENCE, LiveNetwork};
 
 /// Returns a running encoder, and the checkpoints of the first 20 s of a rival branch.
-fn start_fork(network: &mut TestNetwork) -> (Encoder, Vec<SignedHeader>) {
+fn start_fork(network: &mut LiveNetwork) -> (Encoder, Vec<SignedHeader>) {
     let mut thief = network.add_encoder([], 1);
-    let headers = (0..100).map(|_| thief.sign_part(network.now).header);
+    let headers = (0..100).map(|_| thief.sign_part(network.now()).header);
     let checkpoints = headers.filter(|header| is_checkpoint(header)).collect();
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, CHECKPOINT_INTERVAL);
     (encoder, checkpoints)
 }
 
-pub fn show_header(network: &mut TestNetwork, rank: usize, header: &SignedHeader) {
+pub fn show_header(network: &mut LiveNetwork, rank: usize, header: &SignedHeader) {
     let client = network.connect_client(rank);
     network.send_message(client, LiveMessage::Show(header.clone()));
     network.close_client(client);
@@ -30,7 +30,7 @@ pub fn show_header(network: &mut TestNetwork, rank: usize, header: &SignedHeader
 
 #[test]
 fn rival_among_many_channels_is_found_in_a_network_of_300_relays() {
-    let mut network = TestNetwork::new(300);
+    let mut network = LiveNetwork::new(300);
     let (mut encoder, rivals) = start_fork(&mut network);
     let sequences = FIRST_SEQUENCE..=FIRST_SEQUENCE;
     for index in 0..200 {
@@ -48,7 +48,7 @@ fn rival_among_many_channels_is_found_in_a_network_of_300_relays() {
 
 #[test]
 fn true_checkpoint_marks_nothing_and_rival_ahead_of_the_head_is_found_in_time() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (mut encoder, rivals) = start_fork(&mut network);
     let part = encoder
         .parts
@@ -65,7 +65,7 @@ fn true_checkpoint_marks_nothing_and_rival_ahead_of_the_head_is_found_in_time() 
 #[test]
 fn copy_with_a_bad_signature_neither_marks_the_channel_nor_hides_the_rival() {
     for delay in [0, 2].map(Duration::from_secs) {
-        let mut network = TestNetwork::new(12);
+        let mut network = LiveNetwork::new(12);
         let (mut encoder, rivals) = start_fork(&mut network);
         let mut forged = rivals[0].clone();
         forged.record = Signed::from_parts(forged.content().clone(), [7; 64]);
@@ -81,22 +81,22 @@ fn copy_with_a_bad_signature_neither_marks_the_channel_nor_hides_the_rival() {
 
 #[test]
 fn rival_from_a_viewer_that_left_is_found_after_a_partition_heals() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (mut encoder, rivals) = start_fork(&mut network);
-    network.is_reachable = |from, to| (from < 8) == (to < 8);
+    network.set_reachability(|from, to| (from < 8) == (to < 8));
     show_header(&mut network, 11, &rivals[0]);
     network.stream_for(&mut encoder, 40);
     assert_eq!(network.count_compromised(), 0);
-    network.heal_partition();
+    network.heal_with_resets();
     network.stream_for(&mut encoder, 6);
     assert_eq!(network.count_compromised(), 12);
 }
 
 #[test]
 fn relay_compares_the_checkpoints_of_two_viewers_without_the_homes() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (mut encoder, rivals) = start_fork(&mut network);
-    network.is_reachable = |from, to| (from < 8) == (to < 8);
+    network.set_reachability(|from, to| (from < 8) == (to < 8));
     let part = encoder
         .parts
         .iter()
@@ -110,32 +110,45 @@ fn relay_compares_the_checkpoints_of_two_viewers_without_the_homes() {
 
 /// Gives `message` to the relay at rank 11, and returns how many messages that relay sends at once.
 fn count_reactions(
-    network: &mut TestNetwork,
+    network: &mut LiveNetwork,
     connection: ConnectionId,
     message: impl Into<Message>,
 ) -> usize {
-    let (relay, message) = (&mut network.relays[11], message.into());
-    relay.handle_input(
-        network.now,
-        Input::Message {
-            connection,
-            message,
-        },
-    );
-    std::iter::from_fn(|| relay.poll_command()).count()
+    deliver_message(network, connection, message.into()).len()
+}
+
+/// Gives `message` to the relay at rank 11, and takes its commands.
+fn deliver_message(
+    network: &mut LiveNetwork,
+    connection: ConnectionId,
+    message: Message,
+) -> Vec<Command> {
+    network.update_state(11, |relay, now| {
+        relay.handle_input(
+            now,
+            Input::Message {
+                connection,
+                message,
+            },
+        );
+        std::iter::from_fn(|| relay.poll_command()).collect()
+    })
 }
 
 /// Runs the relay at rank 11 alone for a second, and returns its offers with their links.
 fn collect_offers(
-    network: &mut TestNetwork,
+    network: &mut LiveNetwork,
     answers: bool,
 ) -> Vec<(ConnectionId, Vec<OfferEntry>)> {
     let mut offers = Vec::new();
     for _ in 0..10 {
-        network.now = network.now + Duration::from_millis(100);
-        network.relays[11].handle_timeout(network.now);
+        network.skip_time(Duration::from_millis(100));
+        let commands = network.update_state(11, |relay, now| {
+            relay.handle_timeout(now);
+            Vec::from_iter(std::iter::from_fn(|| relay.poll_command()))
+        });
         let first = offers.len();
-        while let Some(command) = network.relays[11].poll_command() {
+        for command in commands {
             if let Command::Send {
                 connection,
                 message,
@@ -154,11 +167,13 @@ fn collect_offers(
 }
 
 /// Opens a connection to the relay at rank 11, as the relay at `rank` or else as a client.
-fn open_connection(network: &mut TestNetwork, rank: Option<usize>) -> ConnectionId {
+fn open_connection(network: &mut LiveNetwork, rank: Option<usize>) -> ConnectionId {
     let connection = network.allocate_connection();
-    let relay = rank.map(|rank| network.relays[rank].advertisement().clone());
+    let relay = rank.map(|rank| network.get_relay(rank).advertisement().clone());
     let peer = relay.as_ref().map(|relay| relay.id());
-    network.relays[11].handle_input(network.now, Input::Accepted { connection, peer });
+    network.update_state(11, |relay, now| {
+        relay.handle_input(now, Input::Accepted { connection, peer })
+    });
     if let Some(relay) = relay {
         count_reactions(network, connection, SessionMessage::Hello(relay));
     }
@@ -166,7 +181,7 @@ fn open_connection(network: &mut TestNetwork, rank: Option<usize>) -> Connection
 }
 
 /// Returns 1,000 valid headers from an hour ago.
-pub fn sign_old_headers(network: &TestNetwork) -> Vec<SignedHeader> {
+pub fn sign_old_headers(network: &LiveNetwork) -> Vec<SignedHeader> {
     let sequences = FIRST_SEQUENCE - 3600..=FIRST_SEQUENCE - 3401;
     let key = create_session_key(&network.identity, 1, sequences.clone());
     let parts = create_stream(&key, sequences, 0);
@@ -175,7 +190,7 @@ pub fn sign_old_headers(network: &TestNetwork) -> Vec<SignedHeader> {
 
 #[test]
 fn replayed_old_headers_are_offered_at_a_bounded_rate() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     for header in sign_old_headers(&network) {
         let client = open_connection(&mut network, None);
         count_reactions(&mut network, client, LiveMessage::Show(header));
@@ -198,7 +213,7 @@ fn replayed_old_headers_are_offered_at_a_bounded_rate() {
 
 #[test]
 fn repeated_want_is_answered_once() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let (_, rivals) = start_fork(&mut network);
     let client = open_connection(&mut network, None);
     count_reactions(&mut network, client, LiveMessage::Show(rivals[0].clone()));
@@ -219,7 +234,7 @@ fn repeated_want_is_answered_once() {
 
 #[test]
 fn intermediate_relay_sends_a_silent_witness_one_offer() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let sender = open_connection(&mut network, Some(10));
     let mut offers = Vec::new();
     for headers in sign_old_headers(&network).chunks(250) {
@@ -237,7 +252,7 @@ fn intermediate_relay_sends_a_silent_witness_one_offer() {
 
 #[test]
 fn tip_is_passed_on_only_to_peers_that_hold_later_headers() {
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let headers = sign_old_headers(&network);
     let [later, earlier] = [9, 0].map(|index| {
         let connection = open_connection(&mut network, None);
@@ -250,15 +265,8 @@ fn tip_is_passed_on_only_to_peers_that_hold_later_headers() {
     });
     let connection = collect_offers(&mut network, false)[0].0;
     let message = LiveMessage::Compare(headers[1].clone()).into();
-    network.relays[11].handle_input(
-        network.now,
-        Input::Message {
-            connection,
-            message,
-        },
-    );
     let mut recipients = Vec::new();
-    while let Some(command) = network.relays[11].poll_command() {
+    for command in deliver_message(&mut network, connection, message) {
         if let Command::Broadcast { connections, .. } = command {
             recipients.extend_from_slice(&connections);
         }
@@ -269,7 +277,7 @@ fn tip_is_passed_on_only_to_peers_that_hold_later_headers() {
 #[test]
 fn gossip_is_passed_on_at_a_bounded_rate() {
     const GOSSIP_RANK: u8 = 20;
-    let mut network = TestNetwork::new(12);
+    let mut network = LiveNetwork::new(12);
     let sender = open_connection(&mut network, Some(10));
     let sequences = FIRST_SEQUENCE..=FIRST_SEQUENCE;
     let mut entries = (0..).map(|index| {
@@ -306,12 +314,12 @@ fn gossip_is_passed_on_at_a_bounded_rate() {
 #[test]
 fn homes_that_drop_every_offer_do_not_hide_a_fork() {
     for relay_count in [12, 100] {
-        let mut network = TestNetwork::new(relay_count as u64);
-        network.dropping_witnesses.extend(0..5);
+        let mut network = LiveNetwork::new(relay_count as u64);
+        network.drop_offers(0..5);
         let mut encoders = [0, 1].map(|variant| network.add_encoder([], variant));
         for _ in 0..125 {
             for (encoder, rank) in encoders.iter_mut().zip(relay_count - 2..) {
-                let header = encoder.sign_part(network.now).header;
+                let header = encoder.sign_part(network.now()).header;
                 if is_checkpoint(&header) {
                     show_header(&mut network, rank, &header);
                 }
@@ -325,12 +333,12 @@ fn homes_that_drop_every_offer_do_not_hide_a_fork() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_homes_that_drop_every_offer_hide_a_brief_fork() {
-    let mut network = TestNetwork::new(12);
-    network.dropping_witnesses.extend(0..5);
+    let mut network = LiveNetwork::new(12);
+    network.drop_offers(0..5);
     for (variant, rank) in [(0, 10), (1, 11)] {
         let mut encoder = network.add_encoder([], variant);
-        encoder.sign_part(network.now);
-        let header = encoder.sign_part(network.now).header;
+        encoder.sign_part(network.now());
+        let header = encoder.sign_part(network.now()).header;
         show_header(&mut network, rank, &header);
     }
     network.run_for(Duration::from_secs(10));
@@ -340,11 +348,11 @@ fn known_issue_homes_that_drop_every_offer_hide_a_brief_fork() {
 /// Shows two rival checkpoints, `age_seconds` old, to different relays while all homes drop every offer.
 /// Returns the number of relays that have the proof 10 s later.
 fn count_proofs_behind_dropping_homes(age_seconds: u64) -> usize {
-    let mut network = TestNetwork::new(12);
-    network.dropping_witnesses.extend(0..5);
+    let mut network = LiveNetwork::new(12);
+    network.drop_offers(0..5);
     let checkpoints = [0, 1].map(|variant| {
         let mut encoder = network.add_encoder([], variant);
-        let mut headers = std::iter::repeat_with(|| encoder.sign_part(network.now).header);
+        let mut headers = std::iter::repeat_with(|| encoder.sign_part(network.now()).header);
         headers.find(|header| is_checkpoint(header)).unwrap()
     });
     network.run_for(Duration::from_secs(age_seconds));

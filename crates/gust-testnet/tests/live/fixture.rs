@@ -1,0 +1,460 @@
+//! Relays on paths of 10 ms, with one channel and scripted clients.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
+use std::time::Duration;
+
+use gust_log::fixtures::{create_relay, create_session_key};
+use gust_log::{
+    BroadcastId, ChannelId, ControlRecord, LogWriter, Part, PartDraft, PartFlags, Payload,
+    Position, SecretKey, SessionKey,
+};
+use gust_swarm::control::RecordSet;
+use gust_swarm::{Relay, RelaySettings};
+use gust_testnet::{
+    Host, HostState, NetworkConfig, Probe, START_SECONDS, TestNetwork, Zone, create_channel,
+};
+use gust_wire::{
+    CheckpointMessage, ConnectionId, IngestMessage, LiveMessage, Message, Now, ReferralReason,
+    Start, Subscription, SubscriptionMode,
+};
+
+const STARTUP_SECONDS: u64 = 3;
+/// The time at which a new network is ready.
+pub const FIRST_SEQUENCE: u64 = START_SECONDS + STARTUP_SECONDS;
+pub const PART_DURATION: Duration = Duration::from_millis(200);
+pub const PART_LENGTH: usize = 50_000;
+const ONE_WAY_DELAY: Duration = Duration::from_millis(10);
+
+/// Decides the extra delay of a relay's outgoing live message, or drops it with `None`.
+pub type Filter = fn(&mut LiveMessage) -> Option<Duration>;
+
+/// Decides whether two ranks can exchange packets.
+pub type Reachability = fn(usize, usize) -> bool;
+
+pub type Client = gust_testnet::Client<Probe>;
+
+/// Relays are indexed by their rank for the channel.
+pub struct LiveNetwork {
+    pub identity: SecretKey,
+    pub channel: ChannelId,
+    network: TestNetwork,
+    /// One for each relay.
+    zones: Vec<Zone>,
+    unused_connection: ConnectionId,
+    tampering: Rc<RefCell<Tampering>>,
+    /// The parts that each publisher link supplies on request.
+    announced: BTreeMap<Host, Rc<RefCell<BTreeMap<Position, Part>>>>,
+}
+
+#[derive(Default)]
+struct Tampering {
+    filters: BTreeMap<usize, Filter>,
+    /// They acknowledge every offered header and drop it.
+    dropping_witnesses: BTreeSet<Host>,
+}
+
+/// Signs parts, pushes them on its first link and announces them on the others.
+pub struct Encoder {
+    pub key: SessionKey,
+    pub writer: LogWriter,
+    pub links: Vec<Client>,
+    pub parts: Vec<Part>,
+    pub payload: Payload,
+}
+
+impl Deref for LiveNetwork {
+    type Target = TestNetwork;
+
+    fn deref(&self) -> &TestNetwork {
+        &self.network
+    }
+}
+
+impl DerefMut for LiveNetwork {
+    fn deref_mut(&mut self) -> &mut TestNetwork {
+        &mut self.network
+    }
+}
+
+impl Tampering {
+    fn filter_message(
+        &self,
+        rank: usize,
+        receiver: Host,
+        message: &mut Message,
+    ) -> Option<Duration> {
+        match (message, self.filters.get(&rank)) {
+            (Message::Live(message), Some(filter)) => return filter(message),
+            (Message::Checkpoint(CheckpointMessage::Offer(entries)), _)
+                if self.dropping_witnesses.contains(&receiver) =>
+            {
+                entries.clear()
+            }
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    }
+}
+
+impl LiveNetwork {
+    pub fn new(relay_count: u64) -> Self {
+        Self::with_settings(relay_count, |_, _| {})
+    }
+
+    /// `configure` gets the rank and the settings of each relay.
+    pub fn with_settings(relay_count: u64, configure: impl Fn(usize, &mut RelaySettings)) -> Self {
+        let config = NetworkConfig {
+            relay_count: 0,
+            delays: ONE_WAY_DELAY..=ONE_WAY_DELAY,
+            handshake_round_trips: 0,
+            disk_latency: Duration::ZERO,
+            ..NetworkConfig::default()
+        };
+        let mut network = TestNetwork::start_with(config, |_| {});
+        let (identity, channel) = create_channel(0);
+        let members: Vec<_> = (0..relay_count)
+            .map(|index| {
+                create_relay(
+                    network.get_authority(),
+                    index,
+                    &format!("d{}", index % 7),
+                    1000,
+                )
+            })
+            .collect();
+        let records: RecordSet = members
+            .iter()
+            .map(|(_, relay)| ControlRecord::Advertisement(relay.clone()))
+            .collect();
+        let (tampering, mut zones) = (Rc::<RefCell<Tampering>>::default(), Vec::new());
+        for relay in records.roster().rank_order(channel, members.len()) {
+            let (key, _) = members.iter().find(|(_, member)| *member == relay).unwrap();
+            let rank = network.add_relay_with(|host| {
+                (host.settings.key, host.settings.advertisement) = (key.clone(), relay);
+                configure(zones.len(), &mut host.settings);
+                host.disk.write_records(records.iter().cloned());
+            });
+            let tampering = Rc::clone(&tampering);
+            network.set_message_filter(rank, move |receiver, message| {
+                tampering.borrow().filter_message(rank, receiver, message)
+            });
+            zones.push(network.create_zone([rank]));
+        }
+        network.run_for_seconds(STARTUP_SECONDS);
+        let network = Self {
+            identity,
+            channel,
+            network,
+            zones,
+            unused_connection: ConnectionId(u64::MAX),
+            tampering,
+            announced: BTreeMap::new(),
+        };
+        assert!(
+            network
+                .iter_relays()
+                .all(|relay| relay.is_ready(network.now()))
+        );
+        network
+    }
+
+    /// Returns the relays in the order of their ranks.
+    pub fn iter_relays(&self) -> impl Iterator<Item = &Relay> {
+        (0..self.count_relays()).map(|rank| self.get_relay(rank))
+    }
+
+    /// Calls `update` with the state machine of the relay at `rank`.
+    pub fn update_state<T>(&mut self, rank: usize, update: impl FnOnce(&mut Relay, Now) -> T) -> T {
+        self.update_relay(rank, |host, now| update(host.get_relay_mut().unwrap(), now))
+    }
+
+    /// Returns the ID of an accepted connection that the network does not have.
+    pub fn allocate_connection(&mut self) -> ConnectionId {
+        self.unused_connection.0 -= 2;
+        self.unused_connection
+    }
+
+    /// Returns the ID that the relay at `rank` has for the connection of `client`.
+    pub fn find_connection(&self, rank: usize, client: Client) -> ConnectionId {
+        let mut connections = self.list_connections(rank).into_iter();
+        connections
+            .find(|(_, peer)| *peer == Some(client.into()))
+            .unwrap()
+            .0
+    }
+
+    pub fn set_filter(&mut self, ranks: impl IntoIterator<Item = usize>, filter: Filter) {
+        (self.tampering.borrow_mut().filters).extend(ranks.into_iter().map(|rank| (rank, filter)));
+    }
+
+    pub fn remove_filters(&mut self, ranks: impl IntoIterator<Item = usize>) {
+        for rank in ranks {
+            self.tampering.borrow_mut().filters.remove(&rank);
+        }
+    }
+
+    /// Makes the relays at `ranks` acknowledge every offered header and drop it.
+    pub fn drop_offers(&mut self, ranks: impl IntoIterator<Item = usize>) {
+        (self.tampering.borrow_mut().dropping_witnesses).extend(ranks.into_iter().map(Host::Relay));
+    }
+
+    pub fn pause_relays(&mut self, ranks: impl IntoIterator<Item = usize>) {
+        ranks.into_iter().for_each(|rank| self.pause_process(rank));
+    }
+
+    pub fn resume_relays(&mut self) {
+        (0..self.count_relays()).for_each(|rank| self.resume_process(rank));
+    }
+
+    /// Advances the time without running any relay.
+    pub fn skip_time(&mut self, duration: Duration) {
+        let mut running = Vec::from_iter(0..self.count_relays());
+        running.retain(|&rank| self.get_state(rank) == HostState::Running);
+        self.pause_relays(running.clone());
+        self.run_for(duration);
+        running
+            .into_iter()
+            .for_each(|rank| self.resume_process(rank));
+    }
+
+    /// Replaces the partition between relays. Clients reach them all.
+    pub fn set_reachability(&mut self, is_reachable: Reachability) {
+        self.network.heal_partitions();
+        for (from, &sender) in self.zones.iter().enumerate() {
+            for (_, &receiver) in
+                (self.zones.iter().enumerate()).filter(|&(to, _)| !is_reachable(from, to))
+            {
+                self.network.block_path(sender, receiver);
+            }
+        }
+    }
+
+    /// Restores reachability, and resets the connections across the cut.
+    pub fn heal_with_resets(&mut self) {
+        for rank in 0..self.count_relays() {
+            for (connection, peer) in self.list_connections(rank) {
+                if peer.is_some_and(|peer| !self.is_reachable(rank, peer)) {
+                    self.reset_connection(rank, connection);
+                }
+            }
+        }
+        self.heal_partitions();
+    }
+
+    /// The client answers requests for the parts that it has announced.
+    pub fn connect_client(&mut self, rank: usize) -> Client {
+        let announced = Rc::<RefCell<BTreeMap<Position, Part>>>::default();
+        let (mut probe, parts) = (Probe::new(self.get_contact(rank)), Rc::clone(&announced));
+        probe.responder = Box::new(move |message| match *message {
+            Message::Live(LiveMessage::GetParts { first, last, .. }) => {
+                let parts = parts.borrow();
+                let requested = parts.range(first..=last);
+                requested
+                    .map(|(_, part)| LiveMessage::Part(part.clone()).into())
+                    .collect()
+            }
+            _ => Vec::new(),
+        });
+        let client = self.start_client(probe);
+        self.announced.insert(client.into(), announced);
+        client
+    }
+
+    pub fn send_message(&mut self, client: Client, message: impl Into<Message>) {
+        self.network.send_message(client, message);
+    }
+
+    pub fn close_client(&mut self, client: Client) {
+        self.update_client(client, |probe, _| probe.close_connection());
+    }
+
+    pub fn subscribe_client(
+        &mut self,
+        rank: usize,
+        mode: SubscriptionMode,
+        start: Start,
+        is_insisting: bool,
+    ) -> Client {
+        let client = self.connect_client(rank);
+        let subscription = Subscription {
+            channel: self.channel,
+            mode,
+            start,
+            is_insisting,
+            is_browser: false,
+        };
+        self.send_message(client, LiveMessage::Subscribe(subscription));
+        client
+    }
+
+    /// Adds a viewer that is pinned to the relay at `rank`.
+    pub fn add_viewer(&mut self, rank: usize) -> Client {
+        self.subscribe_client(rank, SubscriptionMode::Push, Start::Keyframe, true)
+    }
+
+    /// Connects to the relay at `rank`, proves `key` and sends `Publish`.
+    pub fn connect_publisher(&mut self, rank: usize, key: &SessionKey) -> Client {
+        let link = self.connect_client(rank);
+        let proof = key.sign_publisher_proof(self.get_relay(rank).advertisement().id());
+        self.send_message(link, IngestMessage::Authenticate(proof));
+        self.send_message(link, IngestMessage::Publish(key.delegation.channel));
+        link
+    }
+
+    /// Creates an encoder whose broadcast starts now. Encoders with different `variant`s conflict.
+    pub fn add_encoder(&mut self, ranks: impl IntoIterator<Item = usize>, variant: u8) -> Encoder {
+        let key = self.create_key(1);
+        let links = Vec::from_iter(
+            ranks
+                .into_iter()
+                .map(|rank| self.connect_publisher(rank, &key)),
+        );
+        Encoder {
+            key,
+            writer: create_writer(self.now().unix_ms / 1000),
+            links,
+            parts: Vec::new(),
+            payload: Payload::new(vec![variant; PART_LENGTH]),
+        }
+    }
+
+    pub fn create_key(&self, serial: u64) -> SessionKey {
+        create_session_key(
+            &self.identity,
+            serial,
+            FIRST_SEQUENCE..=FIRST_SEQUENCE + 600,
+        )
+    }
+
+    /// Signs and sends one part, without advancing the time.
+    pub fn publish_part(&mut self, encoder: &mut Encoder) {
+        let part = encoder.sign_part(self.now());
+        for (index, &link) in encoder.links.iter().enumerate() {
+            (self.announced[&link.into()].borrow_mut()).insert(part.header.position, part.clone());
+            self.send_message(
+                link,
+                if index == 0 {
+                    LiveMessage::Part(part.clone())
+                } else {
+                    LiveMessage::Header(part.header.clone())
+                },
+            );
+        }
+    }
+
+    pub fn stream_for(&mut self, encoder: &mut Encoder, seconds: u64) {
+        for _ in 0..seconds * 5 {
+            self.publish_part(encoder);
+            self.run_for(PART_DURATION);
+        }
+    }
+
+    pub fn is_connected(&self, client: Client) -> bool {
+        self.get_client(client).is_connected()
+    }
+
+    pub fn get_messages(&self, client: Client) -> &[Message] {
+        &self.get_client(client).messages
+    }
+
+    pub fn get_live_messages(&self, client: Client) -> impl Iterator<Item = &LiveMessage> {
+        self.get_messages(client)
+            .iter()
+            .filter_map(|message| match message {
+                Message::Live(message) => Some(message),
+                _ => None,
+            })
+    }
+
+    /// Returns the parts that `client` has received, sorted by position, duplicates included.
+    pub fn get_parts(&self, client: Client) -> Vec<Part> {
+        let mut parts: Vec<_> = self
+            .get_live_messages(client)
+            .filter_map(|message| match message {
+                LiveMessage::Part(part) => Some(part.clone()),
+                _ => None,
+            })
+            .collect();
+        parts.sort_by_key(|part| part.header.position);
+        parts
+    }
+
+    #[track_caller]
+    pub fn assert_received(&self, client: Client, expected: &[Part]) {
+        let received = self.get_parts(client);
+        let missing: Vec<_> = expected
+            .iter()
+            .filter(|part| !received.contains(part))
+            .map(|part| part.header.position.to_string())
+            .collect();
+        assert!(
+            received == expected,
+            "{client:?} received {} parts of {}; missing: {missing:?}",
+            received.len(),
+            expected.len()
+        );
+    }
+
+    /// Returns the reason and the ranks of the first referral that `client` has received.
+    pub fn get_referral(&self, client: Client) -> Option<(ReferralReason, Vec<usize>)> {
+        self.get_live_messages(client)
+            .find_map(|message| match message {
+                LiveMessage::Referral { reason, relays, .. } => Some((
+                    *reason,
+                    relays
+                        .iter()
+                        .map(|relay| self.find_relay(relay.id()).unwrap())
+                        .collect(),
+                )),
+                _ => None,
+            })
+    }
+
+    pub fn count_carriers(&self) -> usize {
+        self.iter_relays()
+            .map(|relay| relay.stats().channel_count)
+            .sum()
+    }
+
+    pub fn count_compromised(&self) -> usize {
+        self.iter_relays()
+            .filter(|relay| relay.records().is_compromised(self.channel))
+            .count()
+    }
+}
+
+impl Encoder {
+    /// Signs the next part. Every second segment starts with a keyframe.
+    pub fn sign_part(&mut self, now: Now) -> Part {
+        let Position { sequence, part } = self.writer.next_position();
+        let is_keyframe =
+            part == 0 && (sequence - self.writer.broadcast().first_sequence).is_multiple_of(2);
+        let flags = PartFlags {
+            is_keyframe,
+            is_last: part == 4,
+            ..PartFlags::default()
+        };
+        let draft = PartDraft {
+            payload: self.payload.clone(),
+            init: None,
+            flags,
+            capture_time_ms: now.unix_ms,
+        };
+        let part = self.writer.append_part(&self.key, draft).unwrap();
+        self.parts.push(part.clone());
+        part
+    }
+}
+
+pub fn create_writer(first_sequence: u64) -> LogWriter {
+    LogWriter::new(
+        BroadcastId {
+            first_sequence,
+            nonce: 0,
+        },
+        None,
+    )
+}
