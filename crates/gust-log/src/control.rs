@@ -9,7 +9,7 @@ use crate::rejection::ensure;
 use crate::{
     ATTRIBUTE_KIND_COUNT, Advertisement, AttributeValue, ChannelAttribute, ChannelGrant, ChannelId,
     ChannelProfile, ChannelVerifier, ConflictProof, Delegated, Delegation, Denial,
-    NetworkAttribute, NetworkId, PublicKey, Record, Rejection, SessionRecord, Signed,
+    NetworkAttribute, NetworkId, PublicKey, Record, Rejection, RelayLease, SessionRecord, Signed,
 };
 
 /// Revokes every delegation whose serial is below `floor`. Signed by the identity key.
@@ -25,7 +25,7 @@ impl Record for Revocation {
     const DOMAIN_TAG: &'static str = "gust/revocation";
 }
 
-/// A record that every relay holds. The list is final: a new kind of record is an attribute.
+/// A record that every relay holds. A new kind of record is an attribute, which needs no upgrade.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ControlRecord {
@@ -45,6 +45,8 @@ pub enum ControlRecord {
     ChannelAttribute(Delegated<ChannelAttribute>),
     /// Sets a value that an authority publishes.
     NetworkAttribute(Signed<NetworkAttribute>),
+    /// Renews or ends a relay's ranks.
+    Lease(Signed<RelayLease>),
 }
 
 /// The register that a record writes.
@@ -76,6 +78,8 @@ pub enum RecordKind {
     ChannelAttribute(u8),
     /// An authority's attribute of this kind. The version is its serial.
     NetworkAttribute(u8),
+    /// A relay's lease. The version is its signing time.
+    Lease,
 }
 
 impl RecordKind {
@@ -87,6 +91,7 @@ impl RecordKind {
             Self::Floor => 2,
             Self::Conflict => 3,
             Self::Advertisement => 4,
+            Self::Lease => 5,
             Self::ChannelAttribute(kind) => kind.wrapping_add(ATTRIBUTE_KIND_COUNT),
             Self::NetworkAttribute(kind) => kind.wrapping_add(2 * ATTRIBUTE_KIND_COUNT),
         }
@@ -105,6 +110,7 @@ impl ControlRecord {
             Self::Advertisement(advertisement) => {
                 (advertisement.id().into(), RecordKind::Advertisement)
             }
+            Self::Lease(lease) => (lease.relay.into(), RecordKind::Lease),
             Self::ChannelAttribute(attribute) => (
                 attribute.channel().into(),
                 RecordKind::ChannelAttribute(attribute.kind()),
@@ -134,6 +140,7 @@ impl ControlRecord {
             Self::Grant(grant) => grant.serial(),
             Self::Denial(denial) => denial.serial,
             Self::Advertisement(advertisement) => advertisement.serial,
+            Self::Lease(lease) => lease.signed_at_seconds,
             Self::ChannelAttribute(attribute) => attribute.version(),
             Self::NetworkAttribute(attribute) => attribute.serial,
         }
@@ -155,6 +162,7 @@ impl ControlRecord {
             Self::Revocation(_)
             | Self::Delegation(_)
             | Self::Conflict(_)
+            | Self::Lease(_)
             | Self::ChannelAttribute(_) => None,
         }
     }
@@ -168,6 +176,7 @@ impl ControlRecord {
             Self::Grant(grant) => grant.verify_authority(grant.authority, authorities),
             Self::Denial(denial) => denial.verify_authority(denial.authority, authorities),
             Self::Advertisement(advertisement) => advertisement.verify(authorities),
+            Self::Lease(lease) => lease.verify_signature(lease.relay),
             Self::ChannelAttribute(attribute) => attribute.verify_origin(attribute.channel()),
             Self::NetworkAttribute(attribute) => attribute.verify(authorities),
         }

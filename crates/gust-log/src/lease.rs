@@ -102,6 +102,11 @@ impl LeaseDuration {
         self.get_majority_window() - self.get_renewal_interval()
     }
 
+    /// Returns whether a lease signed at `signed_at_seconds` is too far ahead of `now_ms` to count.
+    pub fn is_in_future(self, signed_at_seconds: u64, now_ms: u64) -> bool {
+        signed_at_seconds > now_ms / 1000 + self.get_tolerance().as_secs()
+    }
+
     /// Returns the running time after which a minority forms a network of its own.
     pub fn get_minority_timeout(self) -> Duration {
         self.get_lifetime() * 48

@@ -18,7 +18,8 @@ pub(super) const BYTES_PER_MB: u64 = 1_000_000;
 pub struct RelayConfig {
     /// Address of the TLS listener. Port 0 selects a free port, as it does for the other listeners.
     pub listen: SocketAddr,
-    /// The `host:port` that others dial. The default is the bound address.
+    /// The `host:port` that others dial. The default is the bound address. With a wildcard there, or with
+    /// `:port` here, the relay learns its IP address from other relays.
     pub public_address: Option<String>,
     /// Address of the admin HTTP server.
     pub admin_listen: SocketAddr,

@@ -30,10 +30,18 @@ pub(super) enum Problem {
     Expired,
     #[error("cut off from every other relay, so it misses revocations; run `gust relay doctor`")]
     CutOff,
+    #[error(
+        "other relays cannot dial its advertised address, so its ranks lapse; check public_address, the firewall and port forwarding"
+    )]
+    Unreachable,
     #[error("draining: handing its peers to other relays")]
     Draining,
     #[error("synchronizing control records")]
     Synchronizing,
+    #[error(
+        "hears renewals from half or fewer of the network's relays, so it cannot confirm which shows exist; check the clock, and look for a partition or an outage"
+    )]
+    Minority,
     #[error("storage is full, so it saves no new segment; raise limits.disk_mb or free disk space")]
     StorageFull,
     #[error("writes to the data directory fail or hang, so it saves no new segment or revocation")]
@@ -65,12 +73,14 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 16] = [
         Self::Denied,
         Self::Expired,
         Self::CutOff,
+        Self::Unreachable,
         Self::Draining,
         Self::Synchronizing,
+        Self::Minority,
         Self::StorageFull,
         Self::StorageFailed,
         Self::StorageLow,
@@ -88,8 +98,10 @@ impl Problem {
             Self::Denied => "denied",
             Self::Expired => "expired",
             Self::CutOff => "cut_off",
+            Self::Unreachable => "unreachable",
             Self::Draining => "draining",
             Self::Synchronizing => "synchronizing",
+            Self::Minority => "minority",
             Self::StorageFull => "storage_full",
             Self::StorageFailed => "storage_failed",
             Self::StorageLow => "storage_low",
@@ -126,6 +138,10 @@ pub(super) struct HealthFacts {
     pub is_draining: bool,
     pub is_serving: bool,
     pub has_neighbour: bool,
+    pub is_unreachable: bool,
+    /// The relay learns its address, and no neighbour has reported it yet.
+    pub lacks_address: bool,
+    pub is_in_minority: bool,
     pub has_duplicate_key: bool,
     pub is_certificate_superseded: bool,
     pub knows_other_relay: bool,
@@ -152,7 +168,14 @@ impl HealthFacts {
             Problem::Denied => self.is_denied,
             Problem::Expired => self.certificate_lifetime.is_none(),
             Problem::CutOff => is_member && is_cut_off,
+            Problem::Unreachable => {
+                let lacks_address = self.lacks_address && self.uptime > START_UP_TIME;
+                is_member && !is_cut_off && (self.is_unreachable || lacks_address)
+            }
             Problem::Draining => self.is_draining,
+            Problem::Minority => {
+                is_member && !is_cut_off && self.is_in_minority && self.uptime > START_UP_TIME
+            }
             Problem::Synchronizing => is_member && is_synchronizing && !is_cut_off,
             Problem::StorageFull => is_full,
             Problem::StorageLow => self.has_space_shortage && !is_full,

@@ -1,6 +1,7 @@
 //! Connects a relay's state machine to its stores, which run on threads of their own.
 
 use std::borrow::BorrowMut;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, OnceLock, mpsc};
@@ -199,6 +200,10 @@ impl<N: RelayNode> ServedNode for RelayHost<N> {
 
     fn is_protected(&self, connection: ConnectionId) -> bool {
         self.relay().is_relay_or_publisher(connection)
+    }
+
+    fn record_peer_address(&mut self, connection: ConnectionId, ip: IpAddr) {
+        self.relay_mut().record_peer_address(connection, ip);
     }
 
     fn handle_load(&mut self, now: Now, load: ServerLoad) {

@@ -1,10 +1,12 @@
 //! A relay's key, certificate and network, and the addresses that it advertises.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use gust_log::{RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed};
 use gust_swarm::RelaySettings;
+use gust_swarm::control::UNKNOWN_ADDRESS;
 use gust_wire::{Contact, Network, Transport};
 
 use super::limits::Limits;
@@ -91,6 +93,7 @@ impl RelayIdentity {
             block: config.channels.block.clone(),
         };
         let settings = RelaySettings {
+            learned_port: addresses.learned_port,
             bandwidth_mbit: limits.bandwidth_mbit,
             cache_bytes: limits.cache_bytes,
             memory_bytes: limits.memory_bytes,
@@ -126,8 +129,23 @@ impl RelayConfig {
         Err(RelayError::Config(problem.into()))
     }
 
-    /// Returns the advertised `host:port` of a TLS listener bound to `bound`.
+    /// Returns the port to advertise at the IP address that other relays see, unless a TLS listener bound to
+    /// `bound` has a configured host.
+    pub(super) fn resolve_learned_port(&self, bound: SocketAddr) -> Option<u16> {
+        match &self.public_address {
+            Some(address) => {
+                let port: NonZeroU16 = address.trim().strip_prefix(':')?.parse().ok()?;
+                Some(port.get())
+            }
+            None => bound.ip().is_unspecified().then(|| bound.port()),
+        }
+    }
+
+    /// Returns the `host:port` that a TLS listener bound to `bound` advertises until it learns another.
     pub fn resolve_public_address(&self, bound: SocketAddr) -> Result<Arc<str>, RelayError> {
+        if self.resolve_learned_port(bound).is_some() {
+            return Ok(UNKNOWN_ADDRESS.into());
+        }
         // Before the listener is bound, its port may be 0.
         if let (None, Some(address)) = (&self.public_address, format_specific(bound)) {
             return Ok(address.into());

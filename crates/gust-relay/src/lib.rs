@@ -99,8 +99,11 @@ impl RelayError {
 pub struct RelayAddresses {
     /// The relay's ID.
     pub id: RelayId,
-    /// The advertised `host:port` of the TLS listener.
+    /// The advertised `host:port` of the TLS listener, or `0.0.0.0:0` if the relay learns it.
     pub address: Arc<str>,
+    /// The port that the relay advertises at the IP address that it learns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub learned_port: Option<u16>,
     /// The bound address of the admin server.
     pub admin_address: SocketAddr,
     /// The advertised WebSocket URL.
@@ -315,6 +318,7 @@ impl Sockets {
         let mut addresses = RelayAddresses {
             id: identity.certificate.relay,
             address: config.resolve_public_address(native.local_address())?,
+            learned_port: config.resolve_learned_port(native.local_address()),
             admin_address,
             browser_url: None,
         };

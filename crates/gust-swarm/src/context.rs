@@ -66,6 +66,7 @@ impl Context {
                 ControlConfig {
                     key,
                     advertisement,
+                    learned_port: settings.learned_port,
                     network,
                     seed: rng.u64(..),
                 },
@@ -90,6 +91,7 @@ impl Context {
         let config = ControlConfig {
             key: settings.key,
             advertisement: settings.advertisement,
+            learned_port: settings.learned_port,
             network: settings.network,
             seed: settings.seed,
         };

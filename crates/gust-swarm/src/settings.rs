@@ -20,6 +20,9 @@ pub struct RelaySettings {
     pub key: SecretKey,
     /// The relay's certificate, TLS address and WebSocket URL.
     pub advertisement: Advertisement,
+    /// If set, the relay advertises this port at the IP address from which its neighbours see it dial, in
+    /// place of the TLS address of `advertisement`. See [`crate::Relay::record_peer_address`].
+    pub learned_port: Option<u16>,
     /// The authorities, admission policy and bootstrap relays.
     pub network: Network,
     /// Seed of every random choice.
@@ -56,6 +59,7 @@ impl RelaySettings {
             memory_bytes: 1 << 30,
             key,
             advertisement,
+            learned_port: None,
             network,
             seed,
             retention: DEFAULT_RETENTION,

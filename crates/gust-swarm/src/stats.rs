@@ -7,8 +7,10 @@ use gust_log::{ChannelId, Position, Rejection};
 /// A snapshot of a relay. Fields that end in `_total` only rise; the others are gauges.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RelayStats {
-    /// Relays in the roster.
+    /// Relays that have ranks.
     pub roster_size: usize,
+    /// Certified relays that have none.
+    pub unranked_count: usize,
     /// Established links of the control overlay.
     pub neighbour_count: usize,
     /// Control records held.

@@ -26,7 +26,7 @@ use crate::prefetch::prefetch_value;
 use crate::workload::{Party, SeededRng, derive_rng};
 
 /// The true wall-clock time at the start of load, chosen to make sequences easy to read.
-const LOAD_START_UNIX_TIME: Time = 1_800_000_000 * SECOND;
+pub(super) const LOAD_START_UNIX_TIME: Time = 1_800_000_000 * SECOND;
 /// Real timers have about this resolution. It also keeps a faulty node from stopping time.
 const MIN_TIMER_INTERVAL: Time = MILLISECOND;
 /// A timer runs on time if the processor is at most this far behind, which saves an event.

@@ -7,6 +7,7 @@ mod diagnosis;
 mod disk;
 mod event;
 mod host;
+mod initial_records;
 mod shard;
 pub(crate) mod topology;
 mod trace;
@@ -19,7 +20,6 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use gust_check::{FaultKind, History, Record, RelayIndex, SECOND, Time};
-use gust_log::ControlRecord;
 use gust_swarm::control::RecordSet;
 use indicatif::{ProgressBar, ProgressStyle};
 use rand::prelude::*;
@@ -120,10 +120,7 @@ impl Simulation {
             .map(|host| topology.get_address(host).to_string())
             .collect();
         let environment = Environment::new(plan.clone(), &addresses).with_shared_payloads();
-        let initial_records = (plan.relays.iter().zip(&environment.advertisements))
-            .filter(|(relay, _)| relay.start_time == 0)
-            .map(|(_, advertisement)| ControlRecord::Advertisement(advertisement.clone()))
-            .collect();
+        let initial_records = initial_records::create_initial_records(&environment);
         let mut simulation = Self {
             world: World {
                 environment: Arc::new(environment),

@@ -62,11 +62,11 @@ async fn sample_relay<N: RelayNode>(
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let transport = handle.metrics().clone();
-        let known_generation = monitor.borrow().roster_generation();
+        let known_revision = monitor.borrow().roster_revision();
         let query = handle.query_node(move |host, now| {
             let roster = host.relay().records().roster();
-            let changed_roster = (Some(roster.generation()) != known_generation)
-                .then(|| (roster.generation(), roster.relays().to_vec()));
+            let changed_roster = (Some(roster.revision()) != known_revision)
+                .then(|| (roster.revision(), roster.relays().to_vec()));
             let snapshot = Snapshot::capture(host, now, transport);
             (snapshot, host.relay().channel_stats(), changed_roster)
         });
@@ -75,8 +75,8 @@ async fn sample_relay<N: RelayNode>(
         };
         monitor.send_modify(|monitor| {
             monitor.record_sample(&snapshot, channels);
-            if let Some((generation, relays)) = changed_roster {
-                monitor.record_roster(generation, &relays);
+            if let Some((revision, relays)) = changed_roster {
+                monitor.record_roster(revision, &relays);
             }
         });
     }

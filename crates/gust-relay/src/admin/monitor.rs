@@ -29,7 +29,7 @@ pub(super) struct Monitor {
     history: VecDeque<Traffic>,
     heads: HashMap<ChannelId, Option<Position>>,
     channels: Vec<ChannelStats>,
-    roster_generation: Option<u64>,
+    roster_revision: Option<u64>,
     version_counts: BTreeMap<String, u64>,
 }
 
@@ -57,13 +57,13 @@ impl Monitor {
         }
     }
 
-    /// Returns the generation of the roster that [`Self::record_roster`] last counted.
-    pub fn roster_generation(&self) -> Option<u64> {
-        self.roster_generation
+    /// Returns the revision of the roster that [`Self::record_roster`] last counted.
+    pub fn roster_revision(&self) -> Option<u64> {
+        self.roster_revision
     }
 
-    pub fn record_roster(&mut self, generation: u64, relays: &[Advertisement]) {
-        self.roster_generation = Some(generation);
+    pub fn record_roster(&mut self, revision: u64, relays: &[Advertisement]) {
+        self.roster_revision = Some(revision);
         self.version_counts.clear();
         for version in relays.iter().map(Advertisement::software_version) {
             let name = version.map_or("unknown".into(), |version| version.to_string());

@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_log::Advertisement;
 use gust_swarm::RelayStats;
 use gust_swarm::archive::ArchiveStats;
+use gust_swarm::control::UNKNOWN_ADDRESS;
 use gust_wire::Now;
 
 use crate::health::{HealthFacts, Problem, is_quota_exhausted};
@@ -35,7 +36,7 @@ impl Snapshot {
         let (id, certificate) = (advertisement.id(), &advertisement.certificate);
         let (stats, archive, limits) = (relay.stats(), relay.archive_stats(), status.limits);
         let expiry = Duration::from_secs(certificate.expires_at_seconds);
-        let mut roster = relay.records().roster().relays().iter();
+        let mut roster = relay.records().roster().certified_relays().iter();
         let facts = HealthFacts {
             uptime: now.instant - status.started_at,
             is_denied: relay.records().is_denied(id),
@@ -45,6 +46,9 @@ impl Snapshot {
             is_draining: status.is_draining,
             is_serving: relay.is_ready(now),
             has_neighbour: stats.neighbour_count > 0,
+            is_unreachable: relay.is_unreachable(),
+            lacks_address: *advertisement.address == *UNKNOWN_ADDRESS,
+            is_in_minority: relay.is_in_minority(now),
             has_duplicate_key: relay.has_duplicate_key(now),
             is_certificate_superseded: relay.is_certificate_superseded(),
             knows_other_relay: roster.any(|relay| relay.id() != id),

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use gust_log::ControlRecord;
-use gust_wire::{Contact, Transport};
+use gust_wire::{Contact, DialBackOutcome, Network, Transport};
 
 use super::browser_tls::CertificateFiles;
 use super::certificate_expiry::parse_validity;
@@ -25,6 +25,7 @@ use gust_transport::{Clock, SystemClock};
 
 /// Bootstrap relays dialled.
 const MAX_PROBED_RELAYS: usize = 9;
+const REACHABILITY_ADVICE: &str = "check public_address, the firewall and port forwarding";
 /// NTP keeps a clock far closer than this.
 const CLOCK_WARNING_MS: i64 = 2_000;
 /// Half the tolerance beyond which a relay rejects valid parts.
@@ -151,6 +152,13 @@ async fn check_reachability(
         return Ok((Verdict::Warning, detail));
     }
     let address = config.resolve_public_address(config.listen)?;
+    if let Some(outcome) = check_dial_backs(identity, &address).await {
+        return Ok(outcome);
+    }
+    if config.resolve_learned_port(config.listen).is_some() {
+        let detail = "no other relay answered, from which to learn the address; set public_address";
+        return Ok((Verdict::Failed, detail.into()));
+    }
     let contact = Contact {
         id: Some(identity.certificate.relay),
         address: address.clone(),
@@ -159,14 +167,50 @@ async fn check_reachability(
         match probe::measure_clock_offset(contact, &identity.network).await {
             Ok(_) => (
                 Verdict::Passed,
-                format!("{address} reaches this relay from this host"),
+                format!("{address} reaches this relay from this host; no other relay could try"),
             ),
-            Err(problem) => (
-                Verdict::Failed,
-                format!("{problem}; check public_address, the firewall and port forwarding"),
-            ),
+            Err(problem) => (Verdict::Failed, format!("{problem}; {REACHABILITY_ADVICE}")),
         },
     )
+}
+
+/// Asks other relays to dial this one. Returns `None` if none did.
+async fn check_dial_backs(identity: &RelayIdentity, own_address: &str) -> Option<Outcome> {
+    let id = identity.certificate.relay;
+    let contacts = list_probed_contacts(&identity.network, own_address);
+    let requests = contacts.map(|contact| probe::request_dial_back(contact.clone(), id));
+    let results = futures_util::future::join_all(requests).await;
+    let list_addresses = |expected: DialBackOutcome| {
+        let matching = (results.iter().flatten()).filter(|(_, outcome)| *outcome == expected);
+        Vec::from_iter(matching.map(|(address, _)| address))
+    };
+    let reached = list_addresses(DialBackOutcome::Reached);
+    let failed = list_addresses(DialBackOutcome::Failed);
+    let count = reached.len() + failed.len();
+    Some(if reached.len() > failed.len() {
+        let detail = format!(
+            "{} of {count} other relays reached it at {}",
+            reached.len(),
+            reached[0]
+        );
+        (Verdict::Passed, detail)
+    } else {
+        let (failed_count, address) = (failed.len(), failed.first()?);
+        let detail = format!(
+            "{failed_count} of {count} other relays cannot dial {address}; {REACHABILITY_ADVICE}"
+        );
+        (Verdict::Failed, detail)
+    })
+}
+
+fn list_probed_contacts<'a>(
+    network: &'a Network,
+    own_address: &'a str,
+) -> impl Iterator<Item = &'a Contact> {
+    let contacts = network.bootstrap.iter().filter(move |contact| {
+        contact.transport() == Transport::Tls && &*contact.address != own_address
+    });
+    contacts.take(MAX_PROBED_RELAYS)
 }
 
 async fn check_browser_url(config: &RelayConfig, is_running: bool) -> Option<Outcome> {
@@ -189,11 +233,7 @@ async fn check_browser_url(config: &RelayConfig, is_running: bool) -> Option<Out
 /// Returns the outcomes of the bootstrap check and, if any relay answered, the clock check.
 async fn check_network(identity: &RelayIdentity, own_address: &str) -> (Outcome, Option<Outcome>) {
     let network = &identity.network;
-    let contacts = network.bootstrap.iter().filter(|contact| {
-        contact.transport() == Transport::Tls && &*contact.address != own_address
-    });
-    let probes = contacts
-        .take(MAX_PROBED_RELAYS)
+    let probes = list_probed_contacts(network, own_address)
         .map(|contact| probe::measure_clock_offset(contact.clone(), network));
     let mut results = futures_util::future::join_all(probes).await;
     results.retain(|result| !matches!(result, Ok((id, _)) if *id == identity.certificate.relay));

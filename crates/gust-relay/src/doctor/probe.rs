@@ -4,12 +4,14 @@ use std::error::Error;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Uri;
-use gust_log::RelayId;
+use gust_log::{RelayId, is_valid_address};
 use gust_wire::{
-    Command, Contact, Input, Instant, Message, Network, Node, Now, Outbox, SessionMessage, Welcome,
+    Command, Contact, ControlMessage, DialBackOutcome, Input, Instant, Message, Network, Node, Now,
+    Outbox, SessionMessage, Welcome,
 };
 use rustls::{ClientConnection, StreamOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,6 +21,8 @@ use crate::browser_tls::build_web_client_config;
 use gust_transport::{Driver, DriverOptions, connect_stream};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than a relay waits for the relay that it dials back.
+const DIAL_BACK_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_STATUS_LINE_LENGTH: u64 = 200;
 const MAX_READINESS_LENGTH: u64 = 4096;
 
@@ -29,7 +33,7 @@ pub(super) async fn measure_clock_offset(
     network: &Network,
 ) -> Result<(RelayId, i64), String> {
     let address = contact.address.clone();
-    let mut driver = Driver::new(WelcomeProbe::default(), DriverOptions::default());
+    let mut driver = Driver::new(Probe::default(), DriverOptions::default());
     driver.node_mut().outbox.connect(contact);
     let receive_welcome = async {
         while driver.node().welcome.is_none() && driver.last_failure().is_none() {
@@ -39,7 +43,7 @@ pub(super) async fn measure_clock_offset(
     timeout(PROBE_TIMEOUT, receive_welcome)
         .await
         .map_err(|_| format!("{address}: no answer in {PROBE_TIMEOUT:?}"))?;
-    let WelcomeProbe {
+    let Probe {
         welcome: Some(welcome),
         peer,
         ..
@@ -55,6 +59,25 @@ pub(super) async fn measure_clock_offset(
         .map_err(|rejection| format!("{address}: {rejection}"))?;
     let offset_ms = (driver.now().unix_ms as i64).saturating_sub_unsigned(welcome.unix_ms);
     Ok((welcome.advertisement.id(), offset_ms))
+}
+
+/// Asks the relay at `contact` to dial the address that relay `id` advertises. Returns that address and the
+/// outcome, or `None` if it gave no answer.
+pub(super) async fn request_dial_back(
+    contact: Contact,
+    id: RelayId,
+) -> Option<(Arc<str>, DialBackOutcome)> {
+    let mut driver = Driver::new(Probe::default(), DriverOptions::default());
+    let outbox = &mut driver.node_mut().outbox;
+    let connection = outbox.connect(contact);
+    outbox.send_control(connection, ControlMessage::RequestDialBack(id));
+    let receive_result = async {
+        while driver.node().dial_back.is_none() && driver.last_failure().is_none() {
+            driver.step().await;
+        }
+    };
+    timeout(DIAL_BACK_TIMEOUT, receive_result).await.ok()?;
+    driver.node_mut().dial_back.take()
 }
 
 /// Performs a WebSocket upgrade at `url`, verifying its certificate as a browser would.
@@ -124,13 +147,14 @@ fn fetch_status_line(mut stream: impl Read + Write, request: &str) -> io::Result
 }
 
 #[derive(Default)]
-struct WelcomeProbe {
+struct Probe {
     outbox: Outbox,
     peer: Option<RelayId>,
     welcome: Option<Welcome>,
+    dial_back: Option<(Arc<str>, DialBackOutcome)>,
 }
 
-impl Node for WelcomeProbe {
+impl Node for Probe {
     fn handle_input(&mut self, _: Now, input: Input) {
         match input {
             Input::Connected { peer, .. } => self.peer = peer,
@@ -138,6 +162,10 @@ impl Node for WelcomeProbe {
                 message: Message::Session(SessionMessage::Welcome(welcome)),
                 ..
             } => self.welcome = Some(welcome),
+            Input::Message {
+                message: Message::Control(ControlMessage::DialBackResult { address, outcome }),
+                ..
+            } if is_valid_address(&address) => self.dial_back = Some((address, outcome)),
             _ => {}
         }
     }

@@ -443,6 +443,7 @@ impl<N: ServedNode> MainLoop<N> {
             return;
         };
         route.uncertified_peer = peer;
+        let mut peer_address = None;
         let input = match &mut route.origin {
             Origin::Dialled { .. } => Input::Connected { connection, peer },
             Origin::Accepted(address) => {
@@ -459,11 +460,15 @@ impl<N: ServedNode> MainLoop<N> {
                     *address = client_address;
                 }
                 self.node_connections.insert(connection);
+                peer_address = peer.map(|_| *address);
                 Input::Accepted { connection, peer }
             }
         };
         self.promote_if_certified(connection);
         self.deliver_input(input);
+        if let Some(address) = peer_address {
+            self.node.record_peer_address(connection, address);
+        }
     }
 
     fn remove_route(&mut self, id: ConnectionId, error: &TransportError) {

@@ -60,6 +60,10 @@ pub trait ServedNode: Node + Send + 'static {
         false
     }
 
+    /// Reports the source address of a connection that was just accepted, and has authenticated a key.
+    fn record_peer_address(&mut self, _connection: gust_wire::ConnectionId, _ip: std::net::IpAddr) {
+    }
+
     /// Reports the server's load. It is called before each batch of input.
     fn handle_load(&mut self, now: Now, load: ServerLoad);
 }

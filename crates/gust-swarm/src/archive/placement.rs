@@ -26,7 +26,8 @@ const MAX_CHANNELS: usize = 4096;
 pub(super) struct Placement {
     own_id: RelayId,
     policy: ChannelPolicy,
-    orders: BTreeMap<ChannelId, Arc<[Advertisement]>>,
+    /// Each with the revision of the roster whose entries it holds.
+    orders: BTreeMap<ChannelId, (u64, Arc<[Advertisement]>)>,
     roster_generation: u64,
     pointers: BTreeMap<ChannelId, Vec<Pointer>>,
 }
@@ -87,10 +88,16 @@ impl Placement {
             self.roster_generation = roster.generation();
             self.orders.clear();
         }
-        let order = self.orders.entry(channel).or_default();
+        let (revision, order) = self.orders.entry(channel).or_default();
         if order.len() < count.min(roster.len()) {
             *order = roster.storage_order(channel, count).into();
+        } else if *revision != roster.revision() {
+            *order = (order
+                .iter()
+                .map(|relay| roster.refresh_entry(relay).clone()))
+            .collect();
         }
+        *revision = roster.revision();
         order.clone()
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use gust_log::{ChannelId, SAVED_DOMAIN_COUNT};
 use gust_wire::{ConnectionId, ControlMessage, Instant, Now, Outbox};
 
+use super::lost_ranks::has_lost_most_ranks;
 use super::overlay::Overlay;
 use super::{ControlEvent, ControlPlane};
 use crate::Budgets;
@@ -75,7 +76,20 @@ impl ControlPlane {
     /// Returns whether the relay may count toward a quorum of the first ranks of `channel`. Otherwise it
     /// confirms no registration, and answers that it does not know.
     pub fn has_quorum_basis(&self, now: Now, channel: ChannelId) -> bool {
-        self.is_channel_synchronized(now, channel)
+        self.is_synchronized(now)
+            && self.is_member(now)
+            && self.membership.is_in_majority()
+            && !has_lost_most_ranks(
+                &self.records,
+                self.membership.duration(),
+                now.unix_ms,
+                channel,
+            )
+    }
+
+    /// Returns whether the relay has caught up, and has recent renewals from half or fewer of the members.
+    pub fn is_in_minority(&self, now: Now) -> bool {
+        self.is_synchronized(now) && !self.membership.is_in_majority()
     }
 
     /// Fetches the records of `channel` ahead of the rest, if the relay is catching up.
@@ -132,9 +146,10 @@ impl ControlPlane {
                 .as_ref()
                 .is_some_and(|catch_up| catch_up.was_isolated);
         self.catch_up = Some(CatchUp::new(now.instant, was_isolated));
+        (self.membership).update_majority(now, &mut self.records, false);
         self.overlay.reset_backoff();
         for connection in self.overlay.established_connections().collect::<Vec<_>>() {
-            self.begin_reconciliation(now, outbox, connection);
+            self.pull_everything(now, outbox, connection);
         }
         self.schedule_update(now);
     }
@@ -147,13 +162,13 @@ impl ControlPlane {
     /// Dials first, so that the quorum waits for neighbours that a grown roster has revealed.
     pub(super) fn update_catch_up(&mut self, now: Now, outbox: &mut Outbox, budgets: &mut Budgets) {
         self.next_update_at = None;
-        self.overlay.maintain_links(
-            now.instant,
-            outbox,
-            budgets,
-            &self.advertisement,
-            self.records.roster(),
-        );
+        let (own, roster) = (&self.advertisement, self.records.roster());
+        let is_busy = |connection| self.roster_exchange.is_comparing(connection);
+        let surplus =
+            (self.overlay).maintain_links(now.instant, outbox, budgets, own, roster, is_busy);
+        for connection in surplus {
+            self.close_link(outbox, connection);
+        }
         let Some(catch_up) = &self.catch_up else {
             return;
         };
@@ -163,6 +178,7 @@ impl ControlPlane {
             || catch_up.whole_set.is_reached(now.instant, &self.overlay)
         {
             self.catch_up = None;
+            (self.membership).update_majority(now, &mut self.records, true);
             self.events.push_back(ControlEvent::Synchronized);
         } else {
             self.complete_channels(now);

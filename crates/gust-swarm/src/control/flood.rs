@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{ControlRecord, PublicKey, RecordKey, RecordKind};
+use gust_log::{ControlRecord, PublicKey, RecordKey, RecordKind, RelayLease, Signed};
 use gust_wire::{
     Admission, ConnectionId, ControlMessage, Instant, MAX_RECORDS_PER_MESSAGE, Now, Outbox,
     Priority, SubmitRefusal, TokenBucket,
@@ -99,7 +99,7 @@ impl ControlPlane {
     /// improved the set. A record that improves nothing costs no signature check.
     pub fn submit_record(&mut self, now: Now, outbox: &mut Outbox, record: ControlRecord) -> bool {
         let is_accepted = self.records.is_improved_by(&record)
-            && self.check_admission(&record, Arrival::Pushed).is_ok()
+            && self.check_admission(now, &record, Arrival::Pushed).is_ok()
             && record.verify(&self.network.authorities).is_ok();
         if is_accepted {
             self.accept_record(now, outbox, record, None, Arrival::Pushed);
@@ -147,11 +147,13 @@ impl ControlPlane {
             }
             Err(refusal) => return Err(refusal),
         }
-        let held = self
-            .records
-            .get(record.key())
-            .ok_or(SubmitRefusal::Invalid)?;
-        self.persist.push_submission(connection, held.clone())
+        let held = match record {
+            ControlRecord::Lease(lease) => {
+                (self.records.get_lease(lease.relay).cloned()).map(ControlRecord::Lease)
+            }
+            _ => self.records.get(record.key()).cloned(),
+        };
+        (self.persist).push_submission(connection, held.ok_or(SubmitRefusal::Invalid)?)
     }
 
     /// Forwards the coalesced versions that are due.
@@ -191,10 +193,13 @@ impl ControlPlane {
         if self.flood.muted.contains(&connection) {
             return Err(SubmitRefusal::Invalid);
         }
-        if !self.records.is_improved_by(record) && self.records.find_superseded(record).is_none() {
+        if !self.records.is_improved_by(record)
+            && self.records.find_superseded(record).is_none()
+            && !self.replaces_future_lease(now, record)
+        {
             return Ok(false);
         }
-        self.check_admission(record, arrival)?;
+        self.check_admission(now, record, arrival)?;
         let key = record.key();
         let is_attribute_replacement =
             matches!(key.kind, RecordKind::ChannelAttribute(_)) && self.records.get(key).is_some();
@@ -225,14 +230,27 @@ impl ControlPlane {
         Ok(true)
     }
 
+    /// Returns whether `record` is a lease of a relay whose held one lies ahead, since the clock was set back.
+    fn replaces_future_lease(&self, now: Now, record: &ControlRecord) -> bool {
+        matches!(record, ControlRecord::Lease(lease)
+            if self.records.get_lease(lease.relay).is_some_and(|held| self.is_in_future(now, held)))
+    }
+
+    fn is_in_future(&self, now: Now, lease: &RelayLease) -> bool {
+        (self.membership.duration()).is_in_future(lease.signed_at_seconds, now.unix_ms)
+    }
+
     /// Ignores the deny list, which changes over time: the set must not depend on arrival order.
     fn check_admission(
         &self,
+        now: Now,
         record: &ControlRecord,
         arrival: Arrival,
     ) -> Result<(), SubmitRefusal> {
         if !is_valid_on(record, &self.network) {
             Err(SubmitRefusal::OtherNetwork)
+        } else if matches!(record, ControlRecord::Lease(lease) if self.is_in_future(now, lease)) {
+            Err(SubmitRefusal::InFuture)
         } else if !self.records.lacks_grant(record) {
             Ok(())
         } else if self.network.admission == Admission::Granted {
@@ -258,6 +276,9 @@ impl ControlPlane {
         source: Option<ConnectionId>,
         arrival: Arrival,
     ) {
+        if let ControlRecord::Lease(lease) = record {
+            return self.accept_lease(now, outbox, lease, source, arrival);
+        }
         if self.network.admission == Admission::Granted && self.records.lacks_grant(&record) {
             self.floor_exchange.record_change(record.origin_key());
             self.records.insert_ungranted(record.clone());
@@ -282,6 +303,32 @@ impl ControlPlane {
         }
     }
 
+    /// A crash that loses a mere renewal only makes the relay answer "unknown" until it has caught up.
+    fn accept_lease(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        lease: Signed<RelayLease>,
+        source: Option<ConnectionId>,
+        arrival: Arrival,
+    ) {
+        let is_own = lease.relay == self.advertisement.id();
+        let is_renewal = self.records.roster().is_ranked(lease.relay)
+            && (self.records.get_lease(lease.relay))
+                .is_some_and(|held| held.standing == lease.standing);
+        self.roster_exchange.record_change(lease.relay);
+        self.records.replace_lease(lease.clone());
+        let record = ControlRecord::Lease(lease);
+        if is_renewal && !is_own {
+            self.persist.defer_record(record.clone());
+        } else {
+            self.persist.push_record(record.clone());
+        }
+        if arrival == Arrival::Pushed && self.roster_exchange.try_push(now.instant) {
+            self.forward_record(outbox, record, source);
+        }
+    }
+
     fn store_and_forward(
         &mut self,
         now: Now,
@@ -291,6 +338,9 @@ impl ControlPlane {
         arrival: Arrival,
     ) {
         let key = record.key();
+        // An announcement cannot spread an advertisement that wins by its certificate and not by its serial.
+        let is_announced = key.kind == RecordKind::Advertisement
+            && self.records.get(key).map(ControlRecord::version) < Some(record.version());
         self.records.insert_verified(record.clone());
         if key.kind == RecordKind::Denial {
             self.is_denied = self.records.is_denied(self.advertisement.id());
@@ -301,8 +351,11 @@ impl ControlPlane {
         self.persist.push_record(record.clone());
         self.events
             .push_back(ControlEvent::RecordAccepted(record.clone()));
+        if is_announced {
+            self.roster_exchange.record_change(key.subject.into());
+        }
         if let Some(recent) = self.flood.recent.get_mut(&key) {
-            recent.has_newer_version = true;
+            recent.has_newer_version |= !is_announced;
             return;
         }
         self.flood.recent.insert(
@@ -312,12 +365,15 @@ impl ControlPlane {
                 has_newer_version: false,
             },
         );
-        if arrival == Arrival::Pushed && key.kind != RecordKind::Grant
-            || self
-                .flood
-                .reconciled_forward_budget
-                .try_acquire(now.instant, 1)
-        {
+        let is_forwarded = if is_announced {
+            // The neighbours dial a relay back at its own latest address.
+            key.subject == self.advertisement.id().into()
+                || arrival == Arrival::Pushed && self.roster_exchange.try_push(now.instant)
+        } else {
+            arrival == Arrival::Pushed && key.kind != RecordKind::Grant
+                || (self.flood.reconciled_forward_budget).try_acquire(now.instant, 1)
+        };
+        if is_forwarded {
             self.forward_record(outbox, record, source);
         }
     }

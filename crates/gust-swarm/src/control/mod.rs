@@ -5,6 +5,8 @@
 
 mod catch_up;
 mod flood;
+mod lost_ranks;
+mod membership;
 mod neighbour;
 mod overlay;
 mod persist;
@@ -12,12 +14,16 @@ mod postponed;
 mod reconcile;
 mod record_set;
 mod roster;
+mod roster_exchange;
+mod roster_table;
 #[cfg(test)]
 mod tests;
 mod tree;
 mod ungranted;
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
@@ -33,11 +39,14 @@ use rustc_hash::FxHashMap;
 
 use catch_up::CatchUp;
 use flood::{Arrival, FloodState};
+pub use membership::UNKNOWN_ADDRESS;
+use membership::{Change, Environment, Membership};
 use overlay::Overlay;
 use persist::PersistQueue;
 use postponed::{PostponedProofs, get_pulled_tree};
 pub use record_set::RecordSet;
 pub use roster::Roster;
+use roster_exchange::RosterExchange;
 use ungranted::FloorExchange;
 
 use crate::Budgets;
@@ -48,6 +57,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const DIGEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The same on dormant links. It is long enough for a neighbour that only receives to notice too.
 const DORMANT_DIGEST_INTERVAL: Duration = Duration::from_secs(5);
+/// Period at which other relays' renewals are written to disk.
+const RENEWAL_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 /// Period of certificate expiry checks. Certificates last a year.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Records a second that all neighbours together may pull beyond their own allowance: about
@@ -65,6 +76,8 @@ pub struct ControlConfig {
     pub key: SecretKey,
     /// The relay's certificate and current addresses.
     pub advertisement: Advertisement,
+    /// See [`crate::RelaySettings::learned_port`].
+    pub learned_port: Option<u16>,
     /// The authorities, admission policy and bootstrap relays. Its seeds are those that the host has yet
     /// to resolve into bootstrap relays.
     pub network: Network,
@@ -107,6 +120,8 @@ pub struct ControlPlane {
     overlay: Overlay,
     flood: FloodState,
     floor_exchange: FloorExchange,
+    roster_exchange: RosterExchange,
+    membership: Membership,
     persist: PersistQueue,
     /// `None` once synchronized.
     catch_up: Option<CatchUp>,
@@ -128,14 +143,16 @@ pub struct ControlPlane {
     next_digest_at: Instant,
     next_dormant_digest_at: Instant,
     next_expiry_at: Instant,
+    next_renewal_write_at: Instant,
 }
 
 impl ControlPlane {
     /// Creates an unsynchronized control plane from the `records` on disk.
-    pub fn new(config: ControlConfig, records: RecordSet, now: Now) -> Self {
+    pub fn new(config: ControlConfig, mut records: RecordSet, now: Now) -> Self {
         let ControlConfig {
             key,
             advertisement,
+            learned_port,
             network,
             seed,
         } = config;
@@ -143,6 +160,15 @@ impl ControlPlane {
         let mut plane = Self {
             overlay: Overlay::new(&advertisement, &network.bootstrap, &mut rng),
             floor_exchange: FloorExchange::new(&records),
+            roster_exchange: RosterExchange::new(now.instant),
+            membership: Membership::new(
+                now,
+                network.lease,
+                advertisement.id(),
+                learned_port,
+                &mut records,
+                rng.fork(),
+            ),
             is_denied: records.is_denied(advertisement.id()),
             key,
             advertisement,
@@ -164,7 +190,9 @@ impl ControlPlane {
             next_digest_at: now.instant,
             next_dormant_digest_at: now.instant,
             next_expiry_at: now.instant,
+            next_renewal_write_at: now.instant,
         };
+        plane.restore_learned_address();
         // No link exists yet, so nothing is sent.
         plane.publish_advertisement(now, &mut Outbox::default());
         plane
@@ -180,10 +208,27 @@ impl ControlPlane {
         self.network.authorities = config.network.authorities;
         self.network.seeds = config.network.seeds;
         self.advertisement = config.advertisement;
+        self.restore_learned_address();
         self.is_certificate_superseded = false;
         (self.overlay).set_bootstrap(&self.advertisement, &config.network.bootstrap);
         self.next_expiry_at = now.instant;
         self.publish_advertisement(now, outbox);
+        // The entries of a new authority were refused until now.
+        for connection in self.overlay.established_connections() {
+            (self.roster_exchange).compare_tables(outbox, self.records.roster_table(), connection);
+        }
+    }
+
+    /// Records the source address of an accepted connection on which TLS authenticated a key.
+    pub fn record_peer_address(&mut self, connection: ConnectionId, ip: IpAddr) {
+        if self.authenticated_peers.contains_key(&connection) {
+            self.membership.record_peer_address(connection, ip);
+        }
+    }
+
+    /// Returns whether other relays keep failing to dial this one back.
+    pub fn is_unreachable(&self) -> bool {
+        self.membership.is_unreachable()
     }
 
     /// Returns the record set.
@@ -262,6 +307,9 @@ impl ControlPlane {
     /// plane dialled. Returns any other input.
     pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) -> Option<Input> {
         self.detect_pause(now, outbox);
+        if self.membership.handle_input(outbox, &input) {
+            return None;
+        }
         let connection = input.connection();
         let is_dialled = self.is_dialled(connection);
         match input {
@@ -317,6 +365,8 @@ impl ControlPlane {
         self.authenticated_peers.remove(&connection);
         self.flood.remove_connection(connection);
         self.floor_exchange.remove_connection(connection);
+        self.roster_exchange.remove_connection(connection);
+        self.membership.remove_connection(connection);
     }
 
     /// Runs the timers that are due.
@@ -353,6 +403,7 @@ impl ControlPlane {
         self.forward_coalesced(now.instant, outbox);
         self.exchange_ungranted_floors(outbox);
         self.update_catch_up(now, outbox, budgets);
+        self.maintain_roster(now, outbox, budgets.is_late(now.instant));
         if now.instant >= self.next_digest_at {
             self.next_digest_at = now.instant + DIGEST_INTERVAL;
             self.publish_advertisement(now, outbox);
@@ -481,6 +532,25 @@ impl ControlPlane {
             ControlMessage::Answer { session, answer } => {
                 self.handle_answer(now, outbox, connection, session, &answer)
             }
+            ControlMessage::CompareRoster { .. }
+            | ControlMessage::RosterPage { .. }
+            | ControlMessage::RosterChanges(_)
+            | ControlMessage::GetRosterEntries(_)
+            | ControlMessage::RosterEntries(_) => {
+                self.handle_roster_message(now, outbox, connection, message)
+            }
+            ControlMessage::DialBack(address) => {
+                if let Some(&neighbour) = self.authenticated_peers.get(&connection) {
+                    self.membership.handle_arrival(neighbour, &address);
+                    self.close_link(outbox, connection);
+                }
+            }
+            ControlMessage::RequestDialBack(_)
+            | ControlMessage::DialBackResult { .. }
+            | ControlMessage::ObservedAddress(_) => {
+                let (membership, environment) = self.borrow_membership(now, outbox);
+                membership.handle_message(environment, connection, message);
+            }
             ControlMessage::Stored { .. }
             | ControlMessage::Refused { .. }
             | ControlMessage::Membership { .. } => {}
@@ -499,12 +569,90 @@ impl ControlPlane {
             RelayQuery::StorageOrder { channel, offset } => {
                 let depth = (usize::from(offset) + count).min(MAX_STORAGE_ORDER_DEPTH);
                 roster
-                    .storage_order(channel, depth)
+                    .searched_order(channel, depth)
                     .into_iter()
                     .skip(offset.into())
                     .collect()
             }
         }
+    }
+
+    fn borrow_membership<'a>(
+        &'a mut self,
+        now: Now,
+        outbox: &'a mut Outbox,
+    ) -> (&'a mut Membership, Environment<'a>) {
+        let environment = Environment {
+            now,
+            outbox,
+            own: &self.advertisement,
+            overlay: &self.overlay,
+            records: &self.records,
+        };
+        (&mut self.membership, environment)
+    }
+
+    /// Lets leases lapse, renews this relay's own, and exchanges the changes.
+    fn maintain_roster(&mut self, now: Now, outbox: &mut Outbox, is_late: bool) {
+        let is_synchronized = self.catch_up.is_none();
+        (self.membership).update_majority(now, &mut self.records, is_synchronized);
+        (self.membership).expire_dial_backs(now.instant, outbox, is_late);
+        if is_synchronized && self.is_member(now) {
+            let (membership, environment) = self.borrow_membership(now, outbox);
+            match membership.renew_lease(environment, is_late) {
+                Some(Change::Lease(lease)) => {
+                    let record = ControlRecord::Lease(Signed::sign(lease, &self.key));
+                    self.accept_record(now, outbox, record, None, Arrival::Pushed);
+                }
+                Some(Change::Address(address)) => {
+                    self.sign_address(
+                        address,
+                        self.advertisement.serial.saturating_add(1).max(now.unix_ms),
+                    );
+                    self.membership.handle_address_change();
+                    let record = ControlRecord::Advertisement(self.advertisement.clone());
+                    self.accept_record(now, outbox, record, None, Arrival::Pushed);
+                }
+                None => {}
+            }
+            let (roster, lease) = (self.records.roster(), self.membership.duration());
+            (self.overlay).dial_unranked(now.instant, outbox, &self.advertisement, roster, lease);
+        }
+        let (exchange, table) = (&mut self.roster_exchange, self.records.roster_table());
+        if !is_late {
+            exchange.expire_requests(now.instant);
+        }
+        exchange.answer_requests(now.instant, outbox, table);
+        exchange.announce_changes(now.instant, outbox, table);
+        exchange.pull_offers(now.instant, outbox, table, ConnectionId(u64::MAX));
+        if now.instant >= self.next_renewal_write_at {
+            let interval = self.membership.duration().get_tolerance();
+            self.next_renewal_write_at = now.instant + interval.min(RENEWAL_WRITE_INTERVAL);
+            self.persist.flush_deferred();
+        }
+    }
+
+    /// Replaces the configured address by the one that the relay has learned before, if it learns its address.
+    fn restore_learned_address(&mut self) {
+        let held = self
+            .records
+            .roster_table()
+            .get_entry(self.advertisement.id());
+        let previous = held.map(|entry| &entry.advertisement.address);
+        if let Some(address) = previous.and_then(|address| self.membership.restore_address(address))
+        {
+            self.sign_address(address, self.advertisement.serial);
+        }
+    }
+
+    fn sign_address(&mut self, address: Arc<str>, serial: u64) {
+        let content = RelayAdvertisement {
+            serial,
+            address,
+            ..self.advertisement.content().clone()
+        };
+        let fields = self.advertisement.added_fields().clone();
+        self.advertisement = Signed::sign_with_fields(content, fields, &self.key);
     }
 
     /// Makes the set hold this relay's current addresses, above any serial that it issued before
@@ -528,6 +676,7 @@ impl ControlPlane {
             }
             if content.address != held.address {
                 self.displaced_at = [self.displaced_at[1], Some(now.instant)];
+                self.membership.handle_address_change();
             }
             content.serial = self.advertisement.serial.max(held.serial.saturating_add(1));
             self.advertisement = Signed::sign_with_fields(content, fields.clone(), &self.key);
@@ -542,7 +691,7 @@ impl ControlPlane {
             && self
                 .records
                 .roster()
-                .relays()
+                .certified_relays()
                 .iter()
                 .all(|relay| relay.id() == self.advertisement.id())
     }

@@ -86,6 +86,7 @@ impl ControlPlane {
         }
         link.domain = Some(member.domain().clone());
         (link.last_heard_at, link.is_dormant) = (now.instant, false);
+        self.membership.report_peer_address(outbox, connection);
         self.send_ungranted_floors(outbox, connection);
         if self.is_isolated {
             return self.begin_catch_up(now, outbox);
@@ -97,7 +98,69 @@ impl ControlPlane {
         {
             outbox.send_control(connection, ControlMessage::GetChannel(channel));
         }
+        self.pull_everything(now, outbox, connection);
+    }
+
+    /// Starts a pass over a neighbour's roster, and one over its other records.
+    pub(super) fn pull_everything(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+    ) {
+        (self.roster_exchange).compare_tables(outbox, self.records.roster_table(), connection);
         self.begin_reconciliation(now, outbox, connection);
+    }
+
+    /// Handles a message of the roster exchange.
+    pub(super) fn handle_roster_message(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        message: ControlMessage,
+    ) {
+        if !self.is_overlay_connection(connection) {
+            return;
+        }
+        let (exchange, table) = (&mut self.roster_exchange, self.records.roster_table());
+        // A control message can overtake the `Welcome` that establishes its link.
+        exchange.add_neighbour(connection);
+        let was_comparing = exchange.is_comparing(connection);
+        match message {
+            ControlMessage::CompareRoster { session, digests } => {
+                exchange.handle_comparison(connection, session, digests);
+                return exchange.answer_requests(now.instant, outbox, table);
+            }
+            ControlMessage::GetRosterEntries(known) => {
+                exchange.handle_request(connection, &known);
+                return exchange.answer_requests(now.instant, outbox, table);
+            }
+            ControlMessage::RosterChanges(versions) => {
+                exchange.handle_changes(table, connection, &versions);
+            }
+            ControlMessage::RosterPage {
+                session,
+                versions,
+                next_bucket,
+            } => exchange.handle_page(table, connection, session, &versions, next_bucket.into()),
+            ControlMessage::RosterEntries(records) => {
+                if self.receive_records(now, outbox, connection, &records, Arrival::Reconciled)
+                    && was_comparing
+                {
+                    self.record_progress(now, outbox);
+                }
+                (self.roster_exchange).complete_request(self.records.roster_table(), connection);
+            }
+            _ => {}
+        }
+        let table = self.records.roster_table();
+        (self.roster_exchange).pull_offers(now.instant, outbox, table, connection);
+        if self.catch_up.is_some() {
+            for connection in self.overlay.responsive_connections().collect::<Vec<_>>() {
+                self.complete_reconciliation(now, connection);
+            }
+        }
     }
 
     pub(super) fn handle_digest(
@@ -242,9 +305,16 @@ impl ControlPlane {
                 },
             );
         }
-        if let Some(completed) = link
-            .reconciliation
-            .take_if(|reconciliation| reconciliation.is_complete())
+        self.complete_reconciliation(now, connection);
+    }
+
+    /// Ends a pass that has nothing left to pull. In a catch-up, that includes the roster.
+    fn complete_reconciliation(&mut self, now: Now, connection: ConnectionId) {
+        let awaits_roster =
+            self.catch_up.is_some() && self.roster_exchange.is_comparing(connection);
+        if let Some(link) = self.overlay.links.get_mut(&connection)
+            && let Some(completed) = (link.reconciliation)
+                .take_if(|reconciliation| reconciliation.is_complete() && !awaits_roster)
             && let (Some(catch_up), Some(domain)) = (&mut self.catch_up, link.domain.clone())
         {
             catch_up.whole_set.add_answer(

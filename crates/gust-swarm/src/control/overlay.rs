@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Advertisement, RelayId};
+use gust_log::{Advertisement, LeaseDuration, RelayId};
 use gust_wire::{ConnectionId, Contact, ControlMessage, Instant, Outbox, TokenBucket, Transport};
 
 use super::reconcile::Reconciliation;
@@ -38,6 +38,8 @@ const LONG_SEARCH_WINDOW: Duration = Duration::from_secs(1);
 const REDIAL_WINDOW: Duration = DIAL_TIMEOUT;
 /// How long a relay that sent an invalid record is neither dialled nor accepted.
 const BAN_DURATION: Duration = Duration::from_secs(60);
+/// Draws of a relay without ranks in each renewal interval: one a minute by default.
+const UNRANKED_DIALS_PER_RENEWAL: u32 = 10;
 /// Records a second that each neighbour can always pull, whatever the others request.
 const LINK_ANSWER_RATE: u64 = 200;
 
@@ -113,7 +115,10 @@ pub(super) struct Overlay {
     pub links: BTreeMap<ConnectionId, Link>,
     bootstrap: Vec<Contact>,
     preferred: Vec<Contact>,
+    /// The generation and the revision of the roster from which `preferred` is.
     roster_generation: Option<u64>,
+    roster_revision: Option<u64>,
+    next_unranked_dial_at: Instant,
     redial_at: BTreeMap<Arc<str>, Instant>,
     banned_at: BTreeMap<RelayId, Instant>,
     /// Failed dials since the relay last had all its outbound links.
@@ -133,6 +138,8 @@ impl Overlay {
             bootstrap: shuffle_bootstrap(own, bootstrap, rng),
             preferred: Vec::new(),
             roster_generation: None,
+            roster_revision: None,
+            next_unranked_dial_at: Instant::default(),
             redial_at: BTreeMap::new(),
             banned_at: BTreeMap::new(),
             failure_count: 0,
@@ -270,7 +277,38 @@ impl Overlay {
         self.redial_at.clear();
     }
 
-    /// Dials the preferred neighbours, and substitutes until enough relays answer.
+    /// Now and then dials a relay without ranks, which joins two sides that have let each other lapse.
+    /// All relays together dial each such relay about once in an interval, however few there are.
+    pub fn dial_unranked(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        own: &Advertisement,
+        roster: &Roster,
+        lease: LeaseDuration,
+    ) {
+        if now < self.next_unranked_dial_at {
+            return;
+        }
+        let interval = lease.get_renewal_interval() / UNRANKED_DIALS_PER_RENEWAL;
+        self.next_unranked_dial_at = now + interval.mul_f64(2.0 * self.rng.f64());
+        if let Some(relay) = self.rng.choice(roster.certified_relays())
+            && !roster.is_ranked(relay.id())
+            && !(self.links.values()).any(|link| link.contact.id == Some(relay.id()))
+            && self.is_dialable(own, &Contact::from_relay(relay))
+        {
+            self.dial_contact(
+                now,
+                outbox,
+                own,
+                Contact::from_relay(relay),
+                LinkKind::Substitute,
+            );
+        }
+    }
+
+    /// Dials the preferred neighbours, and substitutes until enough relays answer. Returns the surplus
+    /// substitutes to close, among which is none that `is_busy`.
     pub fn maintain_links(
         &mut self,
         now: Instant,
@@ -278,7 +316,8 @@ impl Overlay {
         budgets: &mut Budgets,
         own: &Advertisement,
         roster: &Roster,
-    ) {
+        is_busy: impl Fn(ConnectionId) -> bool,
+    ) -> Vec<ConnectionId> {
         self.redial_at.retain(|_, &mut redial_at| now < redial_at);
         self.banned_at
             .retain(|_, &mut banned_at| now - banned_at < BAN_DURATION);
@@ -299,7 +338,7 @@ impl Overlay {
         let established_count = outbound().filter(|link| link.is_established()).count();
         if established_count >= OUTBOUND_COUNT {
             (self.failure_count, self.search_length) = (0, 0);
-            return self.close_substitutes(outbox, established_count - OUTBOUND_COUNT);
+            return self.list_idle_substitutes(established_count - OUTBOUND_COUNT, is_busy);
         }
         // Each round of failures multiplies the search width, and silent neighbours are the first.
         let is_silent =
@@ -313,17 +352,24 @@ impl Overlay {
         if silent_count + self.failure_count > OUTBOUND_COUNT / 2 {
             self.dial_own_domain(now, outbox, budgets, own, roster);
         }
-        for _ in 0..roster.len() + self.bootstrap.len() {
+        // After a long absence, only relays that had lapsed may be left.
+        let relays = if established_count == 0 && self.failure_count > roster.len() {
+            roster.certified_relays()
+        } else {
+            roster.relays()
+        };
+        for _ in 0..relays.len() + self.bootstrap.len() {
             if dial_count == 0 || now < self.next_search_at {
                 break;
             }
-            self.cursor = (self.cursor + 1) % (roster.len() + self.bootstrap.len());
-            let contact = match roster.relays().get(self.cursor) {
+            self.cursor = (self.cursor + 1) % (relays.len() + self.bootstrap.len());
+            let contact = match relays.get(self.cursor) {
                 Some(relay) => Contact::from_relay(relay),
-                None => self.bootstrap[self.cursor - roster.len()].clone(),
+                None => self.bootstrap[self.cursor - relays.len()].clone(),
             };
             dial_count -= usize::from(self.dial_substitute(now, outbox, budgets, own, contact));
         }
+        Vec::new()
     }
 
     /// Dials relays that are probably on this side of a partition, however small its share.
@@ -407,20 +453,34 @@ impl Overlay {
         (self.links.entry(connection)).or_insert(Link::new(now, kind, contact))
     }
 
-    fn close_substitutes(&mut self, outbox: &mut Outbox, count: usize) {
-        let is_idle_substitute = |_: &ConnectionId, link: &mut Link| {
+    fn list_idle_substitutes(
+        &self,
+        count: usize,
+        is_busy: impl Fn(ConnectionId) -> bool,
+    ) -> Vec<ConnectionId> {
+        let is_idle_substitute = |(&connection, link): (&ConnectionId, &Link)| {
             link.kind == LinkKind::Substitute
                 && link.is_established()
                 && link.reconciliation.is_none()
+                && !is_busy(connection)
         };
-        for (connection, _) in self.links.extract_if(.., is_idle_substitute).take(count) {
-            outbox.close(connection);
-        }
+        let idle = self.links.iter().filter(|&entry| is_idle_substitute(entry));
+        idle.map(|(&connection, _)| connection)
+            .take(count)
+            .collect()
     }
 
     /// Orders relays by a hash of this relay's ID and their salts, which they cannot choose.
     fn update_preferred(&mut self, own_id: RelayId, roster: &Roster) {
+        if self.roster_revision.replace(roster.revision()) == Some(roster.revision()) {
+            return;
+        }
         if self.roster_generation.replace(roster.generation()) == Some(roster.generation()) {
+            for contact in &mut self.preferred {
+                if let Some(relay) = contact.id.and_then(|id| roster.get(id)) {
+                    *contact = Contact::from_relay(relay);
+                }
+            }
             return;
         }
         self.preferred = roster

@@ -14,6 +14,8 @@ const MAX_WAITERS: usize = 4096;
 #[derive(Debug, Default)]
 pub(super) struct PersistQueue {
     pending: Batch,
+    /// Records that join the next write, and cause none until [`Self::flush_deferred`].
+    deferred: BTreeMap<OriginKey, ControlRecord>,
     in_flight: Option<Batch>,
     batch_number: u64,
     /// Set by a failed write, so that a full disk is retried once a second.
@@ -28,7 +30,16 @@ struct Batch {
 
 impl PersistQueue {
     pub fn push_record(&mut self, record: ControlRecord) {
+        self.deferred.remove(&record.origin_key());
         self.pending.records.insert(record.origin_key(), record);
+    }
+
+    pub fn defer_record(&mut self, record: ControlRecord) {
+        self.deferred.insert(record.origin_key(), record);
+    }
+
+    pub fn flush_deferred(&mut self) {
+        self.pending.records.append(&mut self.deferred);
     }
 
     /// Writes `record`, then acknowledges it on `connection`.
@@ -49,6 +60,7 @@ impl PersistQueue {
         if self.pending.records.is_empty() || self.in_flight.is_some() || self.is_paused {
             return None;
         }
+        self.flush_deferred();
         self.batch_number += 1;
         let batch = self.in_flight.insert(std::mem::take(&mut self.pending));
         Some(ControlEvent::Persist {

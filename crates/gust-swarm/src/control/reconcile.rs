@@ -74,8 +74,7 @@ impl Reconciliation {
                     start,
                 } if digest != tree.bucket_digest(index) => {
                     let entries = tree
-                        .get_bucket(index)
-                        .iter()
+                        .iter_reconciled(index)
                         .filter(|entry| Some(entry.key) >= start);
                     let known = entries
                         .take(MAX_KNOWN_VERSIONS)
@@ -169,7 +168,7 @@ pub(super) fn answer_query(
             start,
             ref known,
         } => {
-            let mut missing = tree.get_bucket(index.into()).iter().filter(|entry| {
+            let mut missing = tree.iter_reconciled(index.into()).filter(|entry| {
                 let known_index = known.binary_search_by(|(key, _)| key.cmp(&entry.key));
                 Some(entry.key) >= start
                     && !known_index.is_ok_and(|index| known[index].1 >= entry.record.version())

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gust_log::{
-    Advertisement, AttributeValue, ChannelId, ControlRecord, NetworkAttribute, OriginKey,
-    PublicKey, RecordKey, RecordKind, SEARCHED_RANK_COUNT, TierShape,
+    Advertisement, AttributeValue, ChannelId, ControlRecord, LeaseHorizon, NetworkAttribute,
+    OriginKey, PublicKey, RecordKey, RecordKind, RelayId, RelayLease, SEARCHED_RANK_COUNT, Signed,
+    TierShape,
 };
 use gust_wire::{Admission, Digest, Network};
 
 use super::Roster;
+use super::roster::RankState;
+use super::roster_table::RosterTable;
 use super::tree::RecordTree;
 
 /// Channels without a grant beyond which a neighbour can add no other: twice those of the largest planned network.
@@ -19,6 +22,9 @@ pub(super) const MAX_UNGRANTED_CHANNEL_COUNT: usize = 65_536;
 #[derive(Clone, Debug, Default)]
 pub struct RecordSet {
     pub(super) tree: RecordTree,
+    /// The only place of the leases. The advertisements are also in `tree`.
+    roster_table: RosterTable,
+    horizon: LeaseHorizon,
     roster: Arc<Roster>,
     /// The roster of the replaced authorities, unless all of it had joined or been denied at the start.
     former_roster: Arc<Roster>,
@@ -44,11 +50,13 @@ impl RecordSet {
                 (ControlRecord::Grant(grant), Admission::Granted) => {
                     former_channels.push(grant.channel)
                 }
-                (ControlRecord::Advertisement(relay), _) => former_roster.insert(relay),
+                (ControlRecord::Advertisement(relay), _) => {
+                    former_roster.insert(&relay, RankState::Ranked)
+                }
                 _ => {}
             }
         }
-        // A grant precedes the records that need it.
+        // A grant or an advertisement precedes the records that need it.
         records.sort_by_cached_key(ControlRecord::key);
         let mut set = Self::default();
         for record in records {
@@ -92,6 +100,13 @@ impl RecordSet {
 
     /// Stores a record that the caller has verified, and returns whether it improved the set.
     pub fn insert_verified(&mut self, record: ControlRecord) -> bool {
+        if let ControlRecord::Lease(lease) = &record {
+            let is_improved = self.is_improved_by(&record);
+            if is_improved {
+                self.replace_lease(lease.clone());
+            }
+            return is_improved;
+        }
         if let Some(superseded) = self.find_superseded(&record).cloned() {
             self.superseded.insert(superseded.origin_key(), superseded);
         }
@@ -100,6 +115,9 @@ impl RecordSet {
         }
         self.superseded.remove(&record.origin_key());
         let key = record.key();
+        if let ControlRecord::Advertisement(relay) = &record {
+            self.roster_table.insert_advertisement(relay.clone());
+        }
         self.record_count += usize::from(self.tree.insert(record));
         if matches!(key.kind, RecordKind::Advertisement | RecordKind::Denial) {
             self.update_roster_entry(key.subject);
@@ -110,6 +128,10 @@ impl RecordSet {
     /// Returns whether `record`, if valid, would change the set.
     pub fn is_improved_by(&self, record: &ControlRecord) -> bool {
         let key = record.key();
+        if let ControlRecord::Lease(lease) = record {
+            let entry = self.roster_table.get_entry(lease.relay);
+            return entry.is_some_and(|entry| entry.get_version().lease < Some(record.version()));
+        }
         if let ControlRecord::Advertisement(relay) = record
             && let Some(ControlRecord::Advertisement(held)) = self.get(key)
         {
@@ -141,7 +163,64 @@ impl RecordSet {
         (Some(record.version()) > version).then_some(record)
     }
 
-    /// Returns the record with `key`.
+    /// Stores a verified lease, even in place of a later one.
+    pub(super) fn replace_lease(&mut self, lease: Signed<RelayLease>) {
+        let id = lease.relay;
+        self.roster_table.insert_lease(lease);
+        if (self.roster.get_state(id)).is_some_and(|state| state != self.compute_rank_state(id)) {
+            self.update_roster_entry(id.into());
+        }
+    }
+
+    /// Returns the latest lease of relay `id`.
+    pub fn get_lease(&self, id: RelayId) -> Option<&Signed<RelayLease>> {
+        self.roster_table.get_lease(id)
+    }
+
+    pub(super) fn roster_table(&self) -> &RosterTable {
+        &self.roster_table
+    }
+
+    /// Returns how far leases have lapsed.
+    pub fn horizon(&self) -> LeaseHorizon {
+        self.horizon
+    }
+
+    /// Applies `horizon` to the roster, and returns whether that changed it.
+    pub(super) fn set_horizon(&mut self, horizon: LeaseHorizon) -> bool {
+        if std::mem::replace(&mut self.horizon, horizon) == horizon {
+            return false;
+        }
+        let ids = self
+            .roster
+            .certified_relays()
+            .iter()
+            .map(|relay| relay.id());
+        let states: Vec<_> = ids.clone().map(|id| self.compute_rank_state(id)).collect();
+        let has_changed =
+            (ids.zip(&states)).any(|(id, &state)| self.roster.get_state(id) != Some(state));
+        if has_changed {
+            Arc::make_mut(&mut self.roster).set_states(&states);
+        }
+        has_changed
+    }
+
+    /// A relay without a lease has ranks until the first leases lapse, as in a new or upgraded network.
+    fn compute_rank_state(&self, id: RelayId) -> RankState {
+        let signed_at_seconds = match self.get_lease(id) {
+            Some(lease) if !lease.standing.is_ranked() => return RankState::Unranked,
+            lease => lease.map_or(0, |lease| lease.signed_at_seconds),
+        };
+        if signed_at_seconds >= self.horizon.lapsed_before_seconds {
+            RankState::Ranked
+        } else if signed_at_seconds >= self.horizon.settled_before_seconds {
+            RankState::Unsettled
+        } else {
+            RankState::Unranked
+        }
+    }
+
+    /// Returns the record with `key`, unless it is a lease.
     pub fn get(&self, key: RecordKey) -> Option<&ControlRecord> {
         self.tree.get(key).or_else(|| {
             let mut ungranted = self.ungranted.get(&key.subject)?.iter();
@@ -149,17 +228,17 @@ impl RecordSet {
         })
     }
 
-    /// Returns every record.
+    /// Returns every record but the leases.
     pub fn iter(&self) -> impl Iterator<Item = &ControlRecord> {
         self.tree.iter()
     }
 
-    /// Returns the number of records.
+    /// Returns the number of those records.
     pub fn record_count(&self) -> usize {
         self.record_count
     }
 
-    /// Returns a hash of every key and version.
+    /// Returns a hash of every key and version, except those of advertisements and leases.
     pub fn digest(&self) -> Digest {
         self.tree.root_digest()
     }
@@ -221,7 +300,9 @@ impl RecordSet {
 
     /// Returns whether `record` is a channel's own, and no authority has admitted that channel.
     pub(super) fn lacks_grant(&self, record: &ControlRecord) -> bool {
-        record.authority().is_none() && !self.is_granted(record.key().subject.into())
+        record.authority().is_none()
+            && !matches!(record, ControlRecord::Lease(_))
+            && !self.is_granted(record.key().subject.into())
     }
 
     /// Returns whether `subject` is known as a channel that has lost its grant.
@@ -316,7 +397,7 @@ impl RecordSet {
                 .map(|key| key.subject)
                 .collect()
         } else {
-            let relays = self.roster.relays().iter();
+            let relays = self.roster.certified_relays().iter();
             relays
                 .filter(|relay| relay.certificate.is_expired(unix_ms))
                 .map(|relay| relay.id().into())
@@ -350,7 +431,8 @@ impl RecordSet {
         if self.is_denied(subject) || relay.certificate.is_expired(self.expiry_time_ms) {
             Arc::make_mut(&mut self.roster).remove(relay.id());
         } else {
-            Arc::make_mut(&mut self.roster).insert(relay);
+            let state = self.compute_rank_state(relay.id());
+            Arc::make_mut(&mut self.roster).insert(&relay, state);
         }
     }
 }

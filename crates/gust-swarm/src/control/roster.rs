@@ -1,35 +1,59 @@
-//! The relays that are certified, unexpired and not denied.
+//! The relays that are certified, unexpired and not denied, and which of them have ranks.
 
 use gust_log::{
     Advertisement, ChannelId, RankKey, RelayId, TierShape, compute_rank_order,
     compute_sample_order, compute_storage_order,
 };
 
-/// The current members of the network, sorted by ID. It says nothing about liveness.
+/// The members of the network. Every order, sample and count covers the ranked relays, which are
+/// those whose lease is current. [`Self::get`] also finds the others.
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
+    ranked: RelayList,
+    unsettled: RelayList,
+    certified: RelayList,
+    tier_shape: TierShape,
+    generation: u64,
+    revision: u64,
+}
+
+/// What a relay's lease makes of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RankState {
+    Ranked,
+    /// It has lapsed so recently that it may know of a broadcast that no other relay does.
+    Unsettled,
+    Unranked,
+}
+
+/// Relays sorted by ID.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RelayList {
     // Parallel vectors: look-ups and rankings scan packed keys without following pointers.
     ids: Vec<RelayId>,
     rank_keys: Vec<RankKey>,
     relays: Vec<Advertisement>,
-    tier_shape: TierShape,
-    generation: u64,
 }
 
 impl Roster {
-    /// Returns the number of relays.
+    /// Returns the number of ranked relays.
     pub fn len(&self) -> usize {
-        self.relays.len()
+        self.ranked.relays.len()
     }
 
-    /// Returns whether there are no relays.
+    /// Returns whether no relay has ranks.
     pub fn is_empty(&self) -> bool {
-        self.relays.is_empty()
+        self.ranked.relays.is_empty()
     }
 
-    /// Returns a counter that rises with every change, for invalidating cached rankings.
+    /// Returns a counter that rises whenever an order can change, for invalidating cached orders.
     pub fn generation(&self) -> u64 {
         self.generation
+    }
+
+    /// Returns a counter that rises with every change, such as a new address.
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     /// Returns how rank orders are divided into tiers.
@@ -39,35 +63,54 @@ impl Roster {
 
     pub(super) fn set_tier_shape(&mut self, shape: TierShape) {
         self.tier_shape = shape;
-        self.generation += 1;
+        self.record_change(true);
     }
 
-    /// Returns the entry of relay `id`.
+    /// Returns the entry of relay `id`, even if it has no ranks.
     pub fn get(&self, id: RelayId) -> Option<&Advertisement> {
-        self.ids
-            .binary_search(&id)
-            .ok()
-            .map(|index| &self.relays[index])
+        self.certified.get(id)
     }
 
-    /// Returns every entry, sorted by ID.
+    /// Returns whether relay `id` has ranks.
+    pub fn is_ranked(&self, id: RelayId) -> bool {
+        self.ranked.get(id).is_some()
+    }
+
+    /// Returns every entry, with or without ranks, sorted by ID.
+    pub fn certified_relays(&self) -> &[Advertisement] {
+        &self.certified.relays
+    }
+
+    /// Returns the first `count` storage candidates of `channel` as if no lease had lapsed. A client that
+    /// infers from silence that nothing was saved must search these: a lapsed relay may run beyond a partition.
+    pub fn searched_order(&self, channel: ChannelId, count: usize) -> Vec<Advertisement> {
+        let certified = &self.certified;
+        certified.collect_relays(compute_storage_order(channel, &certified.rank_keys, count))
+    }
+
+    /// Returns the current entry of `relay`, which is from a cached order.
+    pub(crate) fn refresh_entry<'a>(&'a self, relay: &'a Advertisement) -> &'a Advertisement {
+        self.get(relay.id()).unwrap_or(relay)
+    }
+
+    /// Returns the ranked relays, sorted by ID.
     pub fn relays(&self) -> &[Advertisement] {
-        &self.relays
+        &self.ranked.relays
     }
 
     /// Returns the first `count` ranks of `channel`, the homes first.
     pub fn rank_order(&self, channel: ChannelId, count: usize) -> Vec<Advertisement> {
-        self.collect_relays(compute_rank_order(channel, &self.rank_keys, count))
+        self.collect_relays(compute_rank_order(channel, &self.ranked.rank_keys, count))
     }
 
     /// Returns the first `count` ranks of `channel` as indices into [`Self::relays`].
     pub(crate) fn rank_indices(&self, channel: ChannelId, count: usize) -> Vec<usize> {
-        compute_rank_order(channel, &self.rank_keys, count)
+        compute_rank_order(channel, &self.ranked.rank_keys, count)
     }
 
     /// Returns the relays whose rank salts have the value `group` in the bits of `mask`.
     pub(crate) fn iter_group(&self, mask: u32, group: u32) -> impl Iterator<Item = &Advertisement> {
-        let entries = self.rank_keys.iter().zip(&self.relays);
+        let entries = self.ranked.rank_keys.iter().zip(&self.ranked.relays);
         entries
             .filter(move |(key, _)| key.salt() as u32 & mask == group)
             .map(|(_, relay)| relay)
@@ -75,12 +118,16 @@ impl Roster {
 
     /// Returns the index of relay `id` in [`Self::relays`].
     pub(crate) fn find_index(&self, id: RelayId) -> Option<usize> {
-        self.ids.binary_search(&id).ok()
+        self.ranked.ids.binary_search(&id).ok()
     }
 
     /// Returns the first `count` storage candidates of `channel`, the homes first.
     pub fn storage_order(&self, channel: ChannelId, count: usize) -> Vec<Advertisement> {
-        self.collect_relays(compute_storage_order(channel, &self.rank_keys, count))
+        self.collect_relays(compute_storage_order(
+            channel,
+            &self.ranked.rank_keys,
+            count,
+        ))
     }
 
     /// Returns the first `count` relays in the uniform order of `key`.
@@ -90,10 +137,11 @@ impl Roster {
         count: usize,
         is_browser: bool,
     ) -> Vec<Advertisement> {
-        let is_eligible = |index: usize| !is_browser || self.relays[index].browser_url.is_some();
+        let is_eligible =
+            |index: usize| !is_browser || self.ranked.relays[index].browser_url.is_some();
         self.collect_relays(compute_sample_order(
             key,
-            &self.rank_keys,
+            &self.ranked.rank_keys,
             count,
             is_eligible,
         ))
@@ -121,7 +169,7 @@ impl Roster {
         let length = self.len() as u64;
         let (start, stride) = (rng.u64(..length), STRIDES[rng.usize(..STRIDES.len())]);
         (0..length)
-            .map(|step| &self.relays[((start + step * stride) % length) as usize])
+            .map(|step| &self.ranked.relays[((start + step * stride) % length) as usize])
             .filter(|relay| is_eligible(relay))
             .take(count)
             .cloned()
@@ -131,32 +179,113 @@ impl Roster {
     /// Ranks the other relays for `own_id` without weights or domain limits, so that every relay
     /// is chosen equally often.
     pub(super) fn choose_neighbours(&self, own_id: RelayId, count: usize) -> Vec<Advertisement> {
-        let rank_keys: Vec<RankKey> = self.rank_keys.iter().map(RankKey::to_uniform).collect();
+        let rank_keys: Vec<RankKey> = self
+            .ranked
+            .rank_keys
+            .iter()
+            .map(RankKey::to_uniform)
+            .collect();
         let mut indices = compute_rank_order(ChannelId(own_id.0), &rank_keys, count + 1);
-        indices.retain(|&index| self.ids[index] != own_id);
+        indices.retain(|&index| self.ranked.ids[index] != own_id);
         indices.truncate(count);
         self.collect_relays(indices)
     }
 
-    pub(super) fn insert(&mut self, relay: Advertisement) {
-        let rank_key = RankKey::from(relay.certificate.content());
-        match self.ids.binary_search(&relay.id()) {
-            Ok(index) => (self.rank_keys[index], self.relays[index]) = (rank_key, relay),
-            Err(index) => {
-                self.ids.insert(index, relay.id());
-                self.rank_keys.insert(index, rank_key);
-                self.relays.insert(index, relay);
-            }
-        }
-        self.generation += 1;
+    /// Returns the state of relay `id`, if it is certified.
+    pub(super) fn get_state(&self, id: RelayId) -> Option<RankState> {
+        Some(if self.is_ranked(id) {
+            RankState::Ranked
+        } else if self.unsettled.get(id).is_some() {
+            RankState::Unsettled
+        } else {
+            self.certified.get(id).map(|_| RankState::Unranked)?
+        })
+    }
+
+    pub(super) fn unsettled_relays(&self) -> &RelayList {
+        &self.unsettled
+    }
+
+    /// Adds or replaces the entry of `relay`.
+    pub(super) fn insert(&mut self, relay: &Advertisement, state: RankState) {
+        let id = relay.id();
+        self.certified.update(id, Some(relay));
+        (self.unsettled).update(id, (state == RankState::Unsettled).then_some(relay));
+        let has_changed = (self.ranked).update(id, (state == RankState::Ranked).then_some(relay));
+        self.record_change(has_changed);
     }
 
     pub(super) fn remove(&mut self, id: RelayId) {
-        if let Ok(index) = self.ids.binary_search(&id) {
-            self.ids.remove(index);
-            self.rank_keys.remove(index);
-            self.relays.remove(index);
-            self.generation += 1;
+        self.certified.update(id, None);
+        self.unsettled.update(id, None);
+        let has_changed = self.ranked.update(id, None);
+        self.record_change(has_changed);
+    }
+
+    /// Sets the state of each of [`Self::certified_relays`] at once, in linear time.
+    pub(super) fn set_states(&mut self, states: &[RankState]) {
+        let ranked = self.certified.select(states, RankState::Ranked);
+        self.record_change(ranked.ids != self.ranked.ids);
+        self.ranked = ranked;
+        self.unsettled = self.certified.select(states, RankState::Unsettled);
+    }
+
+    fn record_change(&mut self, has_changed_ranks: bool) {
+        self.revision += 1;
+        self.generation += u64::from(has_changed_ranks);
+    }
+
+    fn collect_relays(&self, indices: Vec<usize>) -> Vec<Advertisement> {
+        self.ranked.collect_relays(indices)
+    }
+}
+
+impl RelayList {
+    pub fn is_empty(&self) -> bool {
+        self.ids.is_empty()
+    }
+
+    pub fn rank_keys(&self) -> &[RankKey] {
+        &self.rank_keys
+    }
+
+    pub fn relays(&self) -> &[Advertisement] {
+        &self.relays
+    }
+
+    fn get(&self, id: RelayId) -> Option<&Advertisement> {
+        Some(&self.relays[self.ids.binary_search(&id).ok()?])
+    }
+
+    /// Adds, replaces or removes the entry of `id`, and returns whether that can change an order.
+    fn update(&mut self, id: RelayId, relay: Option<&Advertisement>) -> bool {
+        let entry = relay.map(|relay| (RankKey::from(relay.certificate.content()), relay.clone()));
+        match (self.ids.binary_search(&id), entry) {
+            (Ok(index), Some((rank_key, relay))) => {
+                self.relays[index] = relay;
+                return std::mem::replace(&mut self.rank_keys[index], rank_key) != rank_key;
+            }
+            (Ok(index), None) => {
+                self.ids.remove(index);
+                self.rank_keys.remove(index);
+                self.relays.remove(index);
+            }
+            (Err(index), Some((rank_key, relay))) => {
+                self.ids.insert(index, id);
+                self.rank_keys.insert(index, rank_key);
+                self.relays.insert(index, relay);
+            }
+            (Err(_), None) => return false,
+        }
+        true
+    }
+
+    fn select(&self, states: &[RankState], selected: RankState) -> Self {
+        let indices = || (0..states.len()).filter(|&index| states[index] == selected);
+        Self {
+            ids: indices().map(|index| self.ids[index]).collect(),
+            rank_keys: indices().map(|index| self.rank_keys[index]).collect(),
+            relays: self.collect_relays(indices().collect()),
         }
     }
 

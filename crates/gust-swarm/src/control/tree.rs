@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use gust_log::{ControlRecord, PublicKey, RecordKey};
+use gust_log::{ControlRecord, PublicKey, RecordKey, RecordKind};
 use gust_wire::Digest;
 
 /// Children per node. Two levels give 4,096 buckets: 25 records each at 30,000 channels.
@@ -72,6 +72,11 @@ impl RecordTree {
             .map_or(&[], |branch| &branch.children[index % FAN_OUT].children)
     }
 
+    /// Returns the entries of a bucket that digests cover. The roster exchange spreads the advertisements.
+    pub fn iter_reconciled(&self, index: usize) -> impl Iterator<Item = &Entry> {
+        (self.get_bucket(index).iter()).filter(|entry| entry.key.kind != RecordKind::Advertisement)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &ControlRecord> {
         (0..FAN_OUT * FAN_OUT)
             .flat_map(|index| self.get_bucket(index))
@@ -103,7 +108,7 @@ impl RecordTree {
     pub fn bucket_digest(&self, index: usize) -> Digest {
         let bucket = &self.0.children[index / FAN_OUT].children[index % FAN_OUT];
         *bucket.digest.get_or_init(|| {
-            hash_chunks(bucket.children.iter().map(|Entry { key, record }| {
+            hash_chunks(self.iter_reconciled(index).map(|Entry { key, record }| {
                 [
                     &key.subject.0[..],
                     &[key.kind.to_byte()],

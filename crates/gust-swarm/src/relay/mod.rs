@@ -3,6 +3,7 @@
 mod sessions;
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -188,6 +189,27 @@ impl Relay {
         self.context.control.is_certificate_superseded()
     }
 
+    /// Reports the source address of a connection, right after its [`Input::Accepted`]. Neighbours learn
+    /// their public addresses from it.
+    pub fn record_peer_address(&mut self, connection: ConnectionId, ip: IpAddr) {
+        self.context.control.record_peer_address(connection, ip);
+    }
+
+    /// Returns whether other relays keep failing to dial this one at its advertised address.
+    pub fn is_unreachable(&self) -> bool {
+        self.context.control.is_unreachable()
+    }
+
+    /// Returns whether the relay has recent renewals from half or fewer of the members.
+    pub fn is_in_minority(&self, now: Now) -> bool {
+        self.context.control.is_in_minority(now)
+    }
+
+    /// Returns whether the relay may count toward a quorum of the first ranks of `channel`.
+    pub fn has_quorum_basis(&self, now: Now, channel: ChannelId) -> bool {
+        self.context.control.has_quorum_basis(now, channel)
+    }
+
     /// Returns whether a relay at another address runs with this relay's key.
     pub fn has_duplicate_key(&self, now: Now) -> bool {
         self.context.control.has_duplicate_key(now.instant)
@@ -236,10 +258,12 @@ impl Relay {
     /// Returns the counters and gauges.
     pub fn stats(&self) -> RelayStats {
         let silent_relays = self.sessions.iter_silent_relays(self.context.now.instant);
+        let roster = self.records().roster();
         self.live.add_gauges(
             silent_relays,
             RelayStats {
-                roster_size: self.records().roster().len(),
+                roster_size: roster.len(),
+                unranked_count: roster.certified_relays().len() - roster.len(),
                 neighbour_count: self.context.control.neighbour_count(),
                 record_count: self.records().record_count(),
                 broadcast_record_count: self.broadcasts.record_count(),

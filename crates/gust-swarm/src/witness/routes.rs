@@ -265,7 +265,7 @@ impl Routes {
         if order.len() <= rank && rank < roster.len() {
             *order = roster.storage_order(channel, (rank + 1).next_multiple_of(HOME_COUNT));
         }
-        order.get(rank).cloned()
+        Some(roster.refresh_entry(order.get(rank)?).clone())
     }
 }
 

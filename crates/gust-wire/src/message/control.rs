@@ -1,7 +1,11 @@
 //! Control records: delivery to clients, submission, and reconciliation between relays.
 
-use gust_log::{Advertisement, ChannelId, ControlRecord, RecordKey};
+use std::sync::Arc;
+
+use gust_log::{Advertisement, ChannelId, ControlRecord, RecordKey, RelayId};
 use serde::{Deserialize, Serialize};
+
+use super::{DialBackOutcome, RosterVersion};
 
 /// Most records in one message. The largest record takes about 1 KB.
 pub const MAX_RECORDS_PER_MESSAGE: usize = 128;
@@ -30,7 +34,7 @@ define_messages! {
         } = 5,
         /// First message on a connection that a relay dials for the control overlay.
         JoinOverlay(Advertisement) = 6,
-        /// The digest of the sender's whole record set, sent to each overlay neighbour every second.
+        /// The digest of the sender's records other than advertisements and leases, sent to each overlay neighbour every second.
         Digest(Digest) = 7,
         /// One step of the requester's reconciliation number `session`.
         Query { session: u32, query: RecordQuery } = 8,
@@ -50,6 +54,31 @@ define_messages! {
         UngrantedFloors(Vec<ControlRecord>) = 13,
         /// Acknowledges `UngrantedFloors`.
         UngrantedFloorsReceived = 14,
+        /// Between neighbours: the digests of the last buckets of the sender's roster. Answered by `RosterPage`.
+        CompareRoster { session: u32, digests: Vec<u64> } = 20,
+        /// The entries of the buckets that differ, up to bucket `next_bucket`.
+        RosterPage {
+            session: u32,
+            versions: Vec<RosterVersion>,
+            next_bucket: u8,
+        } = 21,
+        /// Between neighbours: the roster entries that have changed since the last such message.
+        RosterChanges(Vec<RosterVersion>) = 22,
+        /// Requests the records that are newer than these versions, of at most 64 relays.
+        GetRosterEntries(Vec<RosterVersion>) = 23,
+        /// Answers `GetRosterEntries`.
+        RosterEntries(Vec<ControlRecord>) = 24,
+        /// Asks the receiver to dial the address that this relay advertises. Answered by `DialBackResult`.
+        RequestDialBack(RelayId) = 25,
+        /// The only message on such a connection: the address that was dialled. The receiver closes it.
+        DialBack(Arc<str>) = 26,
+        /// Answers `RequestDialBack`. The address is empty if the roster lacks the relay.
+        DialBackResult {
+            address: Arc<str>,
+            outcome: DialBackOutcome,
+        } = 27,
+        /// Follows `JoinOverlay`: the source address of the connection, as IPv6 or IPv4-mapped.
+        ObservedAddress([u8; 16]) = 28,
     }
 }
 
@@ -103,4 +132,6 @@ pub enum SubmitRefusal {
     OtherNetwork,
     #[error("the relay is denied, or its certificate has expired")]
     NotMember,
+    #[error("the record is dated after the relay's clock")]
+    InFuture,
 }

@@ -13,6 +13,7 @@ mod head;
 mod ingest;
 mod live;
 mod message_type;
+mod roster;
 mod session;
 mod shard;
 
@@ -26,6 +27,7 @@ pub use head::Head;
 pub use ingest::*;
 pub use live::*;
 pub use message_type::{MessageCounts, MessageType};
+pub use roster::*;
 pub use session::*;
 pub use shard::*;
 

@@ -40,7 +40,7 @@ pub struct ConfigOption {
 pub struct InitOptions {
     #[command(flatten)]
     file: ConfigOption,
-    /// Address that others dial. Required unless --listen names one IP address
+    /// Address that others dial. Without it, or as :PORT, the relay learns its IP address from other relays
     #[arg(long, value_name = "HOST:PORT")]
     public_address: Option<String>,
     /// Address to listen on

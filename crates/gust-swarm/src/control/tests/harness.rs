@@ -1,6 +1,7 @@
 //! Control planes joined by an in-memory network with 50 ms links.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
@@ -53,6 +54,7 @@ pub fn create_config(index: usize, admission: Admission) -> ControlConfig {
     ControlConfig {
         key,
         advertisement,
+        learned_port: None,
         network,
         seed: index as u64,
     }
@@ -66,6 +68,10 @@ pub struct TestRelay {
     pub drops_records: bool,
     /// Relays on different sides lose each other's messages.
     pub side: usize,
+    /// The relay is dialled at port 1 of this address, and not at the one that it advertises.
+    pub ip: Option<IpAddr>,
+    /// The address that the relay reports to its neighbours in place of theirs.
+    pub false_report: Option<IpAddr>,
     pub received_bytes: usize,
     pub dial_count: usize,
     /// How long each input waits in a queue, while the timers run on time.
@@ -83,6 +89,8 @@ impl TestRelay {
             is_paused: false,
             drops_records: false,
             side: 0,
+            ip: None,
+            false_report: None,
             received_bytes: 0,
             dial_count: 0,
             input_delay: Duration::ZERO,
@@ -91,7 +99,8 @@ impl TestRelay {
         }
     }
 
-    fn process_inputs(&mut self, now: Now) {
+    /// `get_ip` returns the address of a relay that has one.
+    fn process_inputs(&mut self, now: Now, get_ip: impl Fn(RelayId) -> Option<IpAddr>) {
         let due_at = now.instant + self.input_delay;
         self.queue
             .extend(self.inbox.drain(..).map(|input| (due_at, input)));
@@ -113,7 +122,15 @@ impl TestRelay {
                     records.retain(|record| record.channel().is_none());
                 }
             }
+            let connection = input.connection();
+            let peer_ip = match input {
+                Input::Accepted { peer, .. } => self.false_report.or(peer.and_then(&get_ip)),
+                _ => None,
+            };
             self.plane.handle_input(now, &mut self.outbox, input);
+            if let Some(ip) = peer_ip {
+                self.plane.record_peer_address(connection, ip);
+            }
         }
         self.plane
             .handle_timeout(now, &mut self.outbox, &mut self.budgets);
@@ -184,8 +201,12 @@ impl TestNetwork {
 
     pub fn run_for(&mut self, duration: Duration) {
         for _ in 0..duration.as_millis() / STEP.as_millis() {
+            let ips = BTreeMap::from_iter(
+                (self.relays.iter())
+                    .filter_map(|relay| Some((relay.plane.advertisement().id(), relay.ip?))),
+            );
             for relay in self.relays.iter_mut().filter(|relay| !relay.is_paused) {
-                relay.process_inputs(self.now);
+                relay.process_inputs(self.now, |id| ips.get(&id).copied());
             }
             for index in 0..self.relays.len() {
                 while let Some(command) = self.relays[index].outbox.poll_command() {
@@ -230,13 +251,13 @@ impl NetworkModel for TestNetwork {
     fn answer_dial(&mut self, host: usize, contact: &Contact) -> Dial {
         self.relays[host].dial_count += 1;
         let mut relays = self.relays.iter();
-        let target = relays
-            .position(|relay| relay.plane.advertisement().address == contact.address)
-            .unwrap();
-        match self.relays[target].side == self.relays[host].side {
-            true => Dial::Accepted(target),
-            false => Dial::Lost,
-        }
+        let target = relays.position(|relay| match relay.ip {
+            Some(ip) => format!("{ip}:1") == *contact.address,
+            None => relay.plane.advertisement().address == contact.address,
+        });
+        target
+            .filter(|&target| self.relays[target].side == self.relays[host].side)
+            .map_or(Dial::Lost, Dial::Accepted)
     }
 
     fn route_packet(&mut self, packet: &mut Packet) -> Option<Instant> {

@@ -125,6 +125,7 @@ fn a_relay_that_reaches_no_neighbour_dials_its_own_domain() {
             &mut Budgets::default(),
             &own,
             records.roster(),
+            |_| false,
         );
     }
     let expected = Some(create_member(1).id());

@@ -1,0 +1,253 @@
+//! Keeps this relay's own lease and address current, and lets the leases of others lapse.
+//! See `docs/membership.md`.
+
+mod address;
+mod dial_back;
+mod majority;
+mod reachability;
+
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{Advertisement, LeaseDuration, LeaseStanding, RelayId, RelayLease};
+use gust_wire::{ConnectionId, ControlMessage, DialBackOutcome, Input, Instant, Now, Outbox};
+use rustc_hash::FxHashMap;
+
+use address::AddressLearner;
+pub use address::UNKNOWN_ADDRESS;
+use dial_back::{DialBackService, Requester};
+use majority::Majority;
+use reachability::ReachabilityCheck;
+
+use super::RecordSet;
+use super::overlay::Overlay;
+
+/// A renewal is due after a random share of the interval between these, so that relays drift apart.
+const RENEWAL_PERCENT: std::ops::RangeInclusive<u32> = 75..=100;
+
+#[derive(Debug)]
+pub(super) struct Membership {
+    duration: LeaseDuration,
+    majority: Majority,
+    check: ReachabilityCheck,
+    dial_backs: DialBackService,
+    /// `None` if the operator has configured the address.
+    learner: Option<AddressLearner>,
+    /// The source addresses of the accepted connections of relays.
+    peer_addresses: FxHashMap<ConnectionId, IpAddr>,
+    /// The age at which the current lease is renewed.
+    renewal_age: Duration,
+    rng: fastrand::Rng,
+}
+
+/// What [`Membership`] borrows during a call.
+pub(super) struct Environment<'a> {
+    pub now: Now,
+    pub outbox: &'a mut Outbox,
+    pub own: &'a Advertisement,
+    pub overlay: &'a Overlay,
+    pub records: &'a RecordSet,
+}
+
+/// A record that the relay must sign and publish.
+pub(super) enum Change {
+    Lease(RelayLease),
+    Address(Arc<str>),
+}
+
+impl Membership {
+    /// With a `learned_port`, the relay advertises it at the IP address that its neighbours see.
+    pub fn new(
+        now: Now,
+        duration: LeaseDuration,
+        own_id: RelayId,
+        learned_port: Option<u16>,
+        records: &mut RecordSet,
+        mut rng: fastrand::Rng,
+    ) -> Self {
+        Self {
+            duration,
+            majority: Majority::new(now, duration, own_id, records),
+            check: ReachabilityCheck::new(duration, rng.fork()),
+            dial_backs: DialBackService::new(duration),
+            learner: learned_port.map(AddressLearner::new),
+            peer_addresses: FxHashMap::default(),
+            renewal_age: duration.get_renewal_interval(),
+            rng,
+        }
+    }
+
+    pub fn duration(&self) -> LeaseDuration {
+        self.duration
+    }
+
+    pub fn is_in_majority(&self) -> bool {
+        self.majority.is_in_majority()
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.check.is_unreachable()
+    }
+
+    /// Returns what a relay that learns its address advertises instead of the configured one.
+    pub fn restore_address(&self, previous: &str) -> Option<Arc<str>> {
+        self.learner.as_ref()?.restore_address(previous)
+    }
+
+    pub fn handle_address_change(&mut self) {
+        self.check.handle_address_change();
+    }
+
+    /// See [`Majority::update`].
+    pub fn update_majority(&mut self, now: Now, records: &mut RecordSet, is_synchronized: bool) {
+        self.majority.update(now, records, is_synchronized);
+    }
+
+    pub fn record_peer_address(&mut self, connection: ConnectionId, ip: IpAddr) {
+        self.peer_addresses.insert(connection, ip);
+    }
+
+    /// Tells a neighbour that has dialled this relay from which address it did.
+    pub fn report_peer_address(&mut self, outbox: &mut Outbox, connection: ConnectionId) {
+        if let Some(ip) = self.peer_addresses.remove(&connection) {
+            let ip = match ip {
+                IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+                IpAddr::V6(ip) => ip,
+            };
+            outbox.send_control(connection, ControlMessage::ObservedAddress(ip.octets()));
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.peer_addresses.remove(&connection);
+        if let Some(learner) = &mut self.learner {
+            learner.remove_connection(connection);
+        }
+    }
+
+    /// Returns whether `input` belongs to a connection that this relay opened to dial another back.
+    pub fn handle_input(&mut self, outbox: &mut Outbox, input: &Input) -> bool {
+        self.dial_backs.handle_input(outbox, input)
+    }
+
+    /// Handles `DialBack` on a connection that TLS authenticated as that of `neighbour`.
+    pub fn handle_arrival(&mut self, neighbour: RelayId, address: &str) {
+        (self.check).record_outcome(neighbour, address, DialBackOutcome::Reached);
+    }
+
+    /// Handles `RequestDialBack`, `DialBackResult` and `ObservedAddress`.
+    pub fn handle_message(
+        &mut self,
+        environment: Environment,
+        connection: ConnectionId,
+        message: ControlMessage,
+    ) {
+        let link = environment.overlay.links.get(&connection);
+        let neighbour = link
+            .filter(|link| link.is_established())
+            .and_then(|link| link.contact.id);
+        match (message, neighbour) {
+            (ControlMessage::RequestDialBack(subject), _) => {
+                let requester = if neighbour == Some(subject) {
+                    Requester::Subject
+                } else {
+                    Requester::Client
+                };
+                let relay = (environment.records.roster().get(subject))
+                    .filter(|relay| relay.id() != environment.own.id());
+                let (now, outbox) = (environment.now.instant, environment.outbox);
+                (self.dial_backs).handle_request(now, outbox, connection, requester, relay);
+            }
+            (ControlMessage::DialBackResult { address, outcome }, Some(neighbour))
+                if outcome != DialBackOutcome::Reached =>
+            {
+                self.check.record_outcome(neighbour, &address, outcome);
+            }
+            (ControlMessage::ObservedAddress(octets), _) => {
+                let ip = Ipv6Addr::from(octets).to_canonical();
+                if let Some(learner) = &mut self.learner
+                    && link.is_some_and(|link| link.is_outbound())
+                    && learner.record_report(connection, ip, &environment.own.address)
+                {
+                    self.check.doubt_address();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Ends the dial-backs to other relays that have timed out.
+    pub fn expire_dial_backs(&mut self, now: Instant, outbox: &mut Outbox, is_late: bool) {
+        self.dial_backs.expire_dials(now, outbox, is_late);
+    }
+
+    /// Advances the renewal of a synchronized member's lease.
+    pub fn renew_lease(&mut self, environment: Environment, is_late: bool) -> Option<Change> {
+        let Environment {
+            now,
+            outbox,
+            own,
+            overlay,
+            records,
+        } = environment;
+        let choose_address = |learner: &Option<AddressLearner>| {
+            let address = learner.as_ref()?.choose_address(overlay, &own.address)?;
+            Some(Change::Address(address))
+        };
+        if *own.address == *UNKNOWN_ADDRESS {
+            return choose_address(&self.learner);
+        }
+        let held = records.get_lease(own.id()).map(|lease| lease.content());
+        let current = held.filter(|_| records.roster().is_ranked(own.id()));
+        let standing = match current.map(|lease| lease.standing) {
+            Some(LeaseStanding::Member) => LeaseStanding::Member,
+            _ if self.is_in_majority() => LeaseStanding::Member,
+            _ => LeaseStanding::Provisional,
+        };
+        let is_due = current.is_none_or(|lease| {
+            let age_ms = now
+                .unix_ms
+                .abs_diff(lease.signed_at_seconds.saturating_mul(1000));
+            lease.standing != standing || Duration::from_millis(age_ms) >= self.renewal_age
+        });
+        self.check
+            .start_round(now.instant, outbox, overlay, own, is_due);
+        let is_alone = || {
+            let mut ranked = records.roster().relays().iter();
+            overlay.responsive_connections().next().is_none()
+                && ranked.all(|relay| relay.id() == own.id())
+        };
+        let standing = match self
+            .check
+            .advance_round(now.instant, outbox, own.id(), is_late)
+        {
+            Some(DialBackOutcome::Reached) if is_due => standing,
+            Some(DialBackOutcome::Failed) => {
+                if let Some(change) = choose_address(&self.learner) {
+                    return Some(change);
+                }
+                // A current lease runs out by itself, since the fault may be brief.
+                let is_stated = held.is_some_and(|lease| !lease.standing.is_ranked());
+                (self.is_unreachable() && current.is_none() && !is_stated)
+                    .then_some(LeaseStanding::Unreachable)?
+            }
+            None if is_due && is_alone() => standing,
+            _ => return None,
+        };
+        self.renewal_age =
+            self.duration.get_renewal_interval() * self.rng.u32(RENEWAL_PERCENT) / 100;
+        let now_seconds = now.unix_ms / 1000;
+        // Other relays have refused a lease from the future, so the next need not exceed it.
+        let previous_seconds = (held.map(|lease| lease.signed_at_seconds))
+            .filter(|&seconds| !self.duration.is_in_future(seconds, now.unix_ms));
+        Some(Change::Lease(RelayLease {
+            relay: own.id(),
+            signed_at_seconds: previous_seconds
+                .map_or(now_seconds, |seconds| now_seconds.max(seconds + 1)),
+            standing,
+            ranked_since_seconds: current.map_or(now_seconds, |lease| lease.ranked_since_seconds),
+            horizon: records.horizon(),
+        }))
+    }
+}

@@ -1,0 +1,135 @@
+//! Every relay's advertisement and lease, in copy-on-write buckets whose digests locate differences.
+
+use std::sync::{Arc, OnceLock};
+
+use gust_log::{Advertisement, RelayId, RelayLease, Signed};
+use gust_wire::{ROSTER_BUCKET_COUNT, RelayPrefix, RosterVersion};
+
+/// Includes the relays that are denied or expired. Clones share unchanged buckets.
+#[derive(Clone, Debug)]
+pub(super) struct RosterTable {
+    buckets: Vec<Arc<Bucket>>,
+    revision: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Bucket {
+    /// Sorted by prefix.
+    entries: Vec<RosterEntry>,
+    digest: OnceLock<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct RosterEntry {
+    prefix: RelayPrefix,
+    pub advertisement: Advertisement,
+    pub lease: Option<Signed<RelayLease>>,
+}
+
+impl RosterEntry {
+    pub fn get_version(&self) -> RosterVersion {
+        RosterVersion {
+            relay: self.prefix,
+            advertisement: Some(self.advertisement.serial),
+            lease: self.lease.as_ref().map(|lease| lease.signed_at_seconds),
+        }
+    }
+}
+
+impl Default for RosterTable {
+    fn default() -> Self {
+        Self {
+            buckets: std::iter::repeat_n(Arc::default(), ROSTER_BUCKET_COUNT).collect(),
+            revision: 0,
+        }
+    }
+}
+
+impl RosterTable {
+    /// Returns a counter that rises with every change.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn get(&self, prefix: RelayPrefix) -> Option<&RosterEntry> {
+        let entries = self.get_bucket(prefix.get_bucket_index());
+        Some(&entries[find_index(entries, prefix).ok()?])
+    }
+
+    pub fn get_entry(&self, id: RelayId) -> Option<&RosterEntry> {
+        (self.get(id.into())).filter(|entry| entry.advertisement.id() == id)
+    }
+
+    pub fn get_lease(&self, id: RelayId) -> Option<&Signed<RelayLease>> {
+        self.get_entry(id)?.lease.as_ref()
+    }
+
+    /// Returns the versions held for `prefix`.
+    pub fn get_version(&self, prefix: RelayPrefix) -> RosterVersion {
+        let missing = RosterVersion {
+            relay: prefix,
+            advertisement: None,
+            lease: None,
+        };
+        self.get(prefix).map_or(missing, RosterEntry::get_version)
+    }
+
+    pub fn get_bucket(&self, index: usize) -> &[RosterEntry] {
+        &self.buckets[index].entries
+    }
+
+    pub fn compute_digest(&self, index: usize) -> u64 {
+        *self.buckets[index].digest.get_or_init(|| {
+            let mut hasher = blake3::Hasher::new();
+            for version in self.get_bucket(index).iter().map(RosterEntry::get_version) {
+                hasher.update(&version.relay.0);
+                for number in [version.advertisement, version.lease] {
+                    hasher.update(&number.unwrap_or_default().to_le_bytes());
+                }
+            }
+            u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+        })
+    }
+
+    /// Of two relays with one prefix, the table keeps the first.
+    pub fn insert_advertisement(&mut self, advertisement: Advertisement) {
+        let prefix = RelayPrefix::from(advertisement.id());
+        let entries = self.modify_bucket(prefix);
+        match find_index(entries, prefix) {
+            Ok(index) if entries[index].advertisement.id() == advertisement.id() => {
+                entries[index].advertisement = advertisement;
+            }
+            Ok(_) => {}
+            Err(index) => {
+                let entry = RosterEntry {
+                    prefix,
+                    advertisement,
+                    lease: None,
+                };
+                entries.insert(index, entry);
+            }
+        }
+    }
+
+    /// Replaces the lease of a relay that has an entry, whatever its version.
+    pub fn insert_lease(&mut self, lease: Signed<RelayLease>) {
+        let prefix = RelayPrefix::from(lease.relay);
+        let entries = self.modify_bucket(prefix);
+        if let Ok(index) = find_index(entries, prefix)
+            && entries[index].advertisement.id() == lease.relay
+        {
+            entries[index].lease = Some(lease);
+        }
+    }
+
+    fn modify_bucket(&mut self, prefix: RelayPrefix) -> &mut Vec<RosterEntry> {
+        self.revision += 1;
+        let bucket = Arc::make_mut(&mut self.buckets[prefix.get_bucket_index()]);
+        bucket.digest.take();
+        &mut bucket.entries
+    }
+}
+
+fn find_index(entries: &[RosterEntry], prefix: RelayPrefix) -> Result<usize, usize> {
+    entries.binary_search_by_key(&prefix, |entry| entry.prefix)
+}
