@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use gust_log::ControlRecord;
+use gust_swarm::control::UNKNOWN_ADDRESS;
 use gust_wire::{Contact, DialBackOutcome, Network, Transport};
 
 use super::browser_tls::CertificateFiles;
@@ -174,14 +175,16 @@ async fn check_reachability(
     )
 }
 
-/// Asks other relays to dial this one. Returns `None` if none did.
+/// Asks other relays to dial this one. Returns `None` if none did, or not at the configured `own_address`.
 async fn check_dial_backs(identity: &RelayIdentity, own_address: &str) -> Option<Outcome> {
     let id = identity.certificate.relay;
     let contacts = list_probed_contacts(&identity.network, own_address);
     let requests = contacts.map(|contact| probe::request_dial_back(contact.clone(), id));
     let results = futures_util::future::join_all(requests).await;
     let list_addresses = |expected: DialBackOutcome| {
-        let matching = (results.iter().flatten()).filter(|(_, outcome)| *outcome == expected);
+        let matching = results.iter().flatten().filter(|(address, outcome)| {
+            *outcome == expected && (own_address == UNKNOWN_ADDRESS || **address == *own_address)
+        });
         Vec::from_iter(matching.map(|(address, _)| address))
     };
     let reached = list_addresses(DialBackOutcome::Reached);

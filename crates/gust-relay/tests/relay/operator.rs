@@ -395,10 +395,10 @@ async fn start_up_errors_name_their_cause() {
         ),
         (
             RelayConfig {
-                listen: "0.0.0.0:0".parse().unwrap(),
+                public_address: Some(":0".into()),
                 ..base()
             },
-            "public_address is required",
+            "expected the form",
         ),
         (
             RelayConfig {

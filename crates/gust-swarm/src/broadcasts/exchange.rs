@@ -340,8 +340,7 @@ impl Exchange {
             .iter_neighbour_connections()
             .filter(has_caught_up)
             .count();
-        let has_half = 2 * done_count >= link_count
-            && (done_count > 0 || control.records().roster().len() <= 1);
+        let has_half = 2 * done_count >= link_count && (done_count > 0 || control.is_only_ranked());
         catch_up.half_reached_at = has_half.then(|| catch_up.half_reached_at.unwrap_or(now));
         if catch_up.half_reached_at.is_some_and(|reached_at| {
             let idle_at = reached_at.max(catch_up.progress_at) + CATCH_UP_GRACE;

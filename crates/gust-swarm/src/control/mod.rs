@@ -226,6 +226,13 @@ impl ControlPlane {
         }
     }
 
+    /// Returns whether no other relay has ranks.
+    pub fn is_only_ranked(&self) -> bool {
+        self.records
+            .roster()
+            .ranks_no_other(self.advertisement.id())
+    }
+
     /// Returns whether other relays keep failing to dial this one back.
     pub fn is_unreachable(&self) -> bool {
         self.membership.is_unreachable()

@@ -76,6 +76,10 @@ impl Roster {
         self.ranked.get(id).is_some()
     }
 
+    pub(super) fn ranks_no_other(&self, id: RelayId) -> bool {
+        self.ranked.ids.iter().all(|&other| other == id)
+    }
+
     /// Returns every entry, with or without ranks, sorted by ID.
     pub fn certified_relays(&self) -> &[Advertisement] {
         &self.certified.relays

@@ -116,10 +116,13 @@ async fn run_relay(config_path: &Path) -> anyhow::Result<()> {
     if let Err(error) = writeln!(std::io::stdout(), "{}", serde_json::to_string(addresses)?) {
         tracing::warn!("cannot print the relay's addresses: {error}");
     }
+    let location = match addresses.learned_port {
+        Some(port) => format!("port {port} of the address that other relays report"),
+        None => addresses.address.to_string(),
+    };
     tracing::info!(
-        "relay {} is listening at {}; status at http://{}/",
+        "relay {} is listening at {location}; status at http://{}/",
         addresses.id,
-        addresses.address,
         addresses.admin_address
     );
     loop {

@@ -222,6 +222,10 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(relay_count: usize, domain_count: usize) -> Self {
+        Self::start_with_lease(relay_count, domain_count, "30m")
+    }
+
+    pub fn start_with_lease(relay_count: usize, domain_count: usize, lease: &str) -> Self {
         let _permit = CorePermit::acquire(1 + relay_count / 10);
         let directory = TempDir::new().unwrap();
         let counts = [relay_count, domain_count].map(|count| count.to_string());
@@ -235,6 +239,8 @@ impl Cluster {
                 &counts[0],
                 "--domains",
                 &counts[1],
+                "--lease",
+                lease,
                 "--directory",
                 ".",
             ],

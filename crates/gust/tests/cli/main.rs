@@ -11,6 +11,7 @@ mod harness;
 mod history;
 mod input_age;
 mod key_files;
+mod leases;
 mod library;
 mod membership;
 mod network;

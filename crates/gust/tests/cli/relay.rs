@@ -20,7 +20,11 @@ fn operator_initializes_checks_runs_and_stops_a_relay() {
             .output()
             .unwrap()
     };
-    assert_failure(run("relay init"), 2, "--public-address");
+    assert_failure(
+        run("relay init --public-address localhost"),
+        2,
+        "--public-address",
+    );
     // No other test binds this loopback address, so the port stays free until the relay starts.
     let address = TcpListener::bind("127.0.41.1:0")
         .unwrap()
@@ -73,7 +77,7 @@ const AUTHORITY: [&str; 2] = ["--authority", "cluster-authority.key"];
 
 /// Waits until `/readyz`, the status page, the log and `doctor` all report the problem.
 #[track_caller]
-fn wait_for_problem(cluster: &Cluster, index: usize, label: &str, text: &str, status: &str) {
+pub fn wait_for_problem(cluster: &Cluster, index: usize, label: &str, text: &str, status: &str) {
     wait_until(label, TIMEOUT, || {
         let readiness = cluster.request_admin(index, "/readyz").unwrap_or_default();
         readiness.contains(&format!("\n{label}: ")) && readiness.contains(status)
@@ -109,7 +113,7 @@ fn wait_for_log(cluster: &Cluster, index: usize, text: &str) {
 }
 
 #[track_caller]
-fn wait_until_healthy(cluster: &Cluster, index: usize) {
+pub fn wait_until_healthy(cluster: &Cluster, index: usize) {
     wait_until("no problem", TIMEOUT, || {
         let readiness = cluster.request_admin(index, "/readyz").unwrap_or_default();
         readiness.ends_with("\r\nready\n")

@@ -214,9 +214,8 @@ impl Membership {
         self.check
             .start_round(now.instant, outbox, overlay, own, is_due);
         let is_alone = || {
-            let mut ranked = records.roster().relays().iter();
             overlay.responsive_connections().next().is_none()
-                && ranked.all(|relay| relay.id() == own.id())
+                && records.roster().ranks_no_other(own.id())
         };
         let standing = match self
             .check
