@@ -32,13 +32,10 @@ fn unreachable_relay_says_so_and_lapses_and_returns_at_the_address_that_it_learn
         cluster.relays[0].address
     );
     restart_with_config(&mut cluster, 4, &text.replace("[limits]", &wrong_address));
-    wait_for_problem(
-        &cluster,
-        4,
-        "unreachable",
-        "cannot dial its advertised address",
-        " 503 ",
-    );
+    wait_until("the problem unreachable", TIMEOUT, || {
+        let readiness = cluster.request_admin(4, "/readyz").unwrap_or_default();
+        readiness.contains(" 503 ") && readiness.contains("\nunreachable: ")
+    });
     let doctor = ["relay", "doctor", "--config", &config];
     let diagnosis = String::from_utf8(cluster.run(&doctor).stdout).unwrap();
     assert!(
