@@ -40,7 +40,8 @@ pub struct PublisherConfig {
     pub key_lifetime: Duration,
     /// Limit on the segments that await receipts.
     pub max_spool_bytes: u64,
-    /// Have saved segments spread as shards, if the network has [`gust_wire::SHARD_COUNT`] relays.
+    /// Have saved segments spread beyond five copies: as shards if the network has [`gust_wire::SHARD_COUNT`]
+    /// relays, and otherwise as [`gust_wire::compute_copy_count`] copies.
     pub uses_wide_storage: bool,
     /// Stop if no home has accepted the channel this long after the start. `None` retries forever.
     /// An outage after the first contact never stops the publisher.

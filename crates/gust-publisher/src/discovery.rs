@@ -20,7 +20,7 @@ const MAX_BOOTSTRAP_COUNT: usize = 128;
 const MIN_ANSWER_COUNT: usize = 3;
 /// Answers that confirm the order. The seeds, the cache and an earlier run's homes together supply fewer.
 const CONFIRMATION_COUNT: usize = MAX_CONTACT_COUNT + HOME_COUNT;
-/// Entries of the storage order that the first of each [`MIN_SEARCH_WIDTH`] lookups requests, so that
+/// Entries of the storage order that the first search and one in [`MIN_SEARCH_WIDTH`] later lookups request, so that
 /// substitutes are known before a partition: as deep as relays search for them.
 pub(crate) const LONG_QUERY_LENGTH: usize = 6 * HOME_COUNT;
 /// Entries that the other lookups request.
@@ -319,6 +319,8 @@ impl Discovery {
         self.lookup_count += 1;
         match self.lookup_count % MIN_SEARCH_WIDTH {
             _ if is_wide => MAX_RELAYS_PER_MESSAGE,
+            // Any one of the first answers must show how many copies or shards the network's size calls for.
+            _ if !self.is_confirmed => LONG_QUERY_LENGTH,
             1 => LONG_QUERY_LENGTH,
             _ => SHORT_QUERY_LENGTH,
         }

@@ -91,6 +91,10 @@ pub enum PublisherWarning {
     )]
     NeedsNewerKey { sequence: u64 },
     #[error(
+        "not spread: too few relays answer or have room, so {segment_count} saved segments lack the copies or shards that outlast a withholding fifth of the relays and two crashes. The relays keep trying to make them"
+    )]
+    NotSpread { segment_count: usize },
+    #[error(
         "the relays have no capacity for this channel; input is kept and the publisher keeps trying"
     )]
     Busy,

@@ -27,7 +27,7 @@ impl Publisher {
         else {
             return Some(input);
         };
-        inputs.retain(|held| self.homes.get(held.connection()).is_some());
+        inputs.retain(|held| self.homes.get_holder(held.connection()).is_some());
         let held = inputs.iter().filter(|held| held.connection() == connection);
         if held.count() < MAX_HELD_COUNT {
             inputs.push(input);

@@ -5,6 +5,7 @@ mod broadcast;
 mod claims;
 mod confirmation;
 mod contacts;
+mod copy_target;
 mod head_answers;
 mod homes;
 mod output;
@@ -17,6 +18,7 @@ mod spool;
 mod spreading;
 mod startup;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -26,7 +28,7 @@ use gust_log::{
 };
 use gust_wire::{
     Command, Contact, IngestMessage, Input, Instant, LocalHealth, Node, Now, Priority, RetryBudget,
-    Transport,
+    SilentRelays, Transport, compute_min_shard_count,
 };
 
 use self::backlog::BacklogSender;
@@ -53,11 +55,12 @@ use crate::{
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The streamer is told after this long without a responsive home.
 const OUTAGE_WARNING_DELAY: Duration = Duration::from_secs(3);
-/// Time after the end marker or the latest receipt in which saved segments may still gain their
-/// fourth and fifth copies.
+/// Time after the end marker or the latest receipt in which saved segments may still gain copies
+/// that they do not require.
 const FINAL_COPY_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same for their shards. The next run spreads what is left.
-const FINAL_SPREAD_TIMEOUT: Duration = Duration::from_secs(30);
+/// Time after the end marker, or the latest segment that was saved or spread, in which the others may
+/// gain their required copies and shards. It covers a redial of every substitute, within the promised 30 s.
+const FINAL_SPREAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// Connections that a publisher opens each second at most, whatever fails. They are a third of the
 /// messages that it sends when healthy.
 const RETRY_RATE: u64 = 10;
@@ -110,6 +113,7 @@ pub struct Publisher {
     backlog: BacklogSender,
     retries: RetryBudget,
     health: LocalHealth,
+    silent_relays: SilentRelays,
     output: Output,
     rng: Rng,
     /// The clocks at the previous call, to detect a pause or suspend.
@@ -173,12 +177,13 @@ impl Publisher {
                 .max_by_key(|last| last.position),
             segmenter: Segmenter::new(now.instant),
             discovery,
-            homes: Homes::new(statement_key, rng.fork()),
+            homes: Homes::new(statement_key, config.uses_wide_storage, rng.fork()),
             held_acknowledgements: Some(HeldAcknowledgements::default()),
             queue: ReplicationQueue::default(),
             profile: ProfileSender::new(config.profile),
             retries: RetryBudget::new(RETRY_RATE, RETRY_BURST),
             health: LocalHealth::default(),
+            silent_relays: SilentRelays::default(),
             spool,
             prober: Prober::new(channel, rng.fork()),
             output,
@@ -245,12 +250,7 @@ impl Publisher {
     /// Returns a snapshot for status displays.
     pub fn status(&self) -> PublisherStatus {
         PublisherStatus {
-            phase: match self.phase {
-                Phase::Starting(_) => PublisherPhase::Starting,
-                Phase::Live(_) => PublisherPhase::Live,
-                Phase::Saving { .. } => PublisherPhase::Saving,
-                Phase::Stopped => PublisherPhase::Stopped,
-            },
+            phase: self.get_phase(),
             has_other_encoder: matches!(&self.phase, Phase::Starting(startup) if startup.has_other_encoder()),
             head: self.head.as_ref().map(|head| head.position),
             saved_through: self.spool.saved_through(),
@@ -263,6 +263,15 @@ impl Publisher {
                 .session_key()
                 .map(|key| key.delegation.last_sequence)
                 .or(self.keys.final_sequence()),
+        }
+    }
+
+    fn get_phase(&self) -> PublisherPhase {
+        match self.phase {
+            Phase::Starting(_) => PublisherPhase::Starting,
+            Phase::Live(_) => PublisherPhase::Live,
+            Phase::Saving { .. } => PublisherPhase::Saving,
+            Phase::Stopped => PublisherPhase::Stopped,
         }
     }
 
@@ -280,9 +289,12 @@ impl Publisher {
     pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
         self.run_step(now, |publisher| {
             let order = publisher.discovery.directory.order();
-            publisher
-                .spreading
-                .handle_disk_response(now.instant, &response, order);
+            publisher.spreading.handle_disk_response(
+                now.instant,
+                &response,
+                order,
+                &publisher.silent_relays,
+            );
             publisher
                 .spool
                 .handle_disk_response(now.instant, response, &mut publisher.output)
@@ -316,6 +328,10 @@ impl Publisher {
         self.send_parts(now.instant);
         self.sign_parts(now.instant)?;
         if let Some(result) = self.compute_final_result(now.instant) {
+            let segment_count = self.list_unspread().len();
+            if segment_count > 0 {
+                (self.output).emit_warning(PublisherWarning::NotSpread { segment_count });
+            }
             self.announce_backlog(now.instant, false);
             self.stop_publishing(now.instant, result);
         }
@@ -323,6 +339,15 @@ impl Publisher {
     }
 
     fn handle_tick(&mut self, now: Instant) {
+        self.homes.set_phase(self.get_phase());
+        if let Phase::Saving { ended_at, .. } = self.phase {
+            // A segment that cannot be saved must not hold up the shards of the others.
+            if self.spool.unsaved_count() == 0
+                || now - ended_at.max(self.spool.last_receipt_at()) >= FINAL_COPY_TIMEOUT
+            {
+                self.spreading.end_broadcast();
+            }
+        }
         let order = self.discovery.directory.order();
         let has_enough_relays =
             self.homes
@@ -334,6 +359,8 @@ impl Publisher {
                 || matches!(self.phase, Phase::Starting(_))
                 || self.homes.iter_responsive(now).next().is_some()
                 || (self.homes.iter_failures()).any(|failure| failure == LinkFailure::NotAdmitted));
+        let needs_relays = needs_relays
+            || self.spreading.needs_candidates() && self.discovery.is_order_truncated();
         if needs_relays {
             let responsive = self.homes.iter_responsive(now).map(|home| &home.relay);
             self.discovery.select_responder(responsive);
@@ -479,22 +506,24 @@ impl Publisher {
     fn spread_blocks(&mut self, now: Instant) {
         let (spreading, output) = (&mut self.spreading, &mut self.output);
         spreading.add_statements(output.statements.drain(..));
-        let has_ended =
-            matches!(self.phase, Phase::Saving { .. }) && self.spool.unsaved_count() == 0;
-        spreading.close_block(now, has_ended, output);
-        spreading.advance_blocks(now, &self.homes, output);
+        let order = self.discovery.directory.order();
+        let min_shard_count = compute_min_shard_count(match self.discovery.is_order_truncated() {
+            true => usize::MAX,
+            false => order.len(),
+        });
+        spreading.close_block(now, output);
+        if !self.health.is_late(now) {
+            spreading.finish_uploads(now, output);
+        }
+        spreading.finish_blocks(now, order, min_shard_count, output);
+        spreading.ask_homes(now, order, &self.homes, output);
         // Only a publisher that reaches the network can tell that a holder is unavailable.
         let domains = self
             .homes
             .iter_responsive(now)
             .map(|home| home.relay.domain());
         if count_domains(domains) >= SAVED_DOMAIN_COUNT && !self.queue.is_behind(now) {
-            spreading.start_uploads(
-                now,
-                self.discovery.directory.order(),
-                &mut self.retries,
-                output,
-            );
+            spreading.start_uploads(now, order, &mut self.retries, output);
         }
         for sequence in spreading.take_finished() {
             self.spool.release_segment(sequence, output);
@@ -509,7 +538,11 @@ impl Publisher {
             return None;
         };
         let idle_duration = now - ended_at.max(self.spool.last_receipt_at());
-        let is_waiting = !self.spreading.is_empty() && idle_duration < FINAL_SPREAD_TIMEOUT
+        let progress_at = (self.spool.progress_at()).max(self.spreading.progress_at());
+        let required_count = self.homes.get_copy_target().required_count;
+        let is_spreading = !self.spreading.is_empty()
+            || (self.spool.iter_under_replicated(required_count).next()).is_some();
+        let is_waiting = is_spreading && now - ended_at.max(progress_at) < FINAL_SPREAD_TIMEOUT
             || !self.spool.is_empty()
                 && (idle_duration < FINAL_COPY_TIMEOUT
                     || self
@@ -521,6 +554,14 @@ impl Publisher {
                 segment_count => result.and(Err(PublishError::NotSaved { segment_count })),
             },
         )
+    }
+
+    /// Returns the saved segments that lack required copies or shards.
+    fn list_unspread(&self) -> BTreeSet<u64> {
+        let required_count = self.homes.get_copy_target().required_count;
+        (self.spool.iter_under_replicated(required_count))
+            .chain(self.spreading.iter_unspread())
+            .collect()
     }
 
     fn close_connections(&mut self, now: Instant) {
@@ -541,7 +582,10 @@ impl Publisher {
 
 impl Node for Publisher {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.run_step(now, |publisher| publisher.route_input(now, input));
+        self.run_step(now, |publisher| {
+            (publisher.silent_relays).record_input(now.instant, &publisher.health, &input);
+            publisher.route_input(now, input)
+        });
     }
 
     fn handle_timeout(&mut self, now: Now) {
@@ -557,6 +601,7 @@ impl Node for Publisher {
 
     fn poll_command(&mut self) -> Option<Command> {
         let command = self.output.outbox.poll_command()?;
+        self.silent_relays.record_command(&command);
         if matches!(command, Command::Send { priority, .. } if priority == Priority::Control) {
             self.queue.charge_message(self.last_call.instant);
         }

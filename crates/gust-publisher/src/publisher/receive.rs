@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use gust_log::{
-    ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, Signed, SignedHeader,
-    StorageReceipt,
+    ControlRecord, FreshnessStatement, Hash, Rejection, Signed, SignedHeader, StorageReceipt,
 };
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
@@ -12,7 +11,8 @@ use gust_wire::{
 };
 
 use super::broadcast::Broadcast;
-use super::homes::LinkFailure;
+use super::copy_target::CopyTarget;
+use super::homes::{LinkFailure, Role};
 use super::probe::PROBE_TIMEOUT;
 use super::startup::Startup;
 use super::{Phase, Publisher};
@@ -91,7 +91,7 @@ impl Publisher {
         connection: ConnectionId,
         message: Message,
     ) -> Result<(), Rejection> {
-        let Some(home) = self.homes.get_mut(connection) else {
+        let Some(home) = self.homes.get_holder_mut(connection) else {
             return Ok(());
         };
         if home.is_accepted() && !home.is_responsive(now.instant) {
@@ -109,6 +109,7 @@ impl Publisher {
         if !is_unsolicited {
             home.handle_message(now.instant);
         }
+        let role = home.role();
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) if !home.is_accepted() => {
                 if welcome.advertisement != home.relay {
@@ -122,6 +123,10 @@ impl Publisher {
             }
             Message::Session(SessionMessage::Pong { .. }) => home.handle_pong(now.instant),
             Message::Session(SessionMessage::Draining) => home.handle_draining(),
+            Message::Ingest(IngestMessage::Accepted { .. }) if role == Role::Storage => {
+                (self.homes).handle_accepted(now.instant, connection, &mut self.output.outbox)
+            }
+            Message::Live(LiveMessage::GetParts { .. }) if role == Role::Storage => {}
             Message::Ingest(IngestMessage::Accepted { head, .. }) => {
                 self.homes
                     .handle_accepted(now.instant, connection, &mut self.output.outbox);
@@ -159,7 +164,8 @@ impl Publisher {
                 .handle_acknowledgement(now.instant, connection, position, &mut self.homes),
             // A relay that stores nothing can sign on the header alone, ahead of the honest homes.
             Message::Archive(ArchiveMessage::Receipt(receipt))
-                if self.queue.is_unacknowledged(home, receipt.last)
+                if role == Role::Delivery
+                    && self.queue.is_unacknowledged(home, receipt.last)
                     && !self.spool.is_overdue(receipt.last.position.sequence) =>
             {
                 home.reputation.record_suspicion(now.instant)
@@ -212,7 +218,7 @@ impl Publisher {
         connection: ConnectionId,
         receipt: Signed<StorageReceipt>,
     ) -> Result<(), Rejection> {
-        let Some(home) = self.homes.get_mut(connection) else {
+        let Some(home) = self.homes.get_holder_mut(connection) else {
             return Ok(());
         };
         let relay_count = self.discovery.directory.order().len();
@@ -229,7 +235,7 @@ impl Publisher {
             now,
             home,
             receipt,
-            HOME_COUNT.min(relay_count),
+            CopyTarget::new(relay_count, self.uses_wide_storage).preferred_count,
             is_spread.then_some(&mut self.spreading),
             &mut self.output,
         )?;
@@ -244,7 +250,7 @@ impl Publisher {
         connection: ConnectionId,
         message: LiveMessage,
     ) -> Result<(), Rejection> {
-        let Some(home) = self.homes.get_mut(connection) else {
+        let Some(home) = self.homes.get_holder_mut(connection) else {
             return Ok(());
         };
         match message {

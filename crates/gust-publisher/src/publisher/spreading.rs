@@ -10,7 +10,7 @@ use gust_log::{Advertisement, HOME_COUNT, Hash, Part, RelayId, SessionKey, Signe
 use gust_wire::{
     Block, ConnectionId, Contact, DATA_SHARD_COUNT, Input, Instant, MAX_BLOCK_LENGTH,
     MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT, Message, Priority,
-    RetryBudget, SHARD_CANDIDATE_COUNT, SHARD_COUNT, ShardMessage, ShardReceipt,
+    RetryBudget, SHARD_CANDIDATE_COUNT, SHARD_COUNT, ShardMessage, ShardReceipt, SilentRelays,
 };
 
 use super::homes::Homes;
@@ -23,6 +23,12 @@ const BLOCK_DURATION: Duration = Duration::from_secs(20);
 const WINDOW_LENGTH: usize = 4;
 /// Time for a home or a holder to answer. It exceeds the time that a home gives the holders.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+/// Time for a holder's handshake. A probe ends with it.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// After the end of the broadcast, the holders are probed if a home has not answered in this time.
+const PROBE_DELAY: Duration = Duration::from_secs(2);
+/// During the broadcast, a block that can get no further receipt is finished with this many. Relays add plain copies.
+const MIN_RECEIPT_COUNT: usize = DATA_SHARD_COUNT * 3 / 2;
 /// Homes that were busy get a second turn, until a block is this old.
 const UPLOAD_DELAY: Duration = Duration::from_secs(30);
 /// A block with too few receipts to outlast its colluders is tried for this long, in case of a partition.
@@ -52,12 +58,22 @@ pub(super) struct Spreading {
     /// Until then the homes get no second turn, since the previous block needed uploads.
     distrusted_until: Instant,
     finished: Vec<u64>,
+    /// When a block last got its shards.
+    progress_at: Instant,
+    /// The segments that were finished with too few shards after the end of the broadcast.
+    unspread: BTreeSet<u64>,
+    /// No live part competes for the uplink, and the streamer waits.
+    has_ended: bool,
 }
 
 #[derive(Debug)]
 struct PendingBlock {
     block: Block,
     created_at: Instant,
+    /// The holder of each shard: that of the manifest, or the replacement of an unavailable one.
+    holders: Vec<RelayId>,
+    /// Its missing holders and their replacements have been probed.
+    is_probed: bool,
     /// Bit `i` is set if shard `i` has a receipt.
     receipt_mask: u32,
     receipts: Vec<Signed<ShardReceipt>>,
@@ -86,10 +102,44 @@ impl PendingBlock {
         &'a self,
         unavailable: &'a BTreeMap<RelayId, Instant>,
     ) -> impl Iterator<Item = (usize, RelayId)> {
-        let holders = self.block.manifest().holders.iter().copied().enumerate();
+        let holders = self.holders.iter().copied().enumerate();
         holders.filter(|(index, holder)| {
             self.receipt_mask & (1 << index) == 0 && !unavailable.contains_key(holder)
         })
+    }
+
+    fn count_receipts(&self) -> usize {
+        self.receipt_mask.count_ones() as usize
+    }
+
+    /// Returns the candidates that could replace a holder.
+    fn list_spares(
+        &self,
+        order: &[Advertisement],
+        unavailable: &BTreeMap<RelayId, Instant>,
+    ) -> Vec<RelayId> {
+        let mut spares = list_candidates(order);
+        spares.retain(|relay| !self.holders.contains(relay) && !unavailable.contains_key(relay));
+        spares
+    }
+
+    /// Gives the shards of unavailable holders to spare candidates, which only the publisher can supply.
+    fn replace_holders(
+        &mut self,
+        order: &[Advertisement],
+        unavailable: &BTreeMap<RelayId, Instant>,
+    ) {
+        let spares = self.list_spares(order, unavailable);
+        let failed = self
+            .holders
+            .iter_mut()
+            .enumerate()
+            .filter(|(index, holder)| {
+                self.receipt_mask & (1 << index) == 0 && unavailable.contains_key(holder)
+            });
+        for ((_, holder), spare) in failed.zip(spares) {
+            *holder = spare;
+        }
     }
 }
 
@@ -107,11 +157,40 @@ impl Spreading {
             spreader: None,
             distrusted_until: Instant::default(),
             finished: Vec::new(),
+            progress_at: Instant::default(),
+            unspread: BTreeSet::new(),
+            has_ended: false,
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.reading.is_empty() && self.blocks.is_empty()
+    }
+
+    /// Returns whether a block may need holders from further ranks.
+    pub fn needs_candidates(&self) -> bool {
+        self.blocks.iter().any(|pending| pending.is_probed)
+    }
+
+    pub fn progress_at(&self) -> Instant {
+        self.progress_at
+    }
+
+    /// Returns the segments that lack shards. One may occur more than once.
+    pub fn iter_unspread(&self) -> impl Iterator<Item = u64> {
+        let contents = (self.blocks.iter()).map(|pending| &pending.block.manifest().content);
+        let pending = contents.flat_map(|content| content.segments.iter().map(|id| &id.sequence));
+        (self.waiting.keys().chain(self.reading.keys()))
+            .chain(pending)
+            .chain(&self.unspread)
+            .copied()
+    }
+
+    /// Makes the remaining blocks due at once, and the unavailable holders due for a probe.
+    pub fn end_broadcast(&mut self) {
+        if !std::mem::replace(&mut self.has_ended, true) {
+            self.suspects.extend(self.unavailable.keys());
+        }
     }
 
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
@@ -148,8 +227,8 @@ impl Spreading {
         self.finished.extend(expired.map(|(sequence, _)| sequence));
     }
 
-    /// Closes a block if one is due, which it is at once if the broadcast `has_ended`.
-    pub fn close_block(&mut self, now: Instant, has_ended: bool, output: &mut Output) {
+    /// Closes a block if one is due.
+    pub fn close_block(&mut self, now: Instant, output: &mut Output) {
         let (mut total_bytes, mut run) = (0, Vec::new());
         for (&sequence, &(byte_count, _)) in self.waiting.iter().take(MAX_BLOCK_SEGMENT_COUNT) {
             total_bytes += byte_count;
@@ -158,7 +237,7 @@ impl Spreading {
             }
             run.push(sequence);
         }
-        let is_due = has_ended
+        let is_due = self.has_ended
             || run.len() < self.waiting.len()
             || self
                 .waiting
@@ -179,6 +258,7 @@ impl Spreading {
         now: Instant,
         response: &DiskResponse,
         order: &[Advertisement],
+        silent_relays: &SilentRelays,
     ) {
         let Some(segment) = self.reading.get_mut(&response.sequence) else {
             return;
@@ -187,11 +267,11 @@ impl Spreading {
         if self.reading.values().any(Option::is_none) {
             return;
         }
-        // The homes have full copies, and get shards only in a network that is too small without them.
-        let candidates = &order[..SHARD_CANDIDATE_COUNT.min(order.len())];
-        let mut holders: Vec<_> = candidates.iter().map(|relay| relay.id()).collect();
-        holders.rotate_left(HOME_COUNT.min(order.len()));
-        holders.sort_by_key(|holder| self.unavailable.contains_key(holder));
+        let mut holders = list_candidates(order);
+        holders.sort_by_key(|&holder| {
+            self.unavailable.contains_key(&holder)
+                || silent_relays.measure_silence(holder) >= PROBE_DELAY
+        });
         holders.truncate(SHARD_COUNT);
         let mut segments = Vec::new();
         for (sequence, parts) in std::mem::take(&mut self.reading) {
@@ -212,6 +292,8 @@ impl Spreading {
             self.blocks
                 .extend(blocks.into_iter().map(|block| PendingBlock {
                     block,
+                    holders: holders.clone(),
+                    is_probed: false,
                     created_at: now,
                     receipt_mask: 0,
                     receipts: Vec::new(),
@@ -244,11 +326,7 @@ impl Spreading {
             .iter()
             .take(SHARD_COUNT * usize::from(is_upload || home.is_some()))
         {
-            let holder = pending
-                .block
-                .manifest()
-                .holders
-                .get(usize::from(receipt.index));
+            let holder = pending.holders.get(usize::from(receipt.index));
             if receipt.block == block
                 && pending
                     .receipts
@@ -309,8 +387,8 @@ impl Spreading {
         }
     }
 
-    /// Finishes the blocks that have their receipts, and asks the next home for the others.
-    pub fn advance_blocks(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+    /// Ends the uploads and probes that are answered or overdue.
+    pub fn finish_uploads(&mut self, now: Instant, output: &mut Output) {
         for (&holder, probe_at) in self.unavailable.iter_mut().filter(|(_, at)| now >= **at) {
             *probe_at = now + MAX_BLOCK_AGE;
             self.suspects.insert(holder);
@@ -329,7 +407,27 @@ impl Spreading {
                 None => {}
             }
         }
-        self.finish_blocks(now, output);
+    }
+
+    /// Asks the next home for each block that is due, and probes the holders if they may be the cause.
+    pub fn ask_homes(
+        &mut self,
+        now: Instant,
+        order: &[Advertisement],
+        homes: &Homes,
+        output: &mut Output,
+    ) {
+        for pending in self.blocks.iter_mut().filter(|pending| !pending.is_probed) {
+            // If every publisher probed for a home that is only busy, that would add to an overload.
+            pending.is_probed = pending.count_receipts() > 0
+                || self.has_ended && now - pending.created_at >= PROBE_DELAY;
+            if pending.is_probed {
+                let missing = pending.iter_missing(&self.unavailable);
+                self.suspects.extend(missing.map(|(_, holder)| holder));
+                self.suspects
+                    .extend(pending.list_spares(order, &self.unavailable));
+            }
+        }
         for pending in self
             .blocks
             .iter_mut()
@@ -362,7 +460,10 @@ impl Spreading {
                 pending.home = Some((home.connection, home.relay.id()));
                 pending.next_attempt_at = now + ANSWER_TIMEOUT;
                 self.spreader.take_if(|_| pending.tried_homes.len() > 1);
-            } else if now - pending.created_at < UPLOAD_DELAY && now >= self.distrusted_until {
+            } else if now - pending.created_at < UPLOAD_DELAY
+                && now >= self.distrusted_until
+                && !self.has_ended
+            {
                 pending.tried_homes.clear();
                 pending.next_attempt_at = now + ANSWER_TIMEOUT;
             }
@@ -377,10 +478,13 @@ impl Spreading {
         budget: &mut RetryBudget,
         output: &mut Output,
     ) {
-        let is_exhausted = |pending: &&PendingBlock| {
-            pending.home.is_none()
-                && !pending.tried_homes.is_empty()
-                && now >= pending.next_attempt_at
+        let is_exhausted = |pending: &&PendingBlock| match self.has_ended {
+            true => pending.tried_homes.len() > usize::from(pending.home.is_some()),
+            false => {
+                pending.home.is_none()
+                    && !pending.tried_homes.is_empty()
+                    && now >= pending.next_attempt_at
+            }
         };
         let mut unknown = Vec::new();
         for pending in self.blocks.iter().filter(is_exhausted) {
@@ -389,7 +493,9 @@ impl Spreading {
                     unknown.push((holder, now + MAX_BLOCK_AGE));
                     continue;
                 };
-                if self.uploads.len() < WINDOW_LENGTH
+                let transfers = self.uploads.iter().filter(|upload| upload.shard.is_some());
+                if transfers.count() < WINDOW_LENGTH
+                    && !self.suspects.contains(&holder)
                     && self.uploads.iter().all(|upload| upload.holder != holder)
                     && budget.try_acquire(now)
                 {
@@ -397,13 +503,13 @@ impl Spreading {
                         connection: output.outbox.connect(Contact::from_relay(relay)),
                         holder,
                         shard: Some((pending.hash(), index)),
-                        deadline: now + ANSWER_TIMEOUT / 2,
+                        deadline: now + DIAL_TIMEOUT,
                     });
                 }
             }
         }
         self.unavailable.extend(unknown);
-        while self.uploads.len() < WINDOW_LENGTH
+        while self.uploads.len() < SHARD_CANDIDATE_COUNT
             && !self.suspects.is_empty()
             && budget.try_acquire(now)
             && let Some(holder) = self.suspects.pop_first()
@@ -413,48 +519,88 @@ impl Spreading {
                     connection: output.outbox.connect(Contact::from_relay(relay)),
                     holder,
                     shard: None,
-                    deadline: now + ANSWER_TIMEOUT / 2,
+                    deadline: now + DIAL_TIMEOUT,
                 }),
                 None => drop(self.unavailable.remove(&holder)),
             }
         }
     }
 
-    fn finish_blocks(&mut self, now: Instant, output: &mut Output) {
+    /// Finishes the blocks that have `min_shard_count` receipts, or can get no further one.
+    pub fn finish_blocks(
+        &mut self,
+        now: Instant,
+        order: &[Advertisement],
+        min_shard_count: usize,
+        output: &mut Output,
+    ) {
+        let is_probing =
+            !self.suspects.is_empty() || self.uploads.iter().any(|upload| upload.shard.is_none());
         let mut index = 0;
         while let Some(pending) = self.blocks.get_mut(index) {
-            let receipt_count = pending.receipt_mask.count_ones() as usize;
-            let is_complete =
-                pending.iter_missing(&self.unavailable).count() <= MAX_MISSING_SHARD_COUNT;
-            let is_safe = receipt_count >= DATA_SHARD_COUNT * 3 / 2;
-            if is_complete && is_safe || now - pending.created_at >= MAX_BLOCK_AGE {
-                let missing = pending.iter_missing(&self.unavailable);
-                self.suspects.extend(missing.map(|(_, holder)| holder));
-                let PendingBlock {
-                    block, receipts, ..
-                } = self.blocks.remove(index);
-                let content = &block.manifest().content;
-                let has_other_stripe = |other: &PendingBlock| {
-                    other.block.manifest().content.segments == content.segments
-                };
-                if !self.blocks.iter().any(has_other_stripe) {
-                    let sequences: Vec<_> = content.segments.iter().map(|id| id.sequence).collect();
-                    self.finished.extend(&sequences);
-                    let holders = receipts
-                        .iter()
-                        .map(|receipt| block.manifest().holders[usize::from(receipt.index)])
-                        .collect();
-                    output.emit_event(PublisherEvent::Spread { sequences, holders });
-                }
+            let receipt_count = pending.count_receipts();
+            if receipt_count + pending.iter_missing(&self.unavailable).count() < min_shard_count {
+                pending.replace_holders(order, &self.unavailable);
+            }
+            let missing_count = pending.iter_missing(&self.unavailable).count();
+            let is_spread =
+                receipt_count >= min_shard_count && missing_count <= MAX_MISSING_SHARD_COUNT;
+            let is_exhausted = missing_count == 0 && !is_probing;
+            let (min_receipt_count, retry_delay) = match self.has_ended {
+                true => (DATA_SHARD_COUNT, ANSWER_TIMEOUT),
+                false => (MIN_RECEIPT_COUNT, UPLOAD_DELAY),
+            };
+            if is_spread
+                || is_exhausted && receipt_count >= min_receipt_count
+                || now - pending.created_at >= MAX_BLOCK_AGE
+            {
+                let pending = self.blocks.remove(index);
+                self.finish_block(now, &pending, is_spread, output);
                 continue;
             }
-            if is_complete && pending.home.is_none() && now >= pending.next_attempt_at {
-                (pending.tried_homes, pending.next_attempt_at) = (Vec::new(), now + UPLOAD_DELAY);
+            if is_exhausted && pending.home.is_none() && now >= pending.next_attempt_at {
+                (pending.tried_homes, pending.next_attempt_at) = (Vec::new(), now + retry_delay);
+                pending.is_probed = false;
                 self.unavailable.clear();
             }
             index += 1;
         }
     }
+
+    fn finish_block(
+        &mut self,
+        now: Instant,
+        pending: &PendingBlock,
+        is_spread: bool,
+        output: &mut Output,
+    ) {
+        let missing = pending.iter_missing(&self.unavailable);
+        self.suspects.extend(missing.map(|(_, holder)| holder));
+        let segments = &pending.block.manifest().content.segments;
+        let sequences: Vec<_> = segments.iter().map(|id| id.sequence).collect();
+        if is_spread {
+            self.progress_at = now;
+        } else if self.has_ended {
+            self.unspread.extend(&sequences);
+        }
+        let is_other_stripe =
+            |other: &PendingBlock| other.block.manifest().content.segments == *segments;
+        if !self.blocks.iter().any(is_other_stripe) {
+            self.finished.extend(&sequences);
+            let holders = (pending.receipts.iter())
+                .map(|receipt| pending.holders[usize::from(receipt.index)])
+                .collect();
+            output.emit_event(PublisherEvent::Spread { sequences, holders });
+        }
+    }
+}
+
+/// Returns the relays that may hold shards. The homes have full copies, so they come last.
+fn list_candidates(order: &[Advertisement]) -> Vec<RelayId> {
+    let candidates = order.iter().take(SHARD_CANDIDATE_COUNT);
+    let mut candidates: Vec<_> = candidates.map(|relay| relay.id()).collect();
+    candidates.rotate_left(HOME_COUNT.min(order.len()));
+    candidates
 }
 
 #[cfg(test)]

@@ -39,7 +39,7 @@ impl Encoder {
             network.to_description(),
             Credentials::Identity(get_identity()),
         );
-        // The scripted relays store no shards.
+        // The scripted relays store no shards, and stand for a network in which five copies suffice.
         config.uses_wide_storage = false;
         configure(&mut config);
         Self {

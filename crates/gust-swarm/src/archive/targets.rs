@@ -3,13 +3,11 @@
 use gust_log::{
     Advertisement, ChannelId, HOME_COUNT, SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, count_domains,
 };
+use gust_wire::compute_copy_count;
 
 use super::environment::Environment;
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
 use super::settings::DEFAULT_RETENTION;
-
-/// Most plain copies. With a fifth of the relays colluding, ten of twelve do for 5 channels in a million.
-const MAX_COPY_COUNT: usize = 12;
 
 /// Returns the five relays that `is_available` leaves. A relay drops out of the storage order when its
 /// certificate expires, so if that happens within the retention, its successor is added beforehand.
@@ -27,11 +25,6 @@ pub(super) fn list_targets(
         }));
     }
     targets
-}
-
-/// Returns the number of copies of which one outlasts a colluding fifth of the roster and two crashes.
-pub(super) fn compute_copy_count(roster_length: usize) -> usize {
-    (roster_length / 5 + SAVED_DOMAIN_COUNT).min(MAX_COPY_COUNT)
 }
 
 /// Returns [`compute_copy_count`] eligible relays, the five copies included.

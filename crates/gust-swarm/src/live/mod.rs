@@ -368,6 +368,12 @@ impl Live {
                 });
                 return;
             }
+            &Message::Ingest(IngestMessage::Follow(id)) => {
+                self.table.update_feed(context, id, |feed, scope| {
+                    feed.handle_follow(scope, peer.connection)
+                });
+                return;
+            }
             _ => return,
         };
         if is_ready_for(context, id, &message) {

@@ -49,5 +49,8 @@ define_messages! {
             /// The number of other links without a claim, such as those of a running encoder.
             other_link_count: u8,
         } = 6,
+        /// On a link that is accepted, asks the relay to fetch the channel from the swarm, save it and send
+        /// receipts, as a further copy. Until its next `Publish`, the link has no standing and no `Received`.
+        Follow(ChannelId) = 7,
     }
 }

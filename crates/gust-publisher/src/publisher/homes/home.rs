@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gust_log::{Advertisement, HOME_COUNT, SEARCHED_RANK_COUNT};
-use gust_wire::{ConnectionId, Instant, Outbox, SessionMessage, TokenBucket};
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, SEARCHED_RANK_COUNT};
+use gust_wire::{ConnectionId, IngestMessage, Instant, Outbox, SessionMessage, TokenBucket};
 
 use super::SILENCE_TIMEOUT;
 use super::dialer::Attempt;
@@ -17,12 +17,23 @@ pub(super) const SUBSTITUTE_PENALTY: Duration = Duration::from_secs(1);
 /// Challenges answered per second. An honest home sends four, and each answer displaces a header.
 const QUERY_RATE: u64 = 5;
 
+/// What a publisher uses a link for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::publisher) enum Role {
+    /// A home or its substitute.
+    Delivery,
+    /// A further copy. The relay gets no header, fetches the parts from the swarm,
+    /// and sends receipts. It counts toward no decision about delivery or another encoder.
+    Storage,
+}
+
 /// One link to a home or substitute.
 #[derive(Debug)]
 pub(in crate::publisher) struct Home {
     pub relay: Advertisement,
     pub connection: ConnectionId,
     pub reputation: Reputation,
+    role: Role,
     /// Index in the storage order.
     rank: usize,
     /// The relays of lower rank that refuse the channel.
@@ -45,7 +56,13 @@ pub(in crate::publisher) struct Home {
 
 impl Home {
     /// Creates the link whose `Publish` is sent `now`.
-    pub(super) fn new(now: Instant, attempt: Attempt, rank: usize, reputation: Reputation) -> Self {
+    pub(super) fn new(
+        now: Instant,
+        attempt: Attempt,
+        role: Role,
+        rank: usize,
+        reputation: Reputation,
+    ) -> Self {
         let Attempt {
             relay,
             connection,
@@ -57,6 +74,7 @@ impl Home {
             relay,
             connection,
             reputation,
+            role,
             rank,
             blocking_count: 0,
             opened_at,
@@ -73,6 +91,10 @@ impl Home {
             is_draining: false,
             query_limit: TokenBucket::new(QUERY_RATE, 2 * QUERY_RATE),
         }
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
     }
 
     pub fn rank(&self) -> usize {
@@ -207,6 +229,33 @@ impl Home {
             self.round_trip = self.round_trip.min(self.measure_silence(now));
             (self.accepted_at, self.awaiting_since) = (Some(now), None);
         }
+    }
+
+    /// Keeps the link open for delivery. One that only stored has to accept `channel` again, like a new home,
+    /// since nothing has tested it lately.
+    pub(super) fn assign_delivery(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        outbox: &mut Outbox,
+    ) {
+        if std::mem::replace(&mut self.role, Role::Delivery) == Role::Storage
+            && self.accepted_at.take().is_some()
+        {
+            (self.opened_at, self.awaiting_since, self.has_sent_receipt) = (now, Some(now), false);
+            self.reputation.forget_missing_receipts();
+            outbox.send_control(self.connection, IngestMessage::Publish(channel));
+        }
+        self.needed_at = now;
+    }
+
+    /// Keeps the link open for a further copy.
+    pub(super) fn assign_storage(&mut self, now: Instant, channel: ChannelId, outbox: &mut Outbox) {
+        if std::mem::replace(&mut self.role, Role::Storage) == Role::Delivery && self.is_accepted()
+        {
+            outbox.send_control(self.connection, IngestMessage::Follow(channel));
+        }
+        self.needed_at = now;
     }
 
     pub(super) fn set_rank(&mut self, rank: usize, blocking_count: usize) {

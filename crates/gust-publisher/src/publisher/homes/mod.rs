@@ -24,10 +24,12 @@ use smallvec::SmallVec;
 
 pub(super) use self::dialer::LinkFailure;
 use self::dialer::{Attempt, Dialer};
-pub(super) use self::home::Home;
 use self::home::SUBSTITUTE_PENALTY;
+pub(super) use self::home::{Home, Role};
 use self::reputation::Reputation;
+use super::copy_target::CopyTarget;
 use super::output::Output;
+use crate::PublisherPhase;
 use crate::discovery::REQUEST_TIMEOUT;
 
 /// A relay that neither answers nor accepts for this long gets a substitute.
@@ -36,8 +38,12 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 const RESUME_DELAY: Duration = Duration::from_millis(100);
 /// Most links, each of which costs one header per part. Only a missing domain gets further ones.
 const MAX_LINK_COUNT: usize = 12;
-/// Pending dials that count as one home while most homes are out of reach, as most relays then are.
+/// Pending dials that count as one home while most homes are out of reach, as most relays then are,
+/// and as one copy after the end of the broadcast.
 const PARTITION_DIAL_FACTOR: usize = 3;
+/// Relays that answer and do not store, after which a broadcast seeks no further copy. The cause is then
+/// most likely an overload or the homes.
+const MAX_STORAGE_FAILURE_COUNT: usize = 3;
 /// A link stays this long after it is no longer needed, to deliver its receipts.
 const SURPLUS_DURATION: Duration = Duration::from_secs(2);
 /// Homes added when the stream does not reach other relays, and how long they stay.
@@ -46,16 +52,18 @@ const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
 /// For this long before and after an outage, relays that pass nothing on are taken to be overloaded.
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 
-/// All links to homes.
+/// All links to homes. Only the methods that name holders also return the links with [`Role::Storage`].
 #[derive(Debug)]
 pub(super) struct Homes {
     /// Proves to each relay that the link is the publisher's.
     key: SessionKey,
+    /// See [`crate::PublisherConfig::uses_wide_storage`].
+    uses_wide_storage: bool,
     links: Vec<Home>,
     dialer: Dialer,
     /// The storage order as of the last walk, and the relays that the walk needed.
     order: Vec<RelayId>,
-    needed: Vec<RelayId>,
+    needed: BTreeMap<RelayId, Role>,
     /// Those of relays without a link.
     reputations: BTreeMap<RelayId, Reputation>,
     /// The relays of `order` that have ever accepted the channel.
@@ -68,16 +76,18 @@ pub(super) struct Homes {
     reachable_at: Option<Instant>,
     /// The latest outage, extended at both ends.
     recovery: Range<Instant>,
+    phase: PublisherPhase,
 }
 
 impl Homes {
-    pub fn new(key: SessionKey, rng: Rng) -> Self {
+    pub fn new(key: SessionKey, uses_wide_storage: bool, rng: Rng) -> Self {
         Self {
             key,
+            uses_wide_storage,
             links: Vec::new(),
             dialer: Dialer::new(rng),
             order: Vec::new(),
-            needed: Vec::new(),
+            needed: BTreeMap::new(),
             reputations: BTreeMap::new(),
             acceptors: BTreeSet::new(),
             blockers: BTreeSet::new(),
@@ -85,31 +95,57 @@ impl Homes {
             extra_until: Instant::default(),
             reachable_at: None,
             recovery: Range::default(),
+            phase: PublisherPhase::Starting,
         }
     }
 
     pub fn get(&self, connection: ConnectionId) -> Option<&Home> {
-        self.links.iter().find(|home| home.connection == connection)
+        (self.get_holder(connection)).filter(|home| home.role() == Role::Delivery)
     }
 
     pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Home> {
-        self.links
-            .iter_mut()
-            .find(|home| home.connection == connection)
+        (self.get_holder_mut(connection)).filter(|home| home.role() == Role::Delivery)
     }
 
     pub fn iter_accepted(&self) -> impl Iterator<Item = &Home> {
-        self.links.iter().filter(|home| home.is_accepted())
+        (self.iter_accepted_holders()).filter(|home| home.role() == Role::Delivery)
     }
 
     pub fn iter_accepted_mut(&mut self) -> impl Iterator<Item = &mut Home> {
-        self.links.iter_mut().filter(|home| home.is_accepted())
+        (self.iter_accepted_holders_mut()).filter(|home| home.role() == Role::Delivery)
     }
 
     pub fn iter_responsive(&self, now: Instant) -> impl Iterator<Item = &Home> + Clone {
-        self.links
-            .iter()
-            .filter(move |home| home.is_responsive(now))
+        (self.iter_holders(now)).filter(|home| home.role() == Role::Delivery)
+    }
+
+    pub fn get_holder(&self, connection: ConnectionId) -> Option<&Home> {
+        self.links.iter().find(|home| home.connection == connection)
+    }
+
+    pub fn get_holder_mut(&mut self, connection: ConnectionId) -> Option<&mut Home> {
+        (self.links.iter_mut()).find(|home| home.connection == connection)
+    }
+
+    pub fn iter_accepted_holders(&self) -> impl Iterator<Item = &Home> {
+        self.links.iter().filter(|home| home.is_accepted())
+    }
+
+    pub fn iter_accepted_holders_mut(&mut self) -> impl Iterator<Item = &mut Home> {
+        self.links.iter_mut().filter(|home| home.is_accepted())
+    }
+
+    /// Returns the responsive links of both roles.
+    pub fn iter_holders(&self, now: Instant) -> impl Iterator<Item = &Home> + Clone {
+        (self.links.iter()).filter(move |home| home.is_responsive(now))
+    }
+
+    pub fn get_copy_target(&self) -> CopyTarget {
+        CopyTarget::new(self.order.len(), self.uses_wide_storage)
+    }
+
+    pub fn set_phase(&mut self, phase: PublisherPhase) {
+        self.phase = phase;
     }
 
     /// Returns the latest failure of each relay that has stored nothing since.
@@ -192,8 +228,12 @@ impl Homes {
                 self.dialer.expedite_retry(now, relay);
             }
         }
-        if let Some(home) = self.get_mut(connection) {
+        let channel = self.key.delegation.channel;
+        if let Some(home) = self.get_holder_mut(connection) {
             home.accept(now);
+            if home.role() == Role::Storage {
+                outbox.send_control(connection, IngestMessage::Follow(channel));
+            }
             let relay = home.relay.id();
             self.acceptors.insert(relay);
             self.blockers.remove(&relay);
@@ -219,7 +259,7 @@ impl Homes {
         failure: LinkFailure,
         outbox: &mut Outbox,
     ) {
-        let mut relay = self.get(connection).map(|home| home.relay.id());
+        let mut relay = self.get_holder(connection).map(|home| home.relay.id());
         self.remove_links(now, |home| home.connection == connection, outbox);
         let is_match = |attempt: &Attempt| attempt.connection == connection;
         for attempt in self.dialer.take_attempts(is_match) {
@@ -237,14 +277,14 @@ impl Homes {
 
     /// Closes the link to an expelled relay, so that its receipts no longer count.
     pub fn remove_relay(&mut self, now: Instant, relay: RelayId, outbox: &mut Outbox) {
-        self.needed.retain(|other| *other != relay);
+        self.needed.remove(&relay);
         self.remove_links(now, |home| home.relay.id() == relay, outbox);
     }
 
     /// Closes the links that the last walk did not need, so that their receipts no longer count.
     pub fn close_surplus_links(&mut self, now: Instant, outbox: &mut Outbox) {
         let needed = self.needed.clone();
-        self.remove_links(now, |home| !needed.contains(&home.relay.id()), outbox);
+        self.remove_links(now, |home| !needed.contains_key(&home.relay.id()), outbox);
     }
 
     pub fn close_links(&mut self, now: Instant, outbox: &mut Outbox) {
@@ -300,6 +340,7 @@ impl Homes {
         }
         self.extra_count *= usize::from(now < self.extra_until);
         let is_sufficient = self.walk_order(now, order, budget, output);
+        self.add_storage_links(now, order, budget, output);
         self.open_links(now, &mut output.outbox);
         let is_surplus = |home: &Home| now - home.needed_at() >= SURPLUS_DURATION;
         self.remove_links(now, is_surplus, &mut output.outbox);
@@ -381,9 +422,11 @@ impl Homes {
                 has_full_substitute = true;
                 continue;
             }
-            self.needed.push(relay.id());
+            self.needed.insert(relay.id(), Role::Delivery);
             let mut link = (self.links.iter_mut()).find(|home| home.relay.id() == relay.id());
-            link.iter_mut().for_each(|home| home.mark_needed(now));
+            link.iter_mut().for_each(|home| {
+                home.assign_delivery(now, self.key.delegation.channel, &mut output.outbox)
+            });
             link_count += usize::from(link.is_some());
             let is_recent = |opened_at| now - opened_at < SILENCE_TIMEOUT;
             let is_pending = match &link {
@@ -417,6 +460,70 @@ impl Homes {
         quorum.relay_count >= HOME_COUNT && quorum.has_enough_domains()
     }
 
+    /// Links further relays with [`Role::Storage`], until the [`CopyTarget`] is met. During the broadcast they
+    /// are only the copies beyond the fifth, and none is added in an outage. After it they also replace busy homes.
+    fn add_storage_links(
+        &mut self,
+        now: Instant,
+        order: &[Advertisement],
+        budget: &mut RetryBudget,
+        output: &mut Output,
+    ) {
+        let has_ended = match self.phase {
+            PublisherPhase::Starting | PublisherPhase::Stopped => return,
+            PublisherPhase::Live => false,
+            PublisherPhase::Saving => true,
+        };
+        let is_usable = |home: &Home| home.is_responsive(now) && home.reputation.is_storing(now);
+        let usable_count = (self.links.iter())
+            .filter(|home| is_usable(home) && self.needed.contains_key(&home.relay.id()))
+            .count();
+        let home_count = usable_count.max(HOME_COUNT * usize::from(!has_ended));
+        let mut missing_count = (self.get_copy_target().preferred_count).saturating_sub(home_count);
+        let can_dial = self.iter_responsive(now).count() >= SAVED_DOMAIN_COUNT
+            && (has_ended || !self.is_recovering(now));
+        let (mut pending_count, mut failure_count) = (0, 0);
+        for relay in order {
+            let id = relay.id();
+            if missing_count == 0 || failure_count >= MAX_STORAGE_FAILURE_COUNT && !has_ended {
+                return;
+            }
+            let link = self.links.iter_mut().find(|home| home.relay.id() == id);
+            let reputation =
+                (link.as_ref().map(|home| &home.reputation)).or(self.reputations.get(&id));
+            if self.needed.contains_key(&id)
+                || reputation.is_some_and(|reputation| reputation.is_full(now))
+            {
+                continue;
+            }
+            self.needed.insert(id, Role::Storage);
+            failure_count += usize::from(self.dialer.is_busy(id));
+            let link = link.filter(|home| !can_dial || home.measure_silence(now) < REQUEST_TIMEOUT);
+            let is_recent = |opened_at| now - opened_at < SILENCE_TIMEOUT;
+            let is_pending = match link {
+                Some(home) => {
+                    // A former substitute delivers for as long as it would have stayed open.
+                    if home.role() == Role::Storage || now - home.needed_at() >= SURPLUS_DURATION {
+                        home.assign_storage(now, self.key.delegation.channel, &mut output.outbox);
+                    }
+                    missing_count -= usize::from(is_usable(home));
+                    failure_count += usize::from(home.is_responsive(now) && !is_usable(home));
+                    !home.is_accepted() && is_recent(home.opened_at())
+                }
+                None => {
+                    can_dial
+                        && (self.dialer.dial_relay(now, relay, budget, output)).is_some_and(
+                            |attempt| !attempt.is_retry && is_recent(attempt.opened_at),
+                        )
+                }
+            };
+            pending_count += usize::from(is_pending);
+            missing_count -= usize::from(
+                is_pending && (!has_ended || pending_count % PARTITION_DIAL_FACTOR == 0),
+            );
+        }
+    }
+
     /// Asks the connected relays to act as homes, unless the reason for dialling them has passed.
     /// `Publish` makes a relay fetch the channel, which after an outage all would do for all channels.
     fn open_links(&mut self, now: Instant, outbox: &mut Outbox) {
@@ -429,16 +536,20 @@ impl Homes {
         };
         for attempt in self.dialer.take_attempts(is_due) {
             let (id, connection) = (attempt.relay.id(), attempt.connection);
-            if !self.needed.contains(&id)
-                || self.iter_responsive(now).any(|home| home.relay.id() == id)
-            {
+            let is_linked = self.iter_holders(now).any(|home| home.relay.id() == id);
+            let Some(&role) = self.needed.get(&id).filter(|_| !is_linked) else {
                 outbox.close(connection);
                 continue;
-            }
+            };
             self.remove_links(now, |home| home.relay.id() == id, outbox);
             let reputation = self.reputations.remove(&id).unwrap_or_default();
-            self.links
-                .push(Home::new(now, attempt, self.find_rank(id), reputation));
+            self.links.push(Home::new(
+                now,
+                attempt,
+                role,
+                self.find_rank(id),
+                reputation,
+            ));
             let proof = self.key.sign_publisher_proof(id);
             outbox.send_control(connection, IngestMessage::Authenticate(proof));
             outbox.send_control(

@@ -127,6 +127,11 @@ impl Reputation {
         self.storage_failed_at = Some(now);
     }
 
+    /// Discards the missing receipts of a relay that depended on the homes for its parts.
+    pub(super) fn forget_missing_receipts(&mut self) {
+        self.storage_failed_at = None;
+    }
+
     pub fn has_recent_receipt(&self, now: Instant) -> bool {
         now - self.receipt_at < MIN_OFFER_PAUSE
     }

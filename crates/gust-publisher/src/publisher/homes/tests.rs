@@ -24,7 +24,11 @@ impl Fixture {
             order: relays
                 .map(|(index, domain)| create_relay(&authority, index, &domain.to_string(), 100).1)
                 .collect(),
-            homes: Homes::new(SessionKey::from_identity(&authority), Rng::with_seed(1)),
+            homes: Homes::new(
+                SessionKey::from_identity(&authority),
+                false,
+                Rng::with_seed(1),
+            ),
             output: Output::default(),
             budget: RetryBudget::new(10, 60),
         }

@@ -34,7 +34,7 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 const WARNING_DELAY: Duration = Duration::from_secs(5);
 /// After this many refusals in a row a stopping publisher waits no longer.
 const MAX_REFUSAL_COUNT: u32 = 15;
-/// A saved segment that still lacks five receipts after this long is left to the relays' repair.
+/// A saved segment that still lacks receipts after this long is left to the relays' repair.
 const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
 /// Offers wait at most this long for an uplink that live parts saturate.
 const MAX_OFFER_DELAY: Duration = Duration::from_secs(10);
@@ -71,6 +71,8 @@ pub(super) struct Spool {
     /// Segments that this run has given up without saving them.
     lost_count: usize,
     last_receipt_at: Instant,
+    /// When a segment was last saved, or got its last receipt.
+    progress_at: Instant,
     /// When offers last had a turn.
     offered_at: Instant,
     has_warned: bool,
@@ -103,6 +105,7 @@ impl Spool {
             highest_saved: None,
             lost_count: 0,
             last_receipt_at: now,
+            progress_at: now,
             offered_at: now,
             has_warned: false,
             refusal_count: 0,
@@ -126,6 +129,17 @@ impl Spool {
 
     pub fn last_receipt_at(&self) -> Instant {
         self.last_receipt_at
+    }
+
+    pub fn progress_at(&self) -> Instant {
+        self.progress_at
+    }
+
+    /// Returns the saved segments that have fewer than `copy_count` receipts.
+    pub fn iter_under_replicated(&self, copy_count: usize) -> impl Iterator<Item = u64> {
+        (self.segments.iter())
+            .filter(move |(_, segment)| segment.is_saved && segment.receipts.len() < copy_count)
+            .map(|(&sequence, _)| sequence)
     }
 
     /// Returns whether the segment may have been offered, and so stored outside live delivery.
@@ -322,7 +336,7 @@ impl Spool {
             segment.remove_expired_receipts(now);
         }
         if !segment.is_saved && segment.has_enough_domains() {
-            segment.is_saved = true;
+            (segment.is_saved, self.progress_at) = (true, now);
             self.highest_saved = self.highest_saved.max(Some(sequence));
             if let Some(spreading) = spreading {
                 spreading.add_segment(now, sequence, segment.content.byte_count);
@@ -335,6 +349,7 @@ impl Spool {
             });
         }
         if segment.is_saved && segment.receipts.len() >= copy_count && segment.trusted_count > 0 {
+            self.progress_at = now;
             self.remove_segment(sequence, output);
         }
         Ok(())
@@ -509,7 +524,7 @@ impl Spool {
         self.statements
             .send_statements(now, self.floor, homes, output);
         // While every home refuses, live segments show at no cost whether a new one stores.
-        for home in homes.iter_accepted_mut() {
+        for home in homes.iter_accepted_holders_mut() {
             if self.refusal_count >= HOME_COUNT as u32 && home.is_joining(now) {
                 home.reputation.delay_offers(now);
             }
@@ -549,7 +564,7 @@ impl Spool {
             self.release_segment(sequence, output);
         }
         while self.is_full() {
-            let responsive = homes.iter_responsive(now);
+            let responsive = homes.iter_holders(now);
             let storing = responsive
                 .clone()
                 .filter(|home| home.reputation.is_storing(now));
@@ -597,7 +612,8 @@ impl Spool {
     ) {
         for (&sequence, segment) in &mut self.segments {
             if !segment.is_saved && !segment.unsearched_holders.is_empty() {
-                (homes.iter_accepted()).for_each(|home| segment.remove_outdated_receipt(home));
+                (homes.iter_accepted_holders())
+                    .for_each(|home| segment.remove_outdated_receipt(home));
             }
             if segment.is_overdue || !segment.is_overdue_by(now, Duration::ZERO) {
                 continue;
@@ -612,11 +628,11 @@ impl Spool {
             let waiting = segment
                 .unvouched_receipts
                 .keys()
-                .filter_map(|&connection| homes.get(connection));
+                .filter_map(|&connection| homes.get_holder(connection));
             let waiting_count = waiting
                 .filter(|home| !home.reputation.is_suspected())
                 .count();
-            for home in homes.iter_accepted_mut() {
+            for home in homes.iter_accepted_holders_mut() {
                 // Homes that withheld the segment must not get the others replaced.
                 if segment.trusted_count + waiting_count >= 2
                     && !segment.unvouched_receipts.contains_key(&home.connection)

@@ -9,7 +9,7 @@ use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{ConnectionId, Instant};
 
 use super::{RECEIPT_TIMEOUT, Segment};
-use crate::publisher::homes::{Home, Homes};
+use crate::publisher::homes::{Home, Homes, Role};
 use crate::publisher::replication::{CopyBudget, CopyClass};
 
 /// A segment should be saved within 10 s, which is this long after its receipts are overdue.
@@ -72,7 +72,7 @@ impl Offers {
                     .iter()
                     .any(|offer| offer.connection == home.connection)
         };
-        let available: Vec<_> = homes.iter_responsive(now).filter(is_available).collect();
+        let available: Vec<_> = homes.iter_holders(now).filter(is_available).collect();
         if self.offers.len() >= self.window || available.is_empty() {
             return None;
         }
@@ -155,7 +155,7 @@ impl Offers {
     pub fn expire_offers(&mut self, now: Instant, homes: &mut Homes) -> Vec<u64> {
         let mut expired = Vec::new();
         for offer in self.offers.clone() {
-            match homes.get_mut(offer.connection) {
+            match homes.get_holder_mut(offer.connection) {
                 Some(home) if home.is_responsive(now) && now < offer.deadline => {
                     home.mark_needed(now)
                 }
@@ -181,7 +181,7 @@ impl Offers {
             .offers
             .iter()
             .filter(|offer| offer.sequence == sequence);
-        let recipients = offers.filter_map(|offer| homes.get(offer.connection));
+        let recipients = offers.filter_map(|offer| homes.get_holder(offer.connection));
         let searched = recipients.clone().filter(|home| home.is_searched());
         let domains = (segment.iter_domains()).chain(searched.map(|home| home.relay.domain()));
         let copy_count = segment.receipts.len() + recipients.clone().count();
@@ -189,7 +189,7 @@ impl Offers {
         let needs_trusted = segment.trusted_count + recipients.count() == 0;
         let is_timely = !segment.is_overdue_by(now, SAVE_TIMEOUT)
             && homes
-                .iter_responsive(now)
+                .iter_holders(now)
                 .any(|home| home.accepted_at() <= segment.due_at);
         let find_need = |home: &Home| {
             let adds_domain = needs_domain
@@ -201,12 +201,15 @@ impl Offers {
                 && !segment.is_overdue_by(now, RECEIPT_TIMEOUT);
             match () {
                 () if segment.is_held_by(home) || is_fetching => None,
+                // Viewers that wait for a backlog ask the homes first.
+                () if home.role() == Role::Storage && !segment.is_saved => None,
                 () if adds_domain && is_timely => Some(Need::TimelyDomain),
                 () if !home.reputation.accepts_backlog(now) => None,
                 () if copy_count == 0 => Some(Need::FirstCopy),
                 () if adds_domain => Some(Need::Domain),
                 () if needs_trusted && !home.reputation.is_suspected() => Some(Need::TrustedCopy),
-                () => (copy_count < HOME_COUNT).then_some(Need::SpareCopy),
+                () => (copy_count < homes.get_copy_target().preferred_count)
+                    .then_some(Need::SpareCopy),
             }
         };
         let needs = available

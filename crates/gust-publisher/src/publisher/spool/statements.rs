@@ -195,9 +195,9 @@ impl StatementQueue {
             pending.requests.retain(|(connection, sent_at)| {
                 let is_expired = sent_at.is_some_and(|sent_at| now >= sent_at + RETRY_INTERVAL);
                 pending.timeout_count += usize::from(is_expired);
-                homes.get(*connection).is_some() && !is_expired
+                homes.get_holder(*connection).is_some() && !is_expired
             });
-            for Home { connection, .. } in homes.iter_responsive(now) {
+            for Home { connection, .. } in homes.iter_holders(now) {
                 if !pending.requests.iter().any(|(sent, _)| sent == connection) {
                     pending.requests.push((*connection, Some(now)));
                     let message = ArchiveMessage::Statement(pending.statement.clone());

@@ -12,6 +12,7 @@ use gust_log::{Advertisement, ChannelId, Hash};
 use gust_wire::{
     Block, ConnectionId, DATA_SHARD_COUNT, Instant, MAX_INVENTORY_BLOCKS, MAX_MISSING_SHARD_COUNT,
     MAX_SHARD_LISTING_LENGTH, SHARD_CANDIDATE_COUNT, SHARD_COUNT, Shard, ShardMessage,
+    compute_min_shard_count,
 };
 
 use super::links::{Links, is_link_silent, list_candidates};
@@ -20,7 +21,6 @@ use crate::WorkClass;
 use crate::archive::environment::Environment;
 use crate::archive::placement::MAX_ORDER_LENGTH;
 use crate::archive::settings::ROUND_INTERVAL;
-use crate::archive::targets::compute_copy_count;
 
 /// The shards of a block whose last segment is younger may still be on their way.
 const MIN_AGE: Duration = Duration::from_secs(40);
@@ -356,7 +356,7 @@ impl Query {
         is_conclusive: bool,
     ) -> bool {
         let roster_length = environment.control.records().roster().len();
-        let min_count = DATA_SHARD_COUNT - 1 + compute_copy_count(roster_length);
+        let min_count = compute_min_shard_count(roster_length);
         let answers = self.relays.iter().flat_map(|(_, answer)| answer);
         let mut has_degraded = false;
         for (position, &(first_sequence, block)) in self.blocks.iter().enumerate() {

@@ -508,6 +508,18 @@ impl Feed {
         self.publishers.handle_claim(scope, connection);
     }
 
+    /// Starts to save the channel for the publisher on `connection`, as an ordinary child in the swarm.
+    pub fn handle_follow(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        let was_following = self.publishers.has_follower();
+        if self.publishers.record_follow(connection) && !was_following {
+            let sequence = scope.context.now.unix_ms / 1000;
+            let start = Position::new(sequence.saturating_sub(TAKEOVER_SEGMENT_COUNT), 0);
+            self.save_held_parts(scope, start);
+            self.fetch_payloads(scope, Some(start));
+            self.attach_upstreams(scope);
+        }
+    }
+
     pub fn remove_publisher(&mut self, connection: ConnectionId) {
         self.publishers.remove(connection);
     }
@@ -876,17 +888,32 @@ impl Feed {
         }
     }
 
-    /// Saves a complete part on a root, and acknowledges it to every publisher, whoever supplied it.
+    /// Saves a complete part on a root or for a follower, and acknowledges it to every publisher, whoever supplied it.
     fn store_part(&mut self, scope: &mut Scope, part: &VerifiedPart) {
         if self.publishers.is_empty() || part.renditions() != RenditionSet::ALL {
             return;
         }
-        if self.is_root(scope) {
+        if self.is_root(scope) || self.publishers.has_follower() {
             let (archive, mut context) = scope.context.borrow_archive();
             archive.handle_live_part(&mut context, part);
         }
         self.publishers
             .acknowledge_part(scope, part.header.position, None);
+    }
+
+    /// Saves the complete parts that the window holds from `start` on.
+    fn save_held_parts(&self, scope: &mut Scope, start: Position) {
+        let (archive, mut context) = scope.context.borrow_archive();
+        let slots = self
+            .window
+            .find_indices(&(start..=Position::new(u64::MAX, 0)))
+            .map(|index| self.window.slot(index));
+        for part in slots
+            .filter(|slot| slot.has_renditions(RenditionSet::ALL))
+            .filter_map(|slot| slot.part())
+        {
+            archive.handle_live_part(&mut context, part);
+        }
     }
 
     /// Records the header of the slot at `index`, if `sender` is a publisher. `is_pushing` is `None`
@@ -921,17 +948,7 @@ impl Feed {
         if !is_home {
             let sequence = start.sequence.saturating_sub(TAKEOVER_SEGMENT_COUNT);
             start = Position::new(sequence.max(header.broadcast.first_sequence), 0);
-            let (archive, mut context) = scope.context.borrow_archive();
-            let slots = self
-                .window
-                .find_indices(&(start..=Position::new(u64::MAX, 0)))
-                .map(|index| self.window.slot(index));
-            for part in slots
-                .filter(|slot| slot.has_renditions(RenditionSet::ALL))
-                .filter_map(|slot| slot.part())
-            {
-                archive.handle_live_part(&mut context, part);
-            }
+            self.save_held_parts(scope, start);
         }
         self.fetch_payloads(scope, Some(start));
         self.attach_upstreams(scope);
@@ -960,7 +977,11 @@ impl Feed {
         self.fanout.remove_finished_requests(scope, &self.window);
         let push_count = scope.subscribers.group_size(Group::PushViewers)
             + scope.subscribers.group_size(Group::PushRelays);
-        if push_count > 0 || self.is_root(scope) || self.is_expecting_viewers() {
+        if push_count > 0
+            || self.is_root(scope)
+            || self.publishers.has_follower()
+            || self.is_expecting_viewers()
+        {
             self.fetch_payloads(scope, None);
         } else if !self.fanout.has_waiting_requests() && self.fetcher.stop_if_unneeded(scope.now) {
             self.upstreams.cancel_assignments(scope);
@@ -1008,12 +1029,13 @@ impl Feed {
         scope.subscribers.has_demand()
             || self.is_expecting_viewers()
             || self.is_root(scope) && !self.publishers.is_empty()
+            || self.publishers.has_follower()
             || self.publishers.measure_polling(scope.now).is_some()
     }
 
     /// A root waits for an announcement, since its peers may be about to take parts from it.
     fn can_choose_source(&self, scope: &Scope) -> bool {
-        self.is_fetching() && self.publishers.is_empty() && !self.is_root(scope)
+        self.is_fetching() && !self.publishers.has_supplier() && !self.is_root(scope)
     }
 
     fn get_fetched_rate(&self) -> u64 {

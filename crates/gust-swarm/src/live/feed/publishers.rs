@@ -26,6 +26,8 @@ struct Publisher {
     claim: Range<Instant>,
     /// From its first poll of the head until the latest one expires.
     polling: Range<Instant>,
+    /// It delivers nothing, and only collects receipts.
+    is_following: bool,
 }
 
 #[derive(Debug, Default)]
@@ -49,6 +51,29 @@ impl Publishers {
         self.entries.iter().map(|publisher| publisher.connection)
     }
 
+    /// Returns whether a link with an unrevoked key has asked for a further copy.
+    pub fn has_follower(&self) -> bool {
+        (self.entries.iter())
+            .any(|publisher| publisher.is_following && publisher.key_serial.is_some())
+    }
+
+    /// Returns whether any link delivers parts, or may start to.
+    pub fn has_supplier(&self) -> bool {
+        self.iter_suppliers().next().is_some()
+    }
+
+    /// Records a `Follow`, and returns false if `connection` is no link.
+    pub fn record_follow(&mut self, connection: ConnectionId) -> bool {
+        let mut entries = self.entries.iter_mut();
+        let publisher = entries.find(|publisher| publisher.connection == connection);
+        (publisher.map(|publisher| (publisher.is_following, publisher.head) = (true, None)))
+            .is_some()
+    }
+
+    fn iter_suppliers(&self) -> impl Iterator<Item = &Publisher> + Clone {
+        self.entries.iter().filter(|entry| !entry.is_following)
+    }
+
     /// Returns the links that have standing.
     pub fn iter_standing(&self) -> impl Iterator<Item = ConnectionId> {
         self.entries
@@ -63,8 +88,7 @@ impl Publishers {
         let is_aware = |head: &VerifiedHeader| {
             header.position <= head.position && head.broadcast == header.broadcast
         };
-        self.entries
-            .iter()
+        self.iter_suppliers()
             .filter(move |publisher| !publisher.head.as_ref().is_some_and(is_aware))
             .map(|publisher| publisher.connection)
     }
@@ -116,6 +140,7 @@ impl Publishers {
             head: None,
             claim: Range::default(),
             polling: Range::default(),
+            is_following: false,
         });
         self.entries
             .retain(|publisher| Some(publisher.connection) != evicted);
@@ -126,7 +151,11 @@ impl Publishers {
     pub fn record_poll(&mut self, now: Instant, connection: ConnectionId) -> bool {
         let mut entries = self.entries.iter_mut();
         let publisher = entries.find(|publisher| publisher.connection == connection);
-        (publisher.map(|publisher| renew_interval(&mut publisher.polling, now))).is_some()
+        publisher.is_some_and(|publisher| {
+            publisher.is_following = false;
+            renew_interval(&mut publisher.polling, now);
+            true
+        })
     }
 
     /// Returns for how long a link with an unrevoked key has been polling the head, if one is.
@@ -148,7 +177,9 @@ impl Publishers {
         };
         renew_interval(claim, now);
         let claimed_at = claim.start;
-        let authenticated = (self.entries.iter()).filter(|other| other.key_serial.is_some());
+        let authenticated = self
+            .iter_suppliers()
+            .filter(|other| other.key_serial.is_some());
         let older = authenticated.clone().filter(|other| {
             other.claim.contains(&now)
                 && (other.claim.start, other.connection) < (claimed_at, connection)
@@ -227,7 +258,7 @@ impl Publishers {
         recipient: Option<ConnectionId>,
     ) {
         let channel = scope.channel;
-        for connection in self.iter_connections() {
+        for &Publisher { connection, .. } in self.iter_suppliers() {
             if recipient.is_none_or(|recipient| recipient == connection) {
                 scope.send_control(connection, IngestMessage::Received { channel, position });
             }

@@ -1,0 +1,267 @@
+//! A publisher exits once its video outlasts a colluding fifth of the relays and two crashes, or warns.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use gust_log::{ChannelId, HOME_COUNT, SecretKey};
+use gust_publisher::PublisherEvent;
+use gust_testnet::{
+    Behaviour, Client, NetworkConfig, Streamer, TestNetwork, create_channel, run_fetch,
+};
+use gust_viewer::fetch::Bound;
+use gust_wire::{ArchiveMessage, LiveMessage, Message, ShardMessage};
+
+/// A network, and a channel with its storage order.
+struct Setup {
+    network: TestNetwork,
+    identity: SecretKey,
+    channel: ChannelId,
+    order: Vec<usize>,
+}
+
+/// A publisher that has exited with success.
+struct Exit {
+    publisher: Client<Streamer>,
+    /// The time from the end of the input.
+    delay: Duration,
+    warnings: Vec<String>,
+}
+
+impl Setup {
+    fn start(relay_count: usize, seed: u64) -> Self {
+        let config = NetworkConfig {
+            seed,
+            relay_count,
+            ..NetworkConfig::default()
+        };
+        let network = TestNetwork::start_with(config, |_| {});
+        let (identity, channel) = create_channel(seed);
+        Self {
+            order: network.get_storage_order(0, channel),
+            network,
+            identity,
+            channel,
+        }
+    }
+
+    /// Switches off the first `count` relays beyond the homes. The bootstrap relays stay.
+    fn remove_spare_relays(&mut self, count: usize) {
+        let spare = self.order[HOME_COUNT..].iter().filter(|&&index| index >= 5);
+        spare
+            .take(count)
+            .for_each(|&index| self.network.cut_power(index));
+    }
+
+    /// Publishes for five seconds.
+    fn run_show(&mut self) -> Exit {
+        let publisher = self.network.start_publisher(&self.identity);
+        self.network.run_for_seconds(5);
+        self.wait_for_exit(publisher)
+    }
+
+    /// Ends the input, and waits for the exit.
+    fn wait_for_exit(&mut self, publisher: Client<Streamer>) -> Exit {
+        let ended_at = self.network.now().instant;
+        self.network.wait_until_saved(publisher);
+        let events = self.network.get_client(publisher).get_events().iter();
+        let warnings = events.filter_map(|(_, event)| match event {
+            PublisherEvent::Warning(warning) => Some(warning.to_string()),
+            _ => None,
+        });
+        Exit {
+            publisher,
+            delay: self.network.now().instant - ended_at,
+            warnings: warnings.collect(),
+        }
+    }
+
+    /// Returns the relays that store a segment or a shard, in storage order.
+    fn list_holders(&self) -> Vec<usize> {
+        let is_holder = |&index: &usize| {
+            let relay = self.network.get_relay_host(index).get_relay();
+            let stats = relay.map(|relay| relay.archive_stats()).unwrap_or_default();
+            stats.segment_count + stats.shard_count > 0
+        };
+        self.order.iter().copied().filter(is_holder).collect()
+    }
+
+    /// Lets the first holders, a fifth of the relays, withhold, and destroys the next two.
+    #[track_caller]
+    fn assert_survives_losses(&mut self, exit: &Exit) {
+        assert_eq!(exit.warnings, [""; 0]);
+        let holders = self.list_holders();
+        let (colluders, honest) = holders.split_at(self.order.len() / 5);
+        self.network
+            .start_attack(colluders, &[Behaviour::AckAndDrop]);
+        (honest.iter().take(2)).for_each(|&index| self.network.kill_process(index));
+        self.assert_fetchable(exit);
+    }
+
+    #[track_caller]
+    fn assert_fetchable(&mut self, exit: &Exit) {
+        let streamer = self.network.get_client(exit.publisher);
+        let (parts, sequences) = (streamer.list_parts(), streamer.list_saved_sequences());
+        let [first, last] = [sequences.iter().min(), sequences.iter().max()]
+            .map(|sequence| Bound::Sequence(*sequence.unwrap()));
+        let config = self.network.configure_viewer();
+        let outcome = (self.network).run_task(run_fetch(config, self.channel, first, Some(last)));
+        assert_eq!(
+            (outcome.exit_code, outcome.list_parts().len()),
+            (0, parts.len())
+        );
+        assert_eq!(outcome.list_parts(), parts);
+    }
+}
+
+#[test]
+fn show_outlasts_three_withholding_homes_and_two_crashes_right_after_the_exit() {
+    for seed in 0..3 {
+        let mut setup = Setup::start(15, seed);
+        (setup.network).start_attack(&setup.order[..3], &[Behaviour::WithholdLater]);
+        let exit = setup.run_show();
+        for &index in &setup.order[3..HOME_COUNT] {
+            setup.network.kill_process(index);
+        }
+        setup.assert_fetchable(&exit);
+    }
+}
+
+#[test]
+fn publisher_exits_at_once_from_a_healthy_network_of_any_size() {
+    for (relay_count, holder_count) in [(3, 3), (6, 5), (15, 6), (23, 7), (24, 24), (40, 29)] {
+        let mut setup = Setup::start(relay_count, 0);
+        let exit = setup.run_show();
+        println!("{relay_count} relays: exit after {:?}", exit.delay);
+        assert!(exit.delay < Duration::from_secs(2));
+        assert_eq!(setup.list_holders().len(), holder_count);
+        setup.assert_survives_losses(&exit);
+    }
+}
+
+#[test]
+fn further_copies_cost_the_publisher_no_payload_and_precede_a_kill() {
+    let mut setup = Setup::start(23, 0);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    let payload_count = Rc::new(Cell::new(0));
+    let counter = payload_count.clone();
+    setup
+        .network
+        .set_message_filter(publisher, move |_, message| {
+            let has_payload = matches!(
+                message,
+                Message::Live(LiveMessage::Part(_))
+                    | Message::Archive(ArchiveMessage::Store { .. })
+            );
+            counter.set(counter.get() + usize::from(has_payload));
+            Some(Duration::ZERO)
+        });
+    setup.network.run_for_seconds(60);
+    setup.network.kill_process(publisher);
+    let streamer = setup.network.get_client(publisher);
+    assert!(payload_count.get() <= streamer.list_parts().len() + 2);
+    let sequences = streamer.list_saved_sequences();
+    assert!(streamer.get_spool().load_state().segments.len() <= 2);
+    for &index in &setup.order[..7] {
+        let store = &setup.network.get_relay_host(index).disk.segments;
+        let mut earlier = sequences[..sequences.len() - 1].iter();
+        assert!(earlier.all(|&sequence| store.has_segment(setup.channel, sequence)));
+    }
+}
+
+#[test]
+fn copies_that_paused_relays_missed_are_made_before_the_exit() {
+    for relay_count in [6, 15, 20] {
+        let mut setup = Setup::start(relay_count, 5);
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.run_for_seconds(5);
+        let paused = setup.order[3..].to_vec();
+        (paused.iter()).for_each(|&index| setup.network.pause_process(index));
+        setup.network.run_for_seconds(20);
+        setup
+            .network
+            .update_client(publisher, Streamer::finish_input);
+        setup.network.run_for_seconds(8);
+        assert_eq!(setup.network.get_client(publisher).get_result(), None);
+        (paused.iter()).for_each(|&index| setup.network.resume_process(index));
+        let exit = setup.wait_for_exit(publisher);
+        let last_warning = exit.warnings.last().map_or("", String::as_str);
+        assert!(!last_warning.starts_with("not spread: "));
+        setup.assert_survives_losses(&Exit {
+            warnings: Vec::new(),
+            ..exit
+        });
+    }
+}
+
+#[test]
+fn publisher_passes_over_a_departed_fifth_of_the_relays() {
+    for (relay_count, departed_count) in [(15, 3), (23, 4), (23, 11), (30, 6), (60, 12)] {
+        let mut setup = Setup::start(relay_count, 1);
+        setup.remove_spare_relays(departed_count);
+        let exit = setup.run_show();
+        println!(
+            "{departed_count} of {relay_count} departed: exit after {:?}",
+            exit.delay
+        );
+        assert!(exit.delay < Duration::from_secs(10));
+        setup.assert_survives_losses(&exit);
+    }
+}
+
+#[test]
+fn silent_bootstrap_relay_does_not_hide_the_size_of_the_network() {
+    for bootstrap_index in 0..5 {
+        let mut setup = Setup::start(30, 2);
+        setup.network.cut_power(bootstrap_index);
+        let exit = setup.run_show();
+        setup.assert_survives_losses(&exit);
+    }
+}
+
+#[test]
+fn publisher_uploads_the_last_shards_when_no_home_spreads_them() {
+    let mut setup = Setup::start(30, 3);
+    for &index in &setup.order[..HOME_COUNT] {
+        setup.network.set_message_filter(index, |_, message| {
+            let is_dropped = match message {
+                Message::Shard(ShardMessage::Receipts { receipts, .. }) => receipts.len() != 1,
+                message => matches!(message, Message::Shard(ShardMessage::Put(_))),
+            };
+            (!is_dropped).then_some(Duration::ZERO)
+        });
+    }
+    let exit = setup.run_show();
+    println!("exit after {:?}", exit.delay);
+    assert!(exit.delay < Duration::from_secs(10));
+    setup.assert_survives_losses(&exit);
+}
+
+#[test]
+fn publisher_warns_and_exits_within_30_seconds_if_too_few_relays_answer_or_have_room() {
+    for (relay_count, usable_count) in [(15, 5), (20, 6), (30, 5), (42, 12)] {
+        for is_full in [false, true] {
+            let mut setup = Setup::start(relay_count, 4);
+            let mut usable = setup.order[..usable_count].to_vec();
+            // A bootstrap relay must answer.
+            if usable.iter().all(|&index| index >= 5) {
+                usable[usable_count - 1] = 0;
+            }
+            for index in (0..relay_count).filter(|index| !usable.contains(index)) {
+                match is_full {
+                    true => (setup.network)
+                        .update_relay(index, |host, _| host.disk.segments.set_quota(0)),
+                    false => setup.network.cut_power(index),
+                }
+            }
+            let exit = setup.run_show();
+            println!(
+                "{usable_count} of {relay_count}, {is_full}: exit after {:?}",
+                exit.delay
+            );
+            assert!(exit.delay <= Duration::from_secs(30));
+            let last_warning = exit.warnings.last().map_or("", String::as_str);
+            assert!(last_warning.starts_with("not spread: "), "{last_warning}");
+        }
+    }
+}
