@@ -163,12 +163,17 @@ impl Downloads {
             });
         let allows_rebuild = urgency != Urgency::Prefetch
             || !has_plain_copy && search.answers().count_settled_homes() + 1 >= HOME_COUNT;
+        // On a slow link every untried holder looks faster than a busy one, and would repeat what is read ahead.
+        let requires_measurement = pending_count > 0
+            && urgency == Urgency::Prefetch
+            && search.config().mode == FetchMode::Playback;
         let mut candidates: Vec<_> = std::iter::zip(&self.pipelines, search.holders())
             .enumerate()
             .filter(|(_, (pipeline, holder))| {
                 holder.can_supply(id)
                     && (allows_rebuild || !holder.is_coded(id.sequence))
                     && pipeline.find_request_time(id).is_none()
+                    && (!requires_measurement || pipeline.measured_interval().is_some())
             })
             .map(|(index, (pipeline, holder))| {
                 let is_cold = holder.is_coded(id.sequence) && pipeline.is_empty();
