@@ -155,6 +155,10 @@ pub enum Action {
     IsolateStreamer {
         duration_ms: u64,
     },
+    /// Delays the uploads of the streamer's backlog, as a full uplink does, until the network recovers.
+    DelayUploads {
+        delay_ms: u64,
+    },
     /// Runs `gust key revoke` for every key so far.
     Revoke,
     /// Runs `gust key vouch` for the streamer's state directory.

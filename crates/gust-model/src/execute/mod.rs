@@ -194,6 +194,9 @@ impl Execution {
                     self.network.set_zone(host, self.relays.get_isolated_zone());
                 }
             }
+            Action::DelayUploads { delay_ms } => self
+                .publishers
+                .delay_uploads(network, Duration::from_millis(delay_ms)),
             Action::IsolateViewers { duration_ms } => self.isolate_viewers(duration_ms),
             Action::Revoke => self.start_revocation(),
             Action::Vouch => {
@@ -238,6 +241,7 @@ impl Execution {
             Action::RecoverAll => {
                 relays.heal_partition(network);
                 (0..network.count_relays()).for_each(|index| relays.recover_relay(network, index));
+                self.publishers.remove_delays(network);
                 let now_ms = network.now().unix_ms;
                 self.outages
                     .values_mut()

@@ -1,11 +1,12 @@
 //! Starts and ends the runs of `gust publish`.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use gust_log::{SecretKey, SessionKey};
 use gust_publisher::{Credentials, PublisherConfig, PublisherEvent};
 use gust_testnet::{Client, HostState, Spool, Streamer, TestNetwork};
-use gust_wire::Network;
+use gust_wire::{ArchiveMessage, Message, Network};
 
 use super::keys::export_key;
 use crate::history::{Machine, Run};
@@ -121,6 +122,20 @@ impl Publishers {
             Ending::Kill => network.kill_process(*client),
             Ending::PowerLoss => network.cut_power(*client),
         }
+    }
+
+    /// Delays each part that the first channel's streamer uploads from its spool.
+    pub fn delay_uploads(&mut self, network: &mut TestNetwork, delay: Duration) {
+        if let Some(&mut (client, _)) = self.find_run_mut(0, Role::Streamer) {
+            network.set_message_filter(client, move |_, message| match message {
+                Message::Archive(ArchiveMessage::Store { .. }) => Some(delay),
+                _ => Some(Duration::ZERO),
+            });
+        }
+    }
+
+    pub fn remove_delays(&self, network: &mut TestNetwork) {
+        (self.runs.iter()).for_each(|&(client, _)| network.remove_message_filter(client));
     }
 
     /// Returns the streamer's state directory as it is now.

@@ -113,7 +113,8 @@ fn add_shows(builder: &mut Builder) -> u64 {
                 spool,
             },
         );
-        time_ms = start_ms + builder.draw_ms(4..=25);
+        let max_seconds = builder.draw_item(&[25, 25, 25, 60]);
+        time_ms = start_ms + builder.draw_ms(4..=max_seconds);
         add_show_events(builder, start_ms, time_ms, intensity);
         let endings = [
             Ending::Finish,
@@ -178,6 +179,10 @@ fn add_show_events(builder: &mut Builder, start_ms: u64, end_ms: u64, intensity:
             let time_ms = builder.rng.u64(start_ms..end_ms);
             builder.add_step(time_ms, action);
         }
+    }
+    if builder.draw_chance(25 * intensity) {
+        let delay_ms = builder.draw_ms(1..=15);
+        builder.add_step(start_ms, Action::DelayUploads { delay_ms });
     }
     if builder.draw_chance(8 * intensity) {
         let duration_ms = end_ms - start_ms + builder.draw_ms(1..=10);
@@ -244,6 +249,23 @@ fn add_partition(builder: &mut Builder, relay_count: usize, shows_end_ms: u64) -
     let mut end_ms = start_ms + builder.draw_ms(5..=80);
     builder.add_step(start_ms, Action::Partition { targets, cut });
     builder.add_step(end_ms, Action::Heal);
+    for side in [Side::Main, Side::Other] {
+        for kind in [ReadKind::Status, ReadKind::DefaultFetch] {
+            let (time_ms, phase) = (
+                end_ms.min(start_ms + builder.draw_ms(0..=10)),
+                Phase::Faults,
+            );
+            builder.add_step(
+                time_ms,
+                Action::Read {
+                    channel: 0,
+                    kind,
+                    side,
+                    phase,
+                },
+            );
+        }
+    }
     if builder.draw_chance(15) {
         let (count, side) = (builder.draw_item(&[1, 3, 20]), draw_side(builder));
         builder.add_step(

@@ -216,8 +216,9 @@ fn check_forks(log: &ChannelLog, verdict: &mut Verdict) {
         if first.role != Role::Thief && second.role != Role::Thief && pair.iter().all(is_released) {
             let signed_ms = (sequence + 1) * 1000;
             let times = second.machine.started_ms.min(signed_ms)..=signed_ms;
-            let is_separated = first.machine.side != second.machine.side
-                && log.history.relays.iter_partitions(&times).next().is_some();
+            let has_partition = log.history.relays.iter_partitions(&times).next().is_some();
+            let is_separated = has_partition && first.machine.side != second.machine.side
+                || first.machine.has_outage(&times) && !log.is_registered_by(pair[0], signed_ms);
             let description = format!(
                 "{} and {} both release sequence {sequence}",
                 first.machine.host, second.machine.host

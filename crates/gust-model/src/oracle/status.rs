@@ -2,16 +2,18 @@
 
 use std::ops::RangeInclusive;
 
+use gust_log::Part;
 use gust_viewer::{ChannelState, ChannelStatus, StallReason};
 
-use super::log::ChannelLog;
+use super::log::{ChannelLog, Segment};
 use super::read::ReadCheck;
 use crate::finding::{Class, Limit, Metric};
 use crate::scenario::{Phase, ReadKind, Role, Side};
 
 /// A live channel's newest media is at most this old.
 const MAX_LAG_MS: u64 = 5_000;
-/// A publisher is plainly live once each of its segments has been saved within this time.
+/// A publisher is plainly live while one of any four consecutive segments is saved within 3 s of its start.
+const SAVE_WINDOW_SEGMENTS: usize = 4;
 const PROMPT_SAVE_MS: u64 = 3_000;
 
 pub fn check_status(check: &mut ReadCheck, result: &Result<ChannelStatus, String>) {
@@ -90,7 +92,7 @@ fn check_offline(check: &mut ReadCheck, status: &ChannelStatus) {
             Class::FalseOffline,
             limit,
             format!(
-                "says offline ({:?}) while every segment is saved at once",
+                "says offline ({:?}) while its publisher signs and saves",
                 status.reason
             ),
         );
@@ -120,23 +122,34 @@ fn check_offline(check: &mut ReadCheck, status: &ChannelStatus) {
     }
 }
 
-/// Returns the streamer's registered run that saves a segment promptly in each second of `times`, and well around them.
+/// Returns the streamer's registered run that signs throughout `times`, and saves promptly without a long interruption.
 fn find_live_run(log: &ChannelLog, times: &RangeInclusive<u64>) -> Option<usize> {
-    let (first_second, last_second) = ((times.start() - MAX_LAG_MS) / 1000, times.end() / 1000 + 1);
+    let seconds = (times.start() - MAX_LAG_MS) / 1000..=times.end() / 1000 + 1;
+    let is_live = |segment: &&Segment| {
+        let is_fresh = |(time_ms, part): &(u64, &Part)| {
+            time_ms.abs_diff(part.header.capture_time_ms) < 1000 && !part.header.flags.is_end
+        };
+        seconds.contains(&segment.sequence)
+            && segment.parts.iter().all(is_fresh)
+            && !log.may_be_revoked(segment, *times.end())
+    };
     let (run_index, _) = log.iter_runs().find(|&(index, run)| {
-        let prompt = log.segments.iter().filter(|segment| {
-            segment.run_index == index
-                && (first_second..=last_second).contains(&segment.sequence)
-                && segment.is_saved_by(segment.sequence * 1000 + PROMPT_SAVE_MS)
-                && segment.parts.iter().all(|(time_ms, part)| {
-                    time_ms.abs_diff(part.header.capture_time_ms) < 1000
-                        && !part.header.flags.is_end
-                })
-                && !log.may_be_revoked(segment, *times.end())
-        });
+        let own = log
+            .segments
+            .iter()
+            .filter(|segment| segment.run_index == index);
+        let segments = Vec::from_iter(own.filter(is_live));
+        let has_prompt_save = |window: &[&Segment]| {
+            (window.iter())
+                .any(|segment| segment.is_saved_by(segment.sequence * 1000 + PROMPT_SAVE_MS))
+        };
         run.role != Role::Thief
             && log.is_registered_by(index, *times.start())
-            && prompt.count() as u64 > last_second - first_second
+            && !run
+                .machine
+                .has_outage(&(times.start() - MAX_LAG_MS..=*times.end()))
+            && segments.len() == seconds.clone().count()
+            && segments.windows(SAVE_WINDOW_SEGMENTS).all(has_prompt_save)
     })?;
     (!log.has_fork()).then_some(run_index)
 }
