@@ -7,6 +7,8 @@ use gust_testnet::{Behaviour, NetworkConfig};
 pub enum Family {
     /// A random mix of every fault, for safety.
     Faults,
+    /// Partitions, shutdowns and departures that outlast the leases, for safety.
+    Leases,
     /// A fifth of the relays absent, for availability.
     Absent,
     /// A fifth of the relays colluding and 5% absent, for availability.
@@ -19,6 +21,7 @@ impl Family {
         match seed % 10 {
             0 => Self::Absent,
             1 => Self::Colluding,
+            2 | 3 => Self::Leases,
             _ => Self::Faults,
         }
     }
@@ -30,6 +33,8 @@ pub struct Scenario {
     pub network: NetworkConfig,
     /// The key with which each channel's streamer publishes.
     pub channel_keys: Vec<KeyKind>,
+    /// `None` stands for the default, which no such scenario outlasts.
+    pub lease_seconds: Option<u64>,
     /// The `--part-duration` of every publisher.
     pub part_duration_ms: u64,
     /// In order of their times, which are milliseconds after the relays are ready.

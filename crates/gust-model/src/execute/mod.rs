@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId};
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, LeaseDuration};
 use gust_publisher::PublisherEvent;
 use gust_testnet::{
     Client, Host, HostState, START_SECONDS, Task, TestNetwork, Zone, create_channel,
@@ -78,7 +78,14 @@ pub fn run_scenario(scenario: Scenario, trace: Option<MessageTrace>) -> History 
 
 impl Execution {
     fn start(scenario: &Scenario, trace: Option<MessageTrace>) -> Self {
-        let mut network = TestNetwork::start_with(scenario.network.clone(), |_| {});
+        let lease = scenario.lease_seconds.map(LeaseDuration::try_from);
+        let lease = lease
+            .transpose()
+            .expect("the lease is in range")
+            .unwrap_or_default();
+        let mut network = TestNetwork::start_with(scenario.network.clone(), move |settings| {
+            settings.network.lease = lease
+        });
         if let Some(trace) = trace {
             network.set_observer(move |now, receiver, sender, input| {
                 let elapsed_ms = now.unix_ms - START_SECONDS * 1000;

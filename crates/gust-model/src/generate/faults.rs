@@ -79,12 +79,12 @@ pub fn add_read(builder: &mut Builder, time_ms: u64, kind: ReadKind) {
     );
 }
 
-fn draw_side(builder: &mut Builder) -> Side {
+pub fn draw_side(builder: &mut Builder) -> Side {
     builder.draw_item(&[Side::Main, Side::Other])
 }
 
 /// Returns random relays, or as often those of the channel's first ranks.
-fn draw_targets(builder: &mut Builder, count: usize, relay_count: usize) -> Vec<Target> {
+pub fn draw_targets(builder: &mut Builder, count: usize, relay_count: usize) -> Vec<Target> {
     if builder.draw_chance(50) {
         return builder.draw_relays(count, relay_count);
     }

@@ -2,6 +2,7 @@
 
 mod availability;
 mod faults;
+mod leases;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -43,6 +44,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let family = Family::from_seed(seed);
     let (network, channel_keys) = match family {
         Family::Faults => faults::add_steps(&mut builder),
+        Family::Leases => leases::add_steps(&mut builder),
         Family::Absent | Family::Colluding => availability::add_steps(&mut builder, family),
     };
     let part_duration_ms = match family {
@@ -54,6 +56,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         family,
         network: NetworkConfig { seed, ..network },
         channel_keys,
+        lease_seconds: (family == Family::Leases).then_some(leases::LEASE_SECONDS),
         part_duration_ms,
         steps: builder.steps,
     }
