@@ -21,20 +21,28 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Returns the bytes that segments may still take on the file system of `path`. The rest is
     /// reserved for control records and logs.
     fn measure_free_bytes(&self, path: &Path) -> u64 {
-        let statistics = rustix::fs::statvfs(path)
-            .ok()
-            .filter(|statistics| statistics.f_blocks > 0);
-        statistics.map_or(u64::MAX, |statistics| {
-            let [free_bytes, total_bytes] = [statistics.f_bavail, statistics.f_blocks]
-                .map(|block_count| block_count.saturating_mul(statistics.f_frsize));
+        measure_space(path).map_or(u64::MAX, |[free_bytes, total_bytes]| {
             free_bytes.saturating_sub(MAX_RESERVED_BYTES.min(total_bytes / 8))
         })
+    }
+
+    /// Returns all the bytes that are free on the file system of `path`.
+    fn measure_available_bytes(&self, path: &Path) -> u64 {
+        measure_space(path).map_or(u64::MAX, |[free_bytes, _]| free_bytes)
     }
 
     /// Creates the directory at `path` and its missing ancestors durably, with permissions `mode`.
     fn create_directory(&self, path: &Path, mode: u32) -> io::Result<()> {
         gust_platform::create_directory_with(path, mode, |parent| self.sync_path(parent))
     }
+}
+
+/// Returns the free and the total bytes of the file system of `path`, if it reports them.
+fn measure_space(path: &Path) -> Option<[u64; 2]> {
+    let statistics = rustix::fs::statvfs(path).ok()?;
+    let sizes = [statistics.f_bavail, statistics.f_blocks]
+        .map(|block_count| block_count.saturating_mul(statistics.f_frsize));
+    (statistics.f_blocks > 0).then_some(sizes)
 }
 
 /// An append-only file.

@@ -10,7 +10,7 @@ use std::sync::mpsc::Receiver;
 use gust_log::{Part, Statement};
 use gust_swarm::archive::{
     DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions,
-    compute_unreserved_quota,
+    compute_statement_quota, compute_unreserved_quota,
 };
 use gust_wire::Shard;
 
@@ -32,6 +32,9 @@ const MAX_VERIFIED_BYTES: u64 = 4 << 20;
 /// Length of an empty segment file and its index.
 const FILE_OVERHEAD_BYTES: u64 = (2 * FILE_HEADER_LENGTH + CHECKSUM_LENGTH) as u64;
 
+/// Free space that statements beyond the quota leave to the control records.
+const MIN_AVAILABLE_BYTES: u64 = 1 << 20;
+
 /// What expiry and the quota need to know of a segment file.
 #[derive(Debug)]
 pub(super) struct FileSummary {
@@ -40,6 +43,7 @@ pub(super) struct FileSummary {
     byte_count: u64,
     /// Length of its statements file, or 0 once that is reported as lost.
     pub statements_length: u64,
+    has_segments: bool,
     /// Length of its shard file.
     pub shard_bytes: u64,
     /// The files hold only evictable shards and supplementary copies, so a save may take their space.
@@ -191,6 +195,7 @@ impl FileSummary {
             number,
             byte_count: measure_files(length, headers.len()),
             statements_length: 0,
+            has_segments: !headers.is_empty(),
             shard_bytes: 0,
             is_evictable: false,
             clock_seconds: headers
@@ -453,7 +458,10 @@ impl Writer {
         if is_evictable && required_bytes + EVICTABLE_PREFIX_LENGTH > limit_bytes {
             return Err(io::Error::other(SpaceReserved));
         }
-        if required_bytes > limit_bytes && !self.evict_files(required_bytes - limit_bytes) {
+        let has_room = required_bytes <= limit_bytes
+            || self.evict_files(required_bytes - limit_bytes)
+            || can_use_reserve && self.has_statement_room(quota_bytes, byte_count);
+        if !has_room {
             return Err(io::Error::new(
                 ErrorKind::QuotaExceeded,
                 format!(
@@ -464,6 +472,42 @@ impl Writer {
         self.active_files[usize::from(is_evictable)]
             .take()
             .map_or_else(|| self.create_file(is_evictable), Ok)
+    }
+
+    /// Returns whether a statement of `byte_count` may exceed `quota_bytes`. The allowance is measured on
+    /// the files, so a restart does not renew it.
+    fn has_statement_room(&self, quota_bytes: u64, byte_count: u64) -> bool {
+        let active = (self.active_files[0].iter()).map(|file| {
+            (
+                !file.headers.is_empty(),
+                file.statements_length,
+                file.measure_usage(),
+            )
+        });
+        let closed = (self.closed_files.iter().rev())
+            .filter(|file| !file.is_evictable)
+            .map(|file| {
+                (
+                    file.has_segments,
+                    file.statements_length,
+                    file.measure_usage(),
+                )
+            });
+        let used_bytes = self.measure_usage();
+        let mut base_bytes = used_bytes;
+        for (has_segments, statements_length, file_bytes) in active.chain(closed) {
+            if has_segments {
+                base_bytes = base_bytes.saturating_sub(statements_length);
+                break;
+            }
+            base_bytes -= file_bytes;
+        }
+        let Directory {
+            file_system, path, ..
+        } = &self.directory;
+        used_bytes + byte_count + FILE_OVERHEAD_BYTES
+            <= compute_statement_quota(quota_bytes, base_bytes)
+            && file_system.measure_available_bytes(path) >= MIN_AVAILABLE_BYTES + byte_count
     }
 
     /// Deletes the oldest evictable files if that frees `byte_count`, and returns whether it did.

@@ -370,32 +370,35 @@ fn full_store_has_a_reserve_for_statements_within_its_quota() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_store_above_its_quota_has_no_reserve_for_statements() {
+fn store_above_its_quota_takes_a_bounded_amount_of_statements_across_restarts() {
     let (directory, segments) = (TempDir::new().unwrap(), create_segments(800));
     let open_store =
         |quota_bytes| TestStore::open_with(directory.path(), StoreOptions::new(quota_bytes));
     let store = open_store(600_000);
     assert!((segments.iter()).any(|parts| store.write_segment(parts, 5) == Err(DiskError::Full)));
     drop(store);
-    let (store, key) = (
-        open_store(500_000),
-        create_session_key(&derive_key("channel", 0), 1, 0..=0),
-    );
-    store.store.submit(DiskRequest::WriteStatement {
-        token: 0,
-        can_use_reserve: true,
-        clock_seconds: 5,
-        statement: Statement::sign_seal(&key, segments[0][0].header.link()),
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
+    let counts = [false, true, true].map(|can_use_reserve| {
+        let store = open_store(500_000);
+        let write_statement = |&token: &u64| {
+            store.store.submit(DiskRequest::WriteStatement {
+                token,
+                can_use_reserve,
+                clock_seconds: 5,
+                statement: Statement::sign_seal(&key, segments[0][0].header.link()),
+            });
+            let response = store.responses.recv().unwrap();
+            matches!(
+                response,
+                DiskResponse::StatementWritten { result: Ok(_), .. }
+            )
+        };
+        (0..1000).take_while(write_statement).count()
     });
-    let response = store.responses.recv().unwrap();
-    assert!(
-        matches!(
-            response,
-            DiskResponse::StatementWritten { result: Ok(_), .. }
-        ),
-        "known issue"
-    );
+    assert!(matches!(counts, [0, 100..1000, 0]), "{counts:?}");
+    let files = fs::read_dir(directory.path().join("segments")).unwrap();
+    let lengths = files.map(|entry| entry.unwrap().metadata().unwrap().len());
+    assert!(lengths.sum::<u64>() <= 600_000 + 600_000 / 16);
 }
 
 #[test]

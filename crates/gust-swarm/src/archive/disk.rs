@@ -175,3 +175,15 @@ pub fn compute_unreserved_quota(quota_bytes: u64) -> u64 {
     const BLOCK_BYTES: u64 = 4096;
     quota_bytes - (quota_bytes / 128 / BLOCK_BYTES * BLOCK_BYTES).min(64 << 20)
 }
+
+/// Returns the usage up to which a store takes statements about its segments. `base_bytes` is its usage
+/// without the statements since its last segment.
+///
+/// A store whose quota has fallen below its usage has lost its reserve, and may grow by a sixteenth, at
+/// most 16 MiB. That is at most half of what segments leave free on a file system.
+pub fn compute_statement_quota(quota_bytes: u64, base_bytes: u64) -> u64 {
+    match base_bytes > compute_unreserved_quota(quota_bytes) {
+        true => quota_bytes.max(base_bytes + (base_bytes / 16).min(16 << 20)),
+        false => quota_bytes,
+    }
+}

@@ -217,7 +217,16 @@ impl MemoryStore {
     fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
         let length = u64::from(record.length);
         let limit_bytes = match record.can_use_reserve {
-            true => self.quota_bytes,
+            true => {
+                let required = self
+                    .records
+                    .iter()
+                    .rev()
+                    .filter(|record| !record.is_evictable);
+                let statements = required.take_while(|record| record.statement.is_some());
+                let byte_count: u64 = statements.map(|record| u64::from(record.length)).sum();
+                super::compute_statement_quota(self.quota_bytes, self.used_bytes - byte_count)
+            }
             false => super::compute_unreserved_quota(self.quota_bytes),
         };
         if record.is_evictable && self.used_bytes + length > limit_bytes {

@@ -41,7 +41,7 @@ use rustc_hash::FxHashMap;
 use self::catalog::{Catalog, CatalogEvent, Origin};
 pub use self::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_unreserved_quota,
+    WriteOptions, compute_statement_quota, compute_unreserved_quota,
 };
 use self::disk_queue::DiskClass;
 use self::environment::Environment;

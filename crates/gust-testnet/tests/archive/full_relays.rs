@@ -148,3 +148,25 @@ fn full_relays_take_the_vouches_for_their_revoked_segments() {
             .all(|item| matches!(item, FetchItem::Segment(segment) if !segment.is_revoked))
     );
 }
+
+#[test]
+fn relays_above_their_quota_take_the_vouches_for_their_revoked_segments() {
+    let (mut network, sequences) = (ArchiveNetwork::start(3), START - 299..=START);
+    let parts = sign_stream(1, sequences.clone(), 0);
+    network.store_parts(&[0, 1, 2], &parts);
+    network.revoke_keys(2);
+    for index in 0..3 {
+        let stored_bytes = network.get_relay(index).archive_stats().stored_bytes;
+        network.set_quota(index, stored_bytes / 2);
+        network.store_parts(&[index], &sign_stream(2, START + 1..=START + 1, 0));
+        let vouches = sign_vouches(2, &parts);
+        let replies = network.send_messages(index, vouches.clone());
+        assert_eq!(replies.len(), vouches.len());
+    }
+    let items = network.fetch_range(sequences);
+    assert_eq!(collect_parts(&items), parts);
+    assert!(
+        (items.iter())
+            .all(|item| matches!(item, FetchItem::Segment(segment) if !segment.is_revoked))
+    );
+}
