@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Budgets;
 use crate::dial_budget::DialBudget;
+use crate::growth::ReserveOne;
 
 /// Silence after which a link is probed.
 const PING_INTERVAL: Duration = Duration::from_secs(1);

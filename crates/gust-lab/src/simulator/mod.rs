@@ -6,6 +6,7 @@
 mod diagnosis;
 mod disk;
 mod event;
+mod history_file;
 mod host;
 mod initial_records;
 mod shard;
@@ -201,6 +202,8 @@ impl Simulation {
                     .sum();
                 tracing::info!(virtual_s = now / SECOND, elapsed = ?start.elapsed(), event_count);
                 self.write_diagnosis(diagnosis_writer.as_mut())?;
+                (self.shards.par_iter_mut().try_for_each(Shard::flush_history))
+                    .context("cannot write the history to a temporary file")?;
             }
         }
         trace_output.flush()?;
@@ -210,7 +213,7 @@ impl Simulation {
             .par_iter_mut()
             .for_each(|shard| shard.finish(world, end_time));
         self.write_diagnosis(diagnosis_writer.as_mut())?;
-        Ok(self.into_history())
+        self.into_history()
     }
 
     fn write_diagnosis(&mut self, writer: Option<&mut DiagnosisWriter>) -> std::io::Result<()> {
@@ -225,13 +228,14 @@ impl Simulation {
         writer.flush(&self.world.environment.plan, summaries)
     }
 
-    fn into_history(self) -> History {
+    fn into_history(self) -> anyhow::Result<History> {
         let mut history = self.director.finish(self.end_time);
         history.record(0, Record::Note { text: NOTE.into() });
         for shard in self.shards {
-            history.merge(shard.results.history);
+            (shard.collect_history(&mut history))
+                .context("cannot read the history from its temporary file")?;
         }
-        history
+        Ok(history)
     }
 
     /// Takes entries from every shard, in an order that does not depend on the shard count.

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use super::World;
 use super::diagnosis::Diagnosis;
 use super::event::{Event, EventKey, EventKind, Scheduler};
+use super::history_file::HistoryFile;
 use super::host::Host;
 use super::topology::HostId;
 use crate::director::Observation;
@@ -43,6 +44,7 @@ pub(super) struct Shard {
     agenda: BinaryHeap<Reverse<(EventKey, u32)>>,
     new_events: Vec<Event>,
     pub results: Results,
+    history_file: HistoryFile,
 }
 
 impl Shard {
@@ -54,6 +56,7 @@ impl Shard {
             agenda: BinaryHeap::new(),
             new_events: Vec::new(),
             results: Results::default(),
+            history_file: HistoryFile::default(),
         }
     }
 
@@ -114,6 +117,18 @@ impl Shard {
         for mut host in self.hosts.drain(..).flatten() {
             host.finish(now, world, &mut self.results);
         }
+    }
+
+    /// Frees the memory of what has been recorded so far.
+    pub fn flush_history(&mut self) -> anyhow::Result<()> {
+        self.history_file.write_batch(&mut self.results.history)
+    }
+
+    /// Appends all that has been recorded to `history`.
+    pub fn collect_history(self, history: &mut History) -> anyhow::Result<()> {
+        self.history_file.read_batches(history)?;
+        history.merge(self.results.history);
+        Ok(())
     }
 
     /// Loads what the `upcoming` events need, in steps that each follow the pointers which the
