@@ -115,6 +115,7 @@ impl ContactQueue {
         for contact in contacts {
             queue.insert_contact(contact);
         }
+        queue.entries.shrink_to_fit();
         queue.introducer_count = queue.len();
         queue
     }

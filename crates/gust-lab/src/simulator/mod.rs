@@ -202,8 +202,11 @@ impl Simulation {
                     .sum();
                 tracing::info!(virtual_s = now / SECOND, elapsed = ?start.elapsed(), event_count);
                 self.write_diagnosis(diagnosis_writer.as_mut())?;
-                (self.shards.par_iter_mut().try_for_each(Shard::flush_history))
-                    .context("cannot write the history to a temporary file")?;
+                (self
+                    .shards
+                    .par_iter_mut()
+                    .try_for_each(Shard::flush_history))
+                .context("cannot write the history to a temporary file")?;
             }
         }
         trace_output.flush()?;

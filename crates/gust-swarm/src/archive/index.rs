@@ -9,6 +9,7 @@ use gust_wire::{Instant, Now, SegmentId};
 
 use super::disk::Location;
 use super::settings::ArchiveStats;
+use crate::growth::ReserveOne;
 
 /// Complete segments per sequence and key: both branches of a fork. The limits are per key, so a
 /// thief cannot use up the space of the key that replaces the stolen one.
@@ -114,6 +115,7 @@ impl Index {
             }
             Err(index) => {
                 self.segment_count += 1;
+                entries.reserve_one();
                 entries.insert(index, entry);
             }
         }

@@ -10,6 +10,7 @@ use super::disk::{
     measure_part,
 };
 use super::statements::measure_statement;
+use crate::growth::ReserveOne;
 
 /// Executes [`DiskRequest`]s in memory, with each record as a file of its own.
 #[derive(Clone, Debug)]
@@ -239,6 +240,7 @@ impl MemoryStore {
         }
         self.used_bytes += length;
         self.unsynced_tokens.push(token);
+        self.records.reserve_one();
         self.records.push_back(record);
         eviction.flatten()
     }

@@ -8,6 +8,7 @@ use gust_log::{ChannelId, Hash, Rejection, Statement, StatementSet};
 use gust_wire::{ConnectionId, INVENTORY_BLOCK_LENGTH};
 
 use super::disk::DiskRequest;
+use crate::growth::ReserveOne;
 
 /// Approximate size of a statement without its hashes.
 const OVERHEAD_BYTES: usize = 320;
@@ -142,6 +143,7 @@ impl Statements {
             match file {
                 Some(file) => {
                     self.volatile_hashes.remove(&statement.hash());
+                    self.files.reserve_one();
                     self.files.push_back((file, statement));
                 }
                 None => self.unwritten.push(statement),
@@ -206,6 +208,7 @@ impl Statements {
     fn insert_durable(&mut self, file: u32, statement: Statement) {
         let set = self.channels.entry(statement.channel()).or_default();
         if set.insert_verified(&statement) {
+            self.files.reserve_one();
             self.files.push_back((file, statement));
         }
     }

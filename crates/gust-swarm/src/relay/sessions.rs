@@ -10,6 +10,7 @@ use gust_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::growth::ReserveOne;
 use crate::links::SUBSCRIBER_TIMEOUT;
 use crate::live::Peer;
 
@@ -89,6 +90,7 @@ impl Sessions {
             budget: create_budget(CLIENT_TOKEN_RATE),
         };
         self.sessions.insert(connection, session);
+        self.idle_checks.reserve_one();
         self.idle_checks.push_back((now + IDLE_TIMEOUT, connection));
     }
 

@@ -10,6 +10,8 @@ use gust_log::{
 use gust_wire::{Instant, Now};
 use rustc_hash::FxHashMap;
 
+use crate::growth::ReserveOne;
+
 /// Headers of all channels, about 25 MB.
 const MAX_HEADER_COUNT: usize = 32_768;
 /// A channel that has added no header for this long is forgotten first.
@@ -158,7 +160,10 @@ impl ChannelHistory {
                 self.entries[index] = entry;
             }
             Ok(_) => {}
-            Err(index) => self.entries.insert(index, entry),
+            Err(index) => {
+                self.entries.reserve_one();
+                self.entries.insert(index, entry);
+            }
         }
         Ok(rivals)
     }

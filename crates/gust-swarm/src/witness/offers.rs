@@ -7,6 +7,8 @@ use gust_log::{ChannelId, SignedHeader};
 use gust_wire::{Instant, MAX_OFFER_LENGTH, OfferEntry, OfferedHeader};
 use rustc_hash::FxHashMap;
 
+use crate::growth::ReserveOne;
+
 /// Of each channel, a backlog keeps this many of its first headers and as many of its newest. They
 /// bracket any branch, and the witnesses hold the headers in between.
 const BRACKET_LENGTH: usize = 8;
@@ -54,6 +56,7 @@ impl OfferQueue {
         let indices = self.offered_count.max(self.wanted_count)..self.items.len();
         let index = (indices.take(MAX_OFFER_LENGTH))
             .find(|&index| !item.is_old && self.items[index].is_old);
+        self.items.reserve_one();
         self.items.insert(index.unwrap_or(self.items.len()), item);
         self.items.truncate(MAX_LENGTH);
     }

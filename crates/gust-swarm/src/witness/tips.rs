@@ -8,6 +8,8 @@ use gust_log::{ChannelId, Position, SignedHeader};
 use gust_wire::{CHECKPOINT_INTERVAL, ConnectionId, Instant};
 use rustc_hash::FxHashMap;
 
+use crate::growth::ReserveOne;
+
 /// Tips kept for one channel, and the most that it accepts in a checkpoint interval.
 const MAX_TIP_COUNT: usize = 8;
 /// Tips accepted from one source in a checkpoint interval, so that no source displaces another's.
@@ -73,6 +75,7 @@ impl Tips {
             }
             tips.remove(0);
         }
+        tips.reserve_one();
         tips.push(Tip {
             header: header.clone(),
             source,

@@ -6,6 +6,7 @@ use gust_log::{ChannelId, Hash};
 use gust_wire::{SegmentId, ShardSummary};
 
 use crate::archive::Location;
+use crate::growth::ReserveOne;
 
 #[derive(Debug, Default)]
 pub struct ShardIndex {
@@ -41,7 +42,10 @@ impl ShardIndex {
             .find(|other| other.summary.block == entry.summary.block)
         {
             Some(other) => *other = entry,
-            None => entries.insert(start, entry),
+            None => {
+                entries.reserve_one();
+                entries.insert(start, entry);
+            }
         }
     }
 

@@ -10,6 +10,8 @@ use gust_log::{
 };
 use gust_wire::Instant;
 
+use crate::growth::ReserveOne;
+
 /// A supplier keeps a request for this long, and links are reliable, so it is not repeated sooner.
 pub(super) const REQUEST_LIFETIME: Duration = Duration::from_millis(2500);
 /// Parts this many sequences behind the head are no longer live, and are left to the archive.
@@ -221,6 +223,7 @@ impl Window {
             offered_at: self.slots.get(index).and_then(|next| next.offered_at),
             requested_at: None,
         };
+        self.slots.reserve_one();
         self.slots.insert(index, slot);
         self.settled_count = self.settled_count.min(index);
         Some(index)
