@@ -23,8 +23,16 @@ pub(super) struct Tips(FxHashMap<ChannelId, ChannelTips>);
 struct ChannelTips {
     /// The oldest first.
     tips: Vec<Tip>,
-    /// The highest position that each peer has shown or offered, and when. Each tip is passed once.
-    holders: FxHashMap<ConnectionId, (Position, Instant)>,
+    /// Sorted by connection. Most channels have one or two.
+    holders: Vec<Holder>,
+}
+
+/// The highest position that a peer has shown or offered, and when. Each tip is passed once.
+#[derive(Debug)]
+struct Holder {
+    connection: ConnectionId,
+    position: Position,
+    shown_at: Instant,
 }
 
 #[derive(Debug)]
@@ -46,10 +54,21 @@ impl Tips {
     ) -> impl Iterator<Item = &SignedHeader> {
         let ChannelTips { tips, holders } = self.0.entry(channel).or_default();
         let earliest = Position::new(position.sequence.saturating_sub(2 * CHECKPOINT_INTERVAL), 0);
-        let highest = holders.entry(holder).or_insert((earliest, now));
-        let passed = highest.0.max(earliest)..position;
+        let index = holders.binary_search_by_key(&holder, |entry| entry.connection);
+        let index = index.unwrap_or_else(|index| {
+            let entry = Holder {
+                connection: holder,
+                position: earliest,
+                shown_at: now,
+            };
+            holders.reserve_one();
+            holders.insert(index, entry);
+            index
+        });
+        let highest = &mut holders[index];
+        let passed = highest.position.max(earliest)..position;
         if !passed.is_empty() {
-            *highest = (position, now);
+            (highest.position, highest.shown_at) = (position, now);
         }
         let headers = tips.iter().map(|tip| &tip.header);
         headers.filter(move |header| passed.contains(&header.position))
@@ -81,14 +100,16 @@ impl Tips {
             source,
             added_at: now,
         });
-        let passed = holders.iter().filter(|entry| entry.1.0 > header.position);
-        passed.map(|(&holder, _)| holder).collect()
+        let passed = holders
+            .iter()
+            .filter(|entry| entry.position > header.position);
+        passed.map(|entry| entry.connection).collect()
     }
 
     /// Forgets the peers that have been silent, and the tips that were added, before `cutoff`.
     pub fn remove_older(&mut self, cutoff: Instant) {
         self.0.retain(|_, ChannelTips { tips, holders }| {
-            holders.retain(|_, (_, shown_at)| *shown_at >= cutoff);
+            holders.retain(|entry| entry.shown_at >= cutoff);
             tips.retain(|tip| tip.added_at >= cutoff);
             !(holders.is_empty() && tips.is_empty())
         });
