@@ -284,6 +284,8 @@ impl Role for ViewingClient {
             self.follow_plan(now, recorder);
         }
         self.record_events(time, recorder);
+        // A real driver takes it for the peer cache.
+        self.viewer.as_mut().and_then(Viewer::take_peer_sample);
         if self.notice_time.is_some() {
             self.follow_plan(now, recorder);
             self.record_events(time, recorder);

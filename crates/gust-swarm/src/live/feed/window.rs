@@ -33,7 +33,7 @@ pub(super) struct Slot {
     /// The part, and the renditions in it.
     part: Option<(VerifiedPart, RenditionSet)>,
     /// Selections from the part, which all their recipients share.
-    subsets: Vec<(RenditionSet, Part)>,
+    subsets: Box<[(RenditionSet, Part)]>,
     pub seen_at: Instant,
     /// When an upstream first announced this position or a later one.
     pub offered_at: Option<Instant>,
@@ -194,7 +194,8 @@ impl Window {
         let subset = part.select_renditions(renditions)?.to_part();
         if subset.payload.len() < part.payload.len() && slot.subsets.len() < MAX_RENDITION_COUNT {
             self.payload_bytes += subset.payload.len() as u64;
-            slot.subsets.push((renditions, subset.clone()));
+            let subsets = std::mem::take(&mut slot.subsets).into_iter();
+            slot.subsets = subsets.chain([(renditions, subset.clone())]).collect();
         }
         Some(subset)
     }
@@ -218,7 +219,7 @@ impl Window {
             position: header.position,
             header: header.clone(),
             part: None,
-            subsets: Vec::new(),
+            subsets: Box::default(),
             seen_at: now,
             offered_at: self.slots.get(index).and_then(|next| next.offered_at),
             requested_at: None,
