@@ -1,12 +1,12 @@
 //! Outbound connections to other relays. One link carries every channel shared with its peer.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{ConnectionId, Contact, Instant, Outbox, SessionMessage};
 use rustc_hash::FxHashMap;
+
 
 use crate::Budgets;
 use crate::dial_budget::DialBudget;
@@ -46,7 +46,8 @@ const NEARBY_FACTOR: u64 = 8;
 struct Link {
     relay: RelayId,
     domain: Arc<str>,
-    channels: BTreeSet<ChannelId>,
+    /// Sorted. Most links carry one channel or none.
+    channels: Vec<ChannelId>,
     /// `None` until the handshake has finished.
     round_trip: Option<Duration>,
     /// When the first `Ping` was sent, if its `Pong` is to replace a doubtful `round_trip`.
@@ -166,7 +167,7 @@ impl Links {
             let link = Link {
                 relay: relay.id(),
                 domain: relay.domain().clone(),
-                channels: BTreeSet::new(),
+                channels: Vec::new(),
                 round_trip: None,
                 timed_ping_at: None,
                 heard_at: now,
@@ -181,14 +182,17 @@ impl Links {
     }
 
     pub fn add_channel(&mut self, connection: ConnectionId, channel: ChannelId) {
-        if let Some(link) = self.links.get_mut(&connection) {
-            link.channels.insert(channel);
+        if let Some(link) = self.links.get_mut(&connection)
+            && let Err(index) = link.channels.binary_search(&channel)
+        {
+            link.channels.reserve_one();
+            link.channels.insert(index, channel);
         }
     }
 
     pub fn remove_channel(&mut self, now: Instant, connection: ConnectionId, channel: ChannelId) {
         if let Some(link) = self.links.get_mut(&connection) {
-            link.channels.remove(&channel);
+            link.channels.retain(|other| *other != channel);
             link.used_at = now;
         }
     }
@@ -223,9 +227,9 @@ impl Links {
         now: Instant,
         outbox: &mut Outbox,
         connection: ConnectionId,
-    ) -> BTreeSet<ChannelId> {
+    ) -> Vec<ChannelId> {
         let Some(link) = self.links.get_mut(&connection) else {
-            return BTreeSet::new();
+            return Vec::new();
         };
         let handshake_duration = now - link.heard_at;
         // TCP and TLS take one round trip each. A longer time is queueing or loss, not distance.
@@ -279,9 +283,9 @@ impl Links {
         outbox: &mut Outbox,
         connection: ConnectionId,
         failure: LinkFailure,
-    ) -> BTreeSet<ChannelId> {
+    ) -> Vec<ChannelId> {
         let Some(link) = self.links.remove(&connection) else {
-            return BTreeSet::new();
+            return Vec::new();
         };
         outbox.close(connection);
         self.connections.remove(&link.relay);

@@ -6,8 +6,7 @@ use gust_log::{ChannelId, Part, Statement};
 use gust_wire::{SegmentId, Shard};
 
 use super::disk::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteOptions,
-    measure_part,
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
 };
 use super::statements::measure_statement;
 use crate::growth::ReserveOne;
@@ -25,23 +24,51 @@ pub struct MemoryStore {
 
 #[derive(Clone, Debug, Default)]
 struct Record {
-    /// Empty if the record is a statement or a shard.
-    parts: Box<[Part]>,
-    options: WriteOptions,
-    statement: Option<Statement>,
+    content: Content,
+    saved_at_seconds: Option<u64>,
     can_use_reserve: bool,
-    shard: Option<Box<Shard>>,
     is_evictable: bool,
     clock_seconds: u64,
     length: u32,
 }
 
+#[derive(Clone, Debug, Default)]
+enum Content {
+    #[default]
+    Evicted,
+    Segment(Box<[Part]>),
+    Statement(Statement),
+    Shard(Box<Shard>),
+}
+
 impl Record {
+    /// Returns no parts unless the record is a segment.
+    fn get_parts(&self) -> &[Part] {
+        match &self.content {
+            Content::Segment(parts) => parts,
+            _ => &[],
+        }
+    }
+
+    fn get_statement(&self) -> Option<&Statement> {
+        match &self.content {
+            Content::Statement(statement) => Some(statement),
+            _ => None,
+        }
+    }
+
+    fn get_shard(&self) -> Option<&Shard> {
+        match &self.content {
+            Content::Shard(shard) => Some(shard),
+            _ => None,
+        }
+    }
+
     fn create_response(&self, token: u64, result: Result<Location, DiskError>) -> DiskResponse {
-        match self.statement {
-            None if self.shard.is_some() => DiskResponse::ShardWritten { token, result },
-            None => DiskResponse::Written { token, result },
-            Some(_) => DiskResponse::StatementWritten {
+        match self.content {
+            Content::Shard(_) => DiskResponse::ShardWritten { token, result },
+            Content::Segment(_) | Content::Evicted => DiskResponse::Written { token, result },
+            Content::Statement(_) => DiskResponse::StatementWritten {
                 token,
                 result: result.map(|location| location.file),
             },
@@ -72,8 +99,8 @@ impl MemoryStore {
             } => {
                 let record = Record {
                     length: parts.iter().map(measure_part).sum::<u64>() as u32,
-                    parts: parts.into(),
-                    options,
+                    content: Content::Segment(parts.into()),
+                    saved_at_seconds: options.saved_at_seconds,
                     is_evictable: options.class.is_evictable(),
                     clock_seconds,
                     ..Record::default()
@@ -88,7 +115,7 @@ impl MemoryStore {
             } => {
                 let record = Record {
                     length: measure_statement(&statement) as u32,
-                    statement: Some(statement),
+                    content: Content::Statement(statement),
                     can_use_reserve,
                     clock_seconds,
                     ..Record::default()
@@ -107,7 +134,7 @@ impl MemoryStore {
                     token,
                     Record {
                         length,
-                        shard: Some(shard),
+                        content: Content::Shard(shard),
                         is_evictable: true,
                         clock_seconds,
                         ..Record::default()
@@ -116,17 +143,17 @@ impl MemoryStore {
             }
             DiskRequest::ReadShard { token, location } => {
                 let index = location.file.checked_sub(self.first_file);
-                let shard = index.and_then(|index| self.records.get(index as usize)?.shard.clone());
+                let shard = index.and_then(|index| self.records.get(index as usize)?.get_shard());
                 Some(DiskResponse::ShardRead {
                     token,
-                    result: shard.ok_or(DiskError::Corrupt),
+                    result: shard.cloned().map(Box::new).ok_or(DiskError::Corrupt),
                 })
             }
             DiskRequest::Read { token, location } => {
                 let index = location.file.checked_sub(self.first_file);
                 let record = index.and_then(|index| self.records.get(index as usize));
                 let result = record
-                    .map(|record| record.parts.to_vec())
+                    .map(|record| record.get_parts().to_vec())
                     .ok_or(DiskError::Corrupt);
                 Some(DiskResponse::Read { token, result })
             }
@@ -172,12 +199,12 @@ impl MemoryStore {
     pub fn recover_index(&self) -> Recovered {
         let records = self.records.range(..self.synced_count()).enumerate();
         let segments = records.clone().filter_map(|(index, record)| {
-            let header = &record.parts.last()?.header;
+            let header = &record.get_parts().last()?.header;
             Some(StoredSegment {
                 channel: header.channel,
                 id: SegmentId::from_last_header(header),
                 location: self.get_location(index),
-                saved_at_seconds: record.options.saved_at_seconds,
+                saved_at_seconds: record.saved_at_seconds,
                 is_evictable: record.is_evictable,
             })
         });
@@ -186,15 +213,15 @@ impl MemoryStore {
             shards: records
                 .clone()
                 .filter_map(|(index, record)| {
-                    Some((
-                        record.shard.as_ref()?.to_summary(),
-                        self.get_location(index),
-                    ))
+                    Some((record.get_shard()?.to_summary(), self.get_location(index)))
                 })
                 .collect(),
             statements: records
                 .filter_map(|(index, record)| {
-                    Some((self.get_location(index).file, record.statement.clone()?))
+                    Some((
+                        self.get_location(index).file,
+                        record.get_statement()?.clone(),
+                    ))
                 })
                 .collect(),
             clock_seconds: self.records.back().map_or(0, |record| record.clock_seconds),
@@ -211,7 +238,7 @@ impl MemoryStore {
     pub fn has_segment(&self, channel: ChannelId, sequence: u64) -> bool {
         self.records
             .range(..self.synced_count())
-            .filter_map(|record| record.parts.first())
+            .filter_map(|record| record.get_parts().first())
             .any(|part| part.header.channel == channel && part.header.position.sequence == sequence)
     }
 
@@ -224,7 +251,7 @@ impl MemoryStore {
                     .iter()
                     .rev()
                     .filter(|record| !record.is_evictable);
-                let statements = required.take_while(|record| record.statement.is_some());
+                let statements = required.take_while(|record| record.get_statement().is_some());
                 let byte_count: u64 = statements.map(|record| u64::from(record.length)).sum();
                 super::compute_statement_quota(self.quota_bytes, self.used_bytes - byte_count)
             }
