@@ -135,6 +135,7 @@ impl Environment {
         Network {
             authorities: self.authorities.clone(),
             admission: Admission::Open,
+            lease: self.plan.scenario.lease_s.unwrap_or_default(),
             bootstrap: relays
                 .into_iter()
                 .map(|relay| self.get_contact(relay))

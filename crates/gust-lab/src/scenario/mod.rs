@@ -54,6 +54,9 @@ pub struct Scenario {
     pub retention_s: f64,
     #[serde(default = "get_default::<600, _>")]
     pub key_lifetime_s: f64,
+    /// `None` is the product's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lease_s: Option<gust_log::LeaseDuration>,
     /// `None` is on, as in the product.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wide_storage: Option<bool>,
