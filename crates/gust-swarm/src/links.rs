@@ -7,7 +7,6 @@ use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{ConnectionId, Contact, Instant, Outbox, SessionMessage};
 use rustc_hash::FxHashMap;
 
-
 use crate::Budgets;
 use crate::dial_budget::DialBudget;
 use crate::growth::ReserveOne;

@@ -3,12 +3,13 @@
 use gust_check::{CrashMode, MILLISECOND, RelayIndex, Time};
 use gust_log::ControlRecord;
 use gust_swarm::archive::{DiskResponse, MemoryStore};
-use gust_swarm::broadcasts::{BroadcastWrite, StoredBroadcasts};
+use gust_swarm::broadcasts::BroadcastWrite;
 use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::Now;
 
 use super::World;
+use super::broadcast_log::BroadcastLog;
 use super::event::{EventKind, Scheduler};
 
 /// The time from a request to the end of its group fsync or read, as on a network block device.
@@ -17,7 +18,7 @@ const DISK_LATENCY: Time = 20 * MILLISECOND;
 pub(super) struct Disk {
     records: RecordSet,
     unsynced_batches: Vec<(u64, Vec<ControlRecord>)>,
-    broadcasts: StoredBroadcasts,
+    broadcasts: BroadcastLog,
     unsynced_broadcasts: Option<BroadcastWrite>,
     segments: MemoryStore,
     quota_bytes: u64,
@@ -38,7 +39,7 @@ impl Disk {
                 RecordSet::default()
             },
             unsynced_batches: Vec::new(),
-            broadcasts: StoredBroadcasts::default(),
+            broadcasts: BroadcastLog::default(),
             unsynced_broadcasts: None,
             segments: MemoryStore::new(planned.disk_bytes),
             quota_bytes: planned.disk_bytes,
@@ -55,7 +56,7 @@ impl Disk {
             self.segments.recover_index(),
             now,
         )
-        .with_broadcasts(self.broadcasts.clone())
+        .with_broadcasts(self.broadcasts.to_stored())
     }
 
     pub fn set_full(&mut self, is_full: bool) {
@@ -78,7 +79,7 @@ impl Disk {
             CrashMode::PowerLoss => self.segments.lose_power(),
             CrashMode::Destroy => {
                 self.records = RecordSet::default();
-                self.broadcasts = StoredBroadcasts::default();
+                self.broadcasts = BroadcastLog::default();
                 self.segments = MemoryStore::new(0);
                 self.set_full(self.is_full);
             }

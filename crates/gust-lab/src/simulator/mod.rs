@@ -3,6 +3,7 @@
 //! Time advances in windows no longer than the shortest network delay. Shards run a window in
 //! parallel; between windows the director acts. `docs/simulator.md` describes the model.
 
+mod broadcast_log;
 mod diagnosis;
 mod disk;
 mod event;
