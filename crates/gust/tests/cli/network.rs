@@ -178,7 +178,7 @@ fn commands_never_overwrite_a_key_and_name_a_wrong_file() {
     );
     let channel = assert_success(run_line(directory, "key generate --output identity.key"));
     let link = format!(
-        "gust://{channel}?authority={}&relay=127.0.0.1:0",
+        "gust://{channel}?authority={}&relay=127.0.0.1:1",
         "ab".repeat(32)
     );
     for command in [

@@ -46,7 +46,10 @@ fn a_first_signal_ends_a_publisher_that_another_encoder_has_displaced() {
     first.wait_for_events("saved", 1);
     send_signal(first.child.id(), Signal::STOP);
     let second = cluster.spawn_publisher("second", &["--synthetic", "--state-directory", "second"]);
-    second.wait_for_events("saved", 1);
+    // A takeover from a frozen encoder starts when its head is 60 s old, and a save has 10 s.
+    wait_until("the takeover", Duration::from_secs(70), || {
+        !second.read_events("saved").is_empty()
+    });
     send_signal(first.child.id(), Signal::CONT);
     wait_until("a warning", TIMEOUT, || {
         first.read_stderr().contains("waiting until it stops")
