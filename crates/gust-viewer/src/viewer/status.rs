@@ -171,6 +171,10 @@ impl StatusQuery {
             {
                 return Some(Err(ViewerWarning::Busy));
             }
+            // The records are known, but the reason is not: no relay that carries the channel has reached a home.
+            None if session.has_records() && diagnosis.has_lasting_carrier(now.instant) => {
+                (ChannelState::Offline, None)
+            }
             None | Some(StallReason::RelaysBusy) => return Some(Err(ViewerWarning::Unanswered)),
             reason => (ChannelState::Offline, reason),
         };
