@@ -28,7 +28,8 @@ run_stage() {
   # Bash makes background jobs ignore SIGINT and SIGQUIT, and the tests would inherit that.
   { time env --default-signal=INT,QUIT "$@" </dev/null >"$stem.log" 2>&1; } \
     2>"$stem.time" || exit_code=$?
-  echo "$name $exit_code $(<"$stem.time") $(count_tests "$stem.log")" >>"$STAGE_DIRECTORY/results"
+  # If a signal ends the command, Bash's message about it precedes the times.
+  echo "$name $exit_code $(tail -n 1 "$stem.time") $(count_tests "$stem.log")" >>"$STAGE_DIRECTORY/results"
   {
     flock 9
     echo "=== $name: exit code $exit_code"
