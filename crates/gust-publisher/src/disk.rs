@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{BroadcastId, Link, Part};
+use gust_log::{BroadcastId, BroadcastRecord, Link, Part};
 use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct PublisherState {
     /// out of reach.
     #[serde(default)]
     pub relays: Vec<Contact>,
+    /// What is known of the broadcasts whose last record is not yet registered. The next run finishes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsettled_broadcasts: Vec<BroadcastRecord>,
 }
 
 /// Describes one segment in the spool.

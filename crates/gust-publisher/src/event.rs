@@ -43,6 +43,9 @@ pub enum PublisherEvent {
         /// Why.
         reason: AbandonReason,
     },
+    /// Most of the channel's registrars hold this version of a record, so every read quorum finds its broadcast. It may be an
+    /// earlier run's.
+    Registered(gust_log::SignedBroadcastRecord),
     /// The revocation floor rose to [`ControlRecord::version`].
     Revocation(ControlRecord),
     /// A conflict proof was received or built.
@@ -98,6 +101,10 @@ pub enum PublisherWarning {
         "the relays have no capacity for this channel; input is kept and the publisher keeps trying"
     )]
     Busy,
+    #[error(
+        "not registered: {0}. This affects neither streaming nor saving, but `gust shows` may omit this show or its end"
+    )]
+    NotRegistered(gust_wire::QuorumError),
     #[error("the spool is full; input is paused until relays store its segments")]
     SpoolFull,
     #[error(

@@ -11,7 +11,7 @@ use super::startup::{MAX_PAUSE, StartPlan, Startup};
 use super::{Phase, Publisher};
 use crate::clock::BroadcastClock;
 use crate::discovery::LONG_QUERY_LENGTH;
-use crate::{DiskRequest, PublishError, PublisherEvent, PublisherState, PublisherWarning};
+use crate::{PublishError, PublisherEvent, PublisherState, PublisherWarning};
 
 /// A forward jump of the wall clock by this much may be a suspend, which the monotonic clock does
 /// not count. Only the relays can tell it from a clock step.
@@ -297,10 +297,11 @@ impl Publisher {
             key_serial: self.state.key_serial.max(header.serial()),
             broadcast: Some(header.broadcast),
             relays: relays.map(|relay| Contact::from_relay(relay)).collect(),
+            unsettled_broadcasts: self.state.unsettled_broadcasts.clone(),
         };
         if self.state != state {
-            self.state = state.clone();
-            self.output.request_disk(DiskRequest::WriteState(state));
+            self.state = state;
+            self.write_state();
         }
         self.head = Some(header.clone());
         self.published_bytes += part.payload.len() as u64;

@@ -12,8 +12,10 @@ mod output;
 mod probe;
 mod profile;
 mod receive;
+mod registration;
 mod replication;
 mod segmenter;
+mod show_log;
 mod spool;
 mod spreading;
 mod startup;
@@ -38,6 +40,7 @@ use self::homes::{Homes, LinkFailure};
 use self::output::Output;
 use self::probe::Prober;
 use self::profile::ProfileSender;
+use self::registration::Registration;
 use self::replication::ReplicationQueue;
 use self::segmenter::Segmenter;
 use self::spool::Spool;
@@ -111,6 +114,7 @@ pub struct Publisher {
     prober: Prober,
     profile: ProfileSender,
     backlog: BacklogSender,
+    registration: Registration,
     retries: RetryBudget,
     health: LocalHealth,
     silent_relays: SilentRelays,
@@ -139,6 +143,7 @@ impl Publisher {
         let mut rng = Rng::with_seed(u64::from_le_bytes(rng_seed.as_chunks().0[0]));
         let mut output = Output::default();
         let spool = Spool::new(now.instant, &config, &stored, rng.fork(), &mut output);
+        let registration = Registration::new(&config, &stored, &seed);
         let StoredState {
             mut state,
             segments,
@@ -169,6 +174,7 @@ impl Publisher {
                 state.key_serial,
                 seed,
             ),
+            registration,
             state,
             head: None,
             recovered_head: segments
@@ -327,7 +333,10 @@ impl Publisher {
         self.try_start_broadcast(now);
         self.send_parts(now.instant);
         self.sign_parts(now.instant)?;
-        if let Some(result) = self.compute_final_result(now.instant) {
+        self.advance_registration(now.instant);
+        if let Some(result) = self.compute_final_result(now.instant)
+            && self.registration.finish_show(now.instant, &mut self.output)
+        {
             let segment_count = self.list_unspread().len();
             if segment_count > 0 {
                 (self.output).emit_warning(PublisherWarning::NotSpread { segment_count });
@@ -336,6 +345,27 @@ impl Publisher {
             self.stop_publishing(now.instant, result);
         }
         Ok(())
+    }
+
+    fn advance_registration(&mut self, now: Instant) {
+        if let Phase::Live(Broadcast { clock, .. })
+        | Phase::Saving {
+            clock: Some(clock), ..
+        } = self.phase
+        {
+            self.registration.set_clock(clock);
+        }
+        let homes = self.homes.iter_holders(now).map(|home| &home.relay);
+        let order = self.discovery.directory.order();
+        (self.registration).advance_rounds(now, homes, order, &mut self.output);
+        if !self.registration.is_stored(&self.state) {
+            self.write_state();
+        }
+    }
+
+    fn write_state(&mut self) {
+        self.state.unsettled_broadcasts = self.registration.list_unsettled();
+        (self.output).request_disk(DiskRequest::WriteState(self.state.clone()));
     }
 
     fn handle_tick(&mut self, now: Instant) {
@@ -566,6 +596,7 @@ impl Publisher {
 
     fn close_connections(&mut self, now: Instant) {
         self.homes.close_links(now, &mut self.output.outbox);
+        self.registration.close_connections(now, &mut self.output);
         self.spreading.close_uploads(&mut self.output);
         self.discovery.restart_search(now, &mut self.output.outbox);
         self.prober.suspend_probes(now, &mut self.output.outbox);
@@ -575,6 +606,9 @@ impl Publisher {
         self.phase = Phase::Stopped;
         self.segmenter.finish_input();
         self.close_connections(now);
+        if !self.state.unsettled_broadcasts.is_empty() {
+            self.write_state();
+        }
         self.spool.remove_saved(&mut self.output);
         self.output.emit_event(PublisherEvent::Stopped(result));
     }

@@ -40,6 +40,9 @@ impl Publisher {
                     .spreading
                     .handle_input(now.instant, input, &mut self.output);
             }
+            input if self.registration.has_connection(connection) => {
+                return (self.registration).handle_input(now.instant, input, &mut self.output);
+            }
             input if is_lookup => {
                 self.discovery
                     .handle_input(now.instant, input, &mut self.output.outbox);

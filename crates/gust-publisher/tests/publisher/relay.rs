@@ -161,6 +161,24 @@ impl TestNetwork {
                 unix_ms: self.now.unix_ms,
             }
             .into(),
+            Message::Broadcast(request) => {
+                let registrars = self.relays.iter().take(gust_log::REGISTRAR_COUNT);
+                let answer = gust_wire::RegistrarAnswer {
+                    registrars: registrars.map(|relay| relay.advertisement.id()).collect(),
+                    refusal: None,
+                };
+                match request {
+                    gust_wire::BroadcastMessage::Register { .. } => {
+                        gust_wire::BroadcastMessage::Registered(answer)
+                    }
+                    _ => gust_wire::BroadcastMessage::Records {
+                        answer,
+                        records: Vec::new(),
+                        control_records: Vec::new(),
+                    },
+                }
+                .into()
+            }
             Message::Control(ControlMessage::GetRelayDenials) => {
                 let authority = derive_key("authority", 0);
                 let denied = self

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use gust_log::ControlRecord;
+use gust_log::{BroadcastId, ControlRecord};
 use gust_publisher::{PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning, Receipt};
 use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -24,6 +24,14 @@ pub struct Reporter {
     /// Totals of published bytes within the bitrate window.
     byte_counts: VecDeque<(Instant, u64)>,
     logged_at: Instant,
+    show: ShowState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ShowState {
+    NotStarted,
+    Unregistered(BroadcastId),
+    Registered,
 }
 
 impl Reporter {
@@ -35,6 +43,7 @@ impl Reporter {
             status_line,
             byte_counts: VecDeque::new(),
             logged_at: Instant::now(),
+            show: ShowState::NotStarted,
         })
     }
 
@@ -42,6 +51,9 @@ impl Reporter {
         let (name, fields) = match event {
             PublisherEvent::Published(part) => {
                 let position = part.header.position;
+                if self.show == ShowState::NotStarted {
+                    self.show = ShowState::Unregistered(part.header.broadcast);
+                }
                 if part.header.is_broadcast_start() {
                     self.print_line(&format!("Live from sequence {}", position.sequence));
                 }
@@ -58,6 +70,14 @@ impl Reporter {
                     json!({"sequence": last.position.sequence, "receipts": receipts}),
                 )
             }
+            PublisherEvent::Registered(record)
+                if self.show == ShowState::Unregistered(record.show) =>
+            {
+                self.show = ShowState::Registered;
+                self.print_line(&format!("Registered as show {}", record.show));
+                ("registered", json!({"show": record.show.to_string()}))
+            }
+            PublisherEvent::Registered(_) => return,
             PublisherEvent::Spread { sequences, holders } => (
                 "spread",
                 json!({"sequences": sequences, "receipt_count": holders.len()}),

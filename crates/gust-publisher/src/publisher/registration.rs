@@ -1,0 +1,224 @@
+//! Registers the records of a publisher's broadcasts. Streaming and saving never wait for it.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use gust_log::{Advertisement, BroadcastRecord, ChannelId, SaveState, SignedBroadcastRecord};
+use gust_wire::{
+    Backoff, ConnectionId, Contact, Input, Instant, Network, QuorumError, RegistrarRound,
+};
+
+use super::output::Output;
+use super::show_log::ShowLog;
+use crate::clock::BroadcastClock;
+use crate::{PublisherConfig, PublisherEvent, PublisherState, PublisherWarning, StoredState};
+
+/// Bootstrap relays that list the registrars besides the homes, so that three colluding homes are no majority.
+const BOOTSTRAP_INTRODUCER_COUNT: usize = 4;
+/// A failed round is repeated after this long, and a random delay whose window doubles from it to the maximum.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_WINDOW: Duration = Duration::from_secs(30);
+/// The streamer is told once a record has been unregistered for this long.
+const WARNING_DELAY: Duration = Duration::from_secs(10);
+/// Longest that an exit waits for the last record, which covers a round on a 600 ms path.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(super) struct Registration {
+    channel: ChannelId,
+    network: Network,
+    log: ShowLog,
+    /// The clock of the newest broadcast. Nothing is stated before the first.
+    clock: Option<BroadcastClock>,
+    /// The round in progress, and the records that it registers. Without any, it reads.
+    round: Option<(RegistrarRound, Vec<SignedBroadcastRecord>)>,
+    next_round_at: Instant,
+    backoff: Backoff,
+    failure: Option<Failure>,
+    exit_deadline: Option<Instant>,
+    rng: Rng,
+}
+
+/// Rounds have failed since the last one that succeeded.
+#[derive(Debug)]
+struct Failure {
+    error: QuorumError,
+    /// `None` once the streamer has been told.
+    warning_at: Option<Instant>,
+}
+
+impl Registration {
+    pub fn new(config: &PublisherConfig, stored: &StoredState, seed: &[u8; 32]) -> Self {
+        let seed = blake3::derive_key("gust publisher registration", seed);
+        let (key, title) = (
+            config.credentials.to_statement_key(),
+            config.profile.title(),
+        );
+        Self {
+            channel: config.credentials.channel(),
+            network: config.network.clone(),
+            log: ShowLog::new(key, config.network.id(), title.unwrap_or_default(), stored),
+            clock: None,
+            round: None,
+            next_round_at: Instant::default(),
+            backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_WINDOW),
+            failure: None,
+            exit_deadline: None,
+            rng: Rng::with_seed(u64::from_le_bytes(seed.as_chunks().0[0])),
+        }
+    }
+
+    /// Returns whether `state` has each unsettled broadcast and its state. Progress can wait for the next write.
+    pub fn is_stored(&self, state: &PublisherState) -> bool {
+        self.log.is_stored(&state.unsettled_broadcasts)
+    }
+
+    /// See [`ShowLog::list_unsettled`].
+    pub fn list_unsettled(&self) -> Vec<BroadcastRecord> {
+        self.log.list_unsettled()
+    }
+
+    pub fn set_clock(&mut self, clock: BroadcastClock) {
+        self.clock = Some(clock);
+    }
+
+    /// Takes from the publisher's own `event` what its records state.
+    fn observe_event(&mut self, now: Instant, event: &PublisherEvent) {
+        match event {
+            PublisherEvent::Published(part) => self.log.add_part(now, &part.header),
+            PublisherEvent::Receipt(receipt) => (self.log).add_receipt(
+                now,
+                receipt.record.last.position.sequence,
+                receipt.record.relay,
+            ),
+            PublisherEvent::Saved { last, .. } => {
+                (self.log).resolve_segment(now, last.position.sequence, SaveState::Saved)
+            }
+            PublisherEvent::Abandoned { sequence, .. } => {
+                (self.log).resolve_segment(now, *sequence, SaveState::Abandoned)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        (self.round.as_ref()).is_some_and(|(round, _)| round.has_connection(connection))
+    }
+
+    pub fn handle_input(&mut self, now: Instant, input: Input, output: &mut Output) {
+        if let Some((round, _)) = &mut self.round {
+            round.handle_input(now, input, &mut output.outbox);
+        }
+    }
+
+    /// Signs and sends what is due. `homes` are the responsive ones, and `known_relays` verified roster entries.
+    pub fn advance_rounds<'a>(
+        &mut self,
+        now: Instant,
+        homes: impl Iterator<Item = &'a Advertisement> + Clone,
+        known_relays: &[Advertisement],
+        output: &mut Output,
+    ) {
+        for event in output.take_new_events() {
+            self.observe_event(now, event);
+        }
+        self.complete_round(now, output);
+        let Some(clock) = self.clock.filter(|_| self.round.is_none()) else {
+            return;
+        };
+        let home_ids = Vec::from_iter(homes.clone().map(|relay| relay.id()));
+        let has_signed = self
+            .log
+            .sign_versions(now, clock.to_unix_ms(now), &home_ids);
+        let records = self.log.list_unregistered();
+        // A new version does not wait for the retry of an older one, since the relays in reach need it too.
+        let is_due = has_signed || now >= self.next_round_at;
+        if !is_due || records.is_empty() && !self.log.has_recovered() {
+            return;
+        }
+        // In an outage, more dials would only delay those of the homes.
+        if home_ids.is_empty() {
+            return self.record_failure(now, QuorumError::Unreachable, output);
+        }
+        let bootstrap = (self.rng).choose_multiple(
+            self.network.bootstrap.iter().cloned(),
+            BOOTSTRAP_INTRODUCER_COUNT,
+        );
+        let introducers = homes
+            .map(|relay| Contact::from_relay(relay))
+            .chain(bootstrap);
+        let mut round = RegistrarRound::new(now, self.channel, &self.network, introducers)
+            .with_known_relays(known_relays.to_vec())
+            .with_pacing();
+        if !records.is_empty() {
+            round = round.with_registration(records.clone());
+        }
+        self.round = Some((round, records));
+        self.complete_round(now, output);
+    }
+
+    /// Signs the last records, and returns whether the publisher may exit. Call it until it does.
+    pub fn finish_show(&mut self, now: Instant, output: &mut Output) -> bool {
+        if self.exit_deadline.is_none() {
+            self.exit_deadline = Some(now + EXIT_TIMEOUT);
+            self.log.stop_show(now);
+            self.next_round_at = now;
+        }
+        let is_retry_pending = self.round.is_none() && now < self.next_round_at;
+        let is_registered =
+            self.log.is_registered(now) && !self.log.has_recovered() || self.clock.is_none();
+        let is_finished = is_registered || is_retry_pending || Some(now) >= self.exit_deadline;
+        if is_finished && !self.log.list_unregistered().is_empty() {
+            let error =
+                (self.failure.as_ref()).map_or(QuorumError::Unreachable, |failure| failure.error);
+            output.emit_warning(PublisherWarning::NotRegistered(error));
+        }
+        is_finished
+    }
+
+    pub fn close_connections(&mut self, now: Instant, output: &mut Output) {
+        if let Some((mut round, _)) = self.round.take() {
+            round.close_connections(now, &mut output.outbox);
+        }
+    }
+
+    fn complete_round(&mut self, now: Instant, output: &mut Output) {
+        let Some(result) = (self.round.as_mut())
+            .and_then(|(round, _)| round.advance_round(now, &mut output.outbox))
+        else {
+            return;
+        };
+        let Some((round, records)) = self.round.take() else {
+            return;
+        };
+        match result {
+            Ok(()) => {
+                (self.failure, self.next_round_at) = (None, now);
+                self.backoff.reset();
+                if records.is_empty() {
+                    self.log
+                        .merge_recovered(now, round.records(), round.control().floor());
+                }
+                self.log.mark_registered(&records);
+                for record in records.into_iter().rev() {
+                    output.emit_event(PublisherEvent::Registered(record));
+                }
+            }
+            Err(error) => self.record_failure(now, error, output),
+        }
+    }
+
+    fn record_failure(&mut self, now: Instant, error: QuorumError, output: &mut Output) {
+        self.next_round_at = now + MIN_RETRY_DELAY + self.backoff.draw_delay(&mut self.rng);
+        let warning_at = Some(now + WARNING_DELAY);
+        let failure = self.failure.get_or_insert(Failure { error, warning_at });
+        failure.error = error;
+        if failure
+            .warning_at
+            .take_if(|instant| now >= *instant && self.exit_deadline.is_none())
+            .is_some()
+        {
+            output.emit_warning(PublisherWarning::NotRegistered(error));
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! What a real publisher states about its show, and when.
+
+use gust_log::BroadcastState::{Aborted, Ended, Interrupted, Open};
+use gust_log::fixtures::create_session_key;
+use gust_log::{ChannelProfile, Progress, SaveState, Show};
+use gust_publisher::{Credentials, PublisherConfig, PublisherEvent, PublisherWarning};
+use gust_testnet::{Client, START_SECONDS, Spool, Streamer};
+
+use crate::*;
+
+fn start_publisher(
+    network: &mut TestNetwork,
+    credentials: Credentials,
+    spool: Spool,
+) -> Client<Streamer> {
+    let config = PublisherConfig {
+        profile: ChannelProfile::new("Ada", "Speedrun").unwrap(),
+        ..PublisherConfig::new(network.get_network().clone(), credentials)
+    };
+    network.start_publisher_with(config, spool)
+}
+
+fn start_with_identity(network: &mut TestNetwork, spool: Spool) -> Client<Streamer> {
+    start_publisher(network, Credentials::Identity(create_channel(0).0), spool)
+}
+
+fn copy_spool(network: &TestNetwork, publisher: Client<Streamer>) -> Spool {
+    network.get_client(publisher).get_spool().clone()
+}
+
+fn list_registered(
+    network: &TestNetwork,
+    publisher: Client<Streamer>,
+) -> Vec<SignedBroadcastRecord> {
+    let events = network.get_client(publisher).get_events().iter();
+    Vec::from_iter(events.filter_map(|(_, event)| match event {
+        PublisherEvent::Registered(record) => Some(record.clone()),
+        _ => None,
+    }))
+}
+
+fn count_warnings(network: &TestNetwork, publisher: Client<Streamer>) -> usize {
+    let events = network.get_client(publisher).get_events().iter();
+    events
+        .filter(|(_, event)| {
+            matches!(
+                event,
+                PublisherEvent::Warning(PublisherWarning::NotRegistered(_))
+            )
+        })
+        .count()
+}
+
+fn get_last_sequence(network: &TestNetwork, publisher: Client<Streamer>) -> Option<u64> {
+    let parts = network.get_client(publisher).list_parts();
+    parts.last().map(|part| part.header.position.sequence)
+}
+
+fn list_confirmed_shows(network: &mut TestNetwork) -> Vec<Show> {
+    let listing = list_shows(network);
+    assert_eq!(listing.confirmation, Ok(()));
+    listing.shows
+}
+
+#[test]
+fn a_show_is_listed_as_open_and_at_the_exit_as_final() {
+    for relay_count in [3, 40] {
+        let mut network = start_network(relay_count);
+        let publisher = start_with_identity(&mut network, Spool::default());
+        network.run_for_seconds(6);
+        let id = network.get_client(publisher).list_parts()[0]
+            .header
+            .broadcast;
+        let shows = list_confirmed_shows(&mut network);
+        assert_eq!(
+            (shows.len(), shows[0].id(), shows[0].title()),
+            (1, id, Some("Speedrun"))
+        );
+        assert!(!shows[0].is_closed());
+
+        network.run_for_seconds(30);
+        network.wait_until_saved(publisher);
+        let shows = list_confirmed_shows(&mut network);
+        assert!(shows[0].is_final());
+        let saved_count = network.get_client(publisher).list_saved_sequences().len() as u64;
+        assert_eq!(
+            shows[0].broadcasts()[0].progress,
+            Progress::from_run(saved_count, SaveState::Saved)
+        );
+        assert_eq!(
+            shows[0].last_sequence(),
+            get_last_sequence(&network, publisher)
+        );
+        let states = Vec::from_iter(
+            list_registered(&network, publisher)
+                .iter()
+                .map(|record| record.state),
+        );
+        assert_eq!(
+            (states, count_warnings(&network, publisher)),
+            (vec![Open, Ended], 0)
+        );
+        assert!(
+            copy_spool(&network, publisher)
+                .load_state()
+                .state
+                .unsettled_broadcasts
+                .is_empty()
+        );
+    }
+}
+
+#[test]
+fn the_record_names_every_relay_whose_receipt_counted() {
+    let mut network = start_network(20);
+    let order = network.get_storage_order(0, get_channel());
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.run_for_seconds(6);
+    order[..3]
+        .iter()
+        .for_each(|&index| network.kill_process(index));
+    network.run_for_seconds(20);
+    let record = list_registered(&network, publisher).pop().unwrap();
+    assert_eq!((record.state, record.former_holders.len()), (Open, 3));
+    let mut receipt_count = 0;
+    for (_, event) in network.get_client(publisher).get_events() {
+        if let PublisherEvent::Receipt(receipt) = event {
+            let is_former = order[..3].contains(&network.find_relay(receipt.record.relay).unwrap());
+            let named = if is_former {
+                &record.former_holders
+            } else {
+                &record.holders
+            };
+            assert!(named.contains(&receipt.record.relay));
+            receipt_count += 1;
+        }
+    }
+    assert!(receipt_count > 60);
+}
+
+#[test]
+fn a_pause_and_a_revocation_continue_the_show() {
+    let mut network = start_network(10);
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.run_for_seconds(6);
+    network.pause_process(publisher);
+    network.run_for_seconds(20);
+    network.resume_process(publisher);
+    network.run_for_seconds(10);
+    let floor = network.now().unix_ms;
+    revoke_keys(&mut network, floor);
+    network.run_for_seconds(5);
+    network.wait_until_saved(publisher);
+
+    let shows = list_confirmed_shows(&mut network);
+    assert!(shows.len() == 1 && shows[0].is_final());
+    let broadcasts = shows[0].broadcasts();
+    assert_eq!(
+        Vec::from_iter(broadcasts.iter().map(|broadcast| broadcast.state)),
+        [Interrupted, Interrupted, Ended]
+    );
+    let mut saved = network.get_client(publisher).list_saved_sequences();
+    saved.sort_unstable();
+    assert_eq!(
+        Vec::from_iter(
+            broadcasts
+                .iter()
+                .flat_map(|broadcast| broadcast.sequences())
+        ),
+        saved
+    );
+}
+
+#[test]
+fn a_restart_closes_the_show_that_a_kill_left_open() {
+    for kill_delay_ms in (0..1000).step_by(170) {
+        let mut network = start_network(10);
+        let killed = start_with_identity(&mut network, Spool::default());
+        network.run_for(Duration::from_millis(8000 + kill_delay_ms));
+        network.kill_process(killed);
+        network.run_for_seconds(3);
+        assert!(!list_confirmed_shows(&mut network)[0].is_closed());
+
+        let spool = copy_spool(&network, killed);
+        let restarted = start_with_identity(&mut network, spool);
+        network.run_for_seconds(5);
+        network.wait_until_saved(restarted);
+        let shows = list_confirmed_shows(&mut network);
+        assert!(
+            shows[0].is_final() && shows[0].broadcasts()[0].record.previous == Some(shows[1].id())
+        );
+        let crashed = &shows[1].broadcasts()[0];
+        assert_eq!((crashed.state, crashed.is_final), (Aborted, false));
+        assert_eq!(
+            shows[1].last_sequence(),
+            get_last_sequence(&network, killed),
+            "{kill_delay_ms}"
+        );
+        let saved = [killed, restarted]
+            .map(|run| network.get_client(run).list_saved_sequences())
+            .concat();
+        for (offset, sequence) in (0..).zip(crashed.sequences()) {
+            let state = crashed.progress.get_state(offset).unwrap();
+            assert!(
+                state == SaveState::Pending
+                    || state == SaveState::Saved && saved.contains(&sequence)
+            );
+            assert!(state == SaveState::Saved || sequence + 2 >= crashed.sequences().end);
+        }
+    }
+}
+
+#[test]
+fn a_restored_backup_neither_closes_nor_reopens_a_show_that_went_on() {
+    for has_ended in [false, true] {
+        let mut network = start_network(10);
+        let original = start_with_identity(&mut network, Spool::default());
+        network.run_for_seconds(6);
+        let backup = copy_spool(&network, original);
+        network.run_for_seconds(10);
+        match has_ended {
+            true => network.wait_until_saved(original),
+            false => network.kill_process(original),
+        }
+        network.run_for_seconds(10);
+        let restored = start_with_identity(&mut network, backup);
+        network.run_for_seconds(10);
+        network.wait_until_saved(restored);
+        let shows = list_confirmed_shows(&mut network);
+        assert_eq!(
+            (shows.len(), shows[1].is_closed(), shows[1].is_final()),
+            (2, has_ended, has_ended)
+        );
+    }
+}
+
+#[test]
+fn a_publisher_in_a_minority_saves_and_warns_and_registers_after_the_partition() {
+    let mut network = start_network(10);
+    let zone = network.partition_hosts(0..4);
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.set_zone(publisher, zone);
+    network.run_for_seconds(50);
+    assert!(network.get_client(publisher).list_saved_sequences().len() > 30);
+    assert_eq!(
+        (
+            list_registered(&network, publisher).len(),
+            count_warnings(&network, publisher)
+        ),
+        (0, 1)
+    );
+    assert!(list_confirmed_shows(&mut network).is_empty());
+
+    network.heal_partitions();
+    network.wait_until(40 * SECOND, |network| {
+        !list_registered(network, publisher).is_empty()
+    });
+    assert_eq!(list_confirmed_shows(&mut network).len(), 1);
+}
+
+#[test]
+fn a_show_that_ends_in_a_minority_exits_with_a_warning_and_floods_after_the_partition() {
+    let mut network = start_network(10);
+    let zone = network.partition_hosts(0..4);
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.set_zone(publisher, zone);
+    network.run_for_seconds(40);
+    let warning_count = count_warnings(&network, publisher);
+    network.wait_until_saved(publisher);
+    assert_eq!(count_warnings(&network, publisher), warning_count + 1);
+    network.heal_partitions();
+    network.run_for_seconds(15);
+    let last_sequence = get_last_sequence(&network, publisher);
+    let shows = list_confirmed_shows(&mut network);
+    assert!(shows[0].is_final() && shows[0].last_sequence() == last_sequence);
+}
+
+#[test]
+fn the_show_of_an_exported_key_is_closed_but_not_final_and_is_reported_once_revoked() {
+    let mut network = start_network(5);
+    let key = create_session_key(&create_channel(0).0, 5, START_SECONDS..=START_SECONDS + 600);
+    let publisher = start_publisher(&mut network, Credentials::Session(key), Spool::default());
+    network.run_for_seconds(6);
+    network.wait_until_saved(publisher);
+    let shows = list_confirmed_shows(&mut network);
+    assert!(shows[0].is_closed() && !shows[0].is_final() && !shows[0].is_revoked());
+    revoke_keys(&mut network, 6);
+    let shows = list_confirmed_shows(&mut network);
+    assert!(shows[0].is_revoked() && shows[0].title().is_none());
+}
+
+#[test]
+fn a_long_broadcast_renews_its_record_after_an_hour() {
+    gust_log::fixtures::elide_signing_on_this_thread();
+    let mut network = start_network(3);
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.run_for_seconds(3610);
+    let counts = Vec::from_iter(
+        list_registered(&network, publisher)
+            .iter()
+            .map(|record| record.progress.segment_count()),
+    );
+    assert!(matches!(counts[..], [0..=1, 3599..=3602]), "{counts:?}");
+}
