@@ -21,6 +21,7 @@ mod publish_signals;
 mod recordings;
 mod relay;
 mod renditions;
+mod shows;
 mod simultaneous_start;
 mod storage;
 mod trust;
