@@ -1,8 +1,8 @@
 //! The `hide_segments` and `ignore_control` behaviours, which deny holding what they acknowledged.
 
 use gust_wire::{
-    ArchiveMessage, ControlMessage, FetchMessage, Input, Listing, Message, RecordAnswer,
-    ShardMessage,
+    ArchiveMessage, BroadcastMessage, ControlMessage, FetchMessage, Input, Listing, Message,
+    RecordAnswer, ShardMessage,
 };
 
 use super::attack::Attack;
@@ -57,9 +57,29 @@ pub(super) fn hide_segments(mut message: Message) -> Option<Message> {
             _ => {}
         },
         Message::Shard(ShardMessage::Data { shard, .. }) => *shard = None,
+        Message::Broadcast(message) => hide_broadcasts(message),
         _ => {}
     }
     Some(message)
+}
+
+/// Confirms every request, and shows neither clients nor neighbours any record. Offers still attract requests.
+pub(super) fn hide_broadcasts(message: &mut BroadcastMessage) {
+    match message {
+        BroadcastMessage::Registered(answer) => answer.refusal = None,
+        BroadcastMessage::Records {
+            answer,
+            records,
+            control_records,
+        } => {
+            answer.refusal = None;
+            records.clear();
+            control_records.clear();
+        }
+        BroadcastMessage::Differences { ids, .. } => ids.clear(),
+        BroadcastMessage::Delivery(records) => records.clear(),
+        _ => {}
+    }
 }
 
 fn clear_listing(listing: &mut Listing) {

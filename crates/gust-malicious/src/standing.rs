@@ -14,7 +14,7 @@ use gust_wire::{
 use rand::prelude::*;
 
 use super::attack::Attack;
-use super::denial::{hide_segments, remove_channel_records};
+use super::denial::{hide_broadcasts, hide_segments, remove_channel_records};
 use crate::Behaviour;
 use crate::inspect::{get_header, get_part};
 
@@ -136,6 +136,7 @@ impl Attack {
             {
                 return None;
             }
+            Message::Broadcast(message) if drops_control => hide_broadcasts(message),
             Message::Control(control) if drops_control => remove_channel_records(control),
             // Telling every peer would only get the relay shunned.
             Message::Session(SessionMessage::Welcome(welcome))

@@ -4,7 +4,7 @@ use gust_log::BroadcastState::{Aborted, Ended, Interrupted, Open};
 use gust_log::fixtures::create_session_key;
 use gust_log::{ChannelProfile, Progress, SaveState, Show};
 use gust_publisher::{Credentials, PublisherConfig, PublisherEvent, PublisherWarning};
-use gust_testnet::{Client, START_SECONDS, Spool, Streamer};
+use gust_testnet::{Behaviour, Client, NetworkConfig, START_SECONDS, Spool, Streamer};
 
 use crate::*;
 
@@ -301,4 +301,36 @@ fn a_long_broadcast_renews_its_record_after_an_hour() {
             .map(|record| record.progress.segment_count()),
     );
     assert!(matches!(counts[..], [0..=1, 3599..=3602]), "{counts:?}");
+}
+
+#[test]
+fn a_show_is_registered_and_listed_with_a_fifth_colluding_and_a_fifth_absent() {
+    for seed in 0..5 {
+        let config = NetworkConfig {
+            seed,
+            relay_count: 60,
+            bootstrap_count: 16,
+            ..NetworkConfig::default()
+        };
+        let mut network = TestNetwork::start_with(config, |_| {});
+        let mut relays = Vec::from_iter(0..60);
+        fastrand::Rng::with_seed(seed).shuffle(&mut relays);
+        network.start_attack(
+            &relays[..12],
+            &[Behaviour::HideSegments, Behaviour::DropControl],
+        );
+        relays[12..24]
+            .iter()
+            .for_each(|&index| network.pause_process(index));
+        let publisher = start_with_identity(&mut network, Spool::default());
+        network.run_for_seconds(15);
+        network.wait_until_saved(publisher);
+        assert_eq!(count_warnings(&network, publisher), 0, "seed {seed}");
+        let started_at = network.now().instant;
+        assert!(
+            list_confirmed_shows(&mut network)[0].is_final(),
+            "seed {seed}"
+        );
+        assert!(network.now().instant - started_at < SECOND, "seed {seed}");
+    }
 }

@@ -6,8 +6,17 @@ use crate::harness::*;
 
 /// Returns the exit code and the listed shows.
 fn list_shows(cluster: &Cluster) -> (Option<i32>, Value) {
-    let output = cluster.run(&["shows", &cluster.channel, "--network", "network.toml", "--json"]);
-    (output.status.code(), serde_json::from_slice(&output.stdout).unwrap())
+    let output = cluster.run(&[
+        "shows",
+        &cluster.channel,
+        "--network",
+        "network.toml",
+        "--json",
+    ]);
+    (
+        output.status.code(),
+        serde_json::from_slice(&output.stdout).unwrap(),
+    )
 }
 
 fn get_last_sequence(publisher: &Process) -> Value {
@@ -33,17 +42,26 @@ fn shows_are_listed_through_a_kill_a_restart_and_a_loss_of_the_quorum() {
     assert_eq!(restarted.wait_for_exit(), Some(0));
     let (exit_code, shows) = list_shows(&cluster);
     assert_eq!((exit_code, &shows[1]["id"]), (Some(0), &first_id));
-    assert_eq!(shows[0]["id"], restarted.read_events("registered")[0]["show"]);
+    assert_eq!(
+        shows[0]["id"],
+        restarted.read_events("registered")[0]["show"]
+    );
     assert_eq!([&shows[0]["state"], &shows[1]["state"]], ["closed"; 2]);
     assert_eq!(shows[0]["last_sequence"], get_last_sequence(&restarted));
     assert!(shows[1]["last_sequence"].as_u64() >= get_last_sequence(&killed).as_u64());
-    let table = assert_success(cluster.run(&["shows", &cluster.channel, "--network", "network.toml"]));
+    let table =
+        assert_success(cluster.run(&["shows", &cluster.channel, "--network", "network.toml"]));
     let row = table.lines().nth(2).unwrap();
-    assert!(row.starts_with(first_id.as_str().unwrap()) && row.ends_with("First"), "{table}");
+    assert!(
+        row.starts_with(first_id.as_str().unwrap()) && row.ends_with("First"),
+        "{table}"
+    );
 
     (0..5).for_each(|index| cluster.kill_relay(index));
     (0..3).for_each(|index| cluster.restart_relay(index));
-    wait_until("a quorum from the disks", TIMEOUT, || list_shows(&cluster) == (Some(0), shows.clone()));
+    wait_until("a quorum from the disks", TIMEOUT, || {
+        list_shows(&cluster) == (Some(0), shows.clone())
+    });
     cluster.kill_relay(2);
     assert_eq!(list_shows(&cluster), (Some(4), shows));
 }
