@@ -199,7 +199,13 @@ fn publisher_passes_over_a_departed_fifth_of_the_relays() {
     for (relay_count, departed_count) in [(15, 3), (23, 4), (23, 11), (30, 6), (60, 12)] {
         let mut setup = Setup::start(relay_count, 1);
         setup.remove_spare_relays(departed_count);
-        let exit = setup.run_show();
+        let mut exit = setup.run_show();
+        // A show cannot be registered without most of its first 20 ranks.
+        let is_departed =
+            |&&index: &&usize| setup.network.get_relay_host(index).get_relay().is_none();
+        if setup.order.iter().take(20).filter(is_departed).count() >= 10 {
+            assert!(exit.warnings.pop().unwrap().starts_with("not registered: "));
+        }
         println!(
             "{departed_count} of {relay_count} departed: exit after {:?}",
             exit.delay
