@@ -20,8 +20,10 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_WINDOW: Duration = Duration::from_secs(30);
 /// The streamer is told once a record has been unregistered for this long.
 const WARNING_DELAY: Duration = Duration::from_secs(10);
-/// Longest that an exit waits for the last record, which covers a round on a 600 ms path.
+/// An exit waits until this long after the last record was signed, which covers a round on a 600 ms path.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same after a failed round. It only hands the record to the homes, which flood it once they can.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Registration {
@@ -32,6 +34,8 @@ pub(super) struct Registration {
     clock: Option<BroadcastClock>,
     /// The round in progress, and the records that it registers. Without any, it reads.
     round: Option<(RegistrarRound, Vec<SignedBroadcastRecord>)>,
+    /// When the latest version was signed.
+    signed_at: Instant,
     next_round_at: Instant,
     backoff: Backoff,
     failure: Option<Failure>,
@@ -60,6 +64,7 @@ impl Registration {
             log: ShowLog::new(key, config.network.id(), title.unwrap_or_default(), stored),
             clock: None,
             round: None,
+            signed_at: Instant::default(),
             next_round_at: Instant::default(),
             backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_WINDOW),
             failure: None,
@@ -123,17 +128,20 @@ impl Registration {
             self.observe_event(now, event);
         }
         self.complete_round(now, output);
-        let Some(clock) = self.clock.filter(|_| self.round.is_none()) else {
+        let Some(clock) = self.clock else {
             return;
         };
         let home_ids = Vec::from_iter(homes.clone().map(|relay| relay.id()));
-        let has_signed = self
-            .log
-            .sign_versions(now, clock.to_unix_ms(now), &home_ids);
+        // A new version waits neither for an older one's round nor for its retry, since the relays in reach need it too.
+        if (self.log).sign_versions(now, clock.to_unix_ms(now), &home_ids) {
+            self.close_connections(now, output);
+            (self.signed_at, self.next_round_at) = (now, now);
+        }
+        if self.round.is_some() || now < self.next_round_at {
+            return;
+        }
         let records = self.log.list_unregistered();
-        // A new version does not wait for the retry of an older one, since the relays in reach need it too.
-        let is_due = has_signed || now >= self.next_round_at;
-        if !is_due || records.is_empty() && !self.log.has_recovered() {
+        if records.is_empty() && !self.log.has_recovered() {
             return;
         }
         // In an outage, more dials would only delay those of the homes.
@@ -160,8 +168,18 @@ impl Registration {
     /// Signs the last records, and returns whether the publisher may exit. Call it until it does.
     pub fn finish_show(&mut self, now: Instant, output: &mut Output) -> bool {
         if self.exit_deadline.is_none() {
-            self.exit_deadline = Some(now + EXIT_TIMEOUT);
-            self.log.stop_show(now);
+            // The last record has usually been under way while the last copies were made.
+            let started_at = if self.log.stop_show(now) || self.log.has_recovered() {
+                now
+            } else {
+                self.signed_at
+            };
+            let timeout = if self.failure.is_some() {
+                HANDOVER_TIMEOUT
+            } else {
+                EXIT_TIMEOUT
+            };
+            self.exit_deadline = Some(started_at + timeout);
             self.next_round_at = now;
         }
         let is_retry_pending = self.round.is_none() && now < self.next_round_at;

@@ -178,14 +178,15 @@ impl ShowLog {
         }
     }
 
-    /// Notes that this run signs no more parts and waits for no more receipts.
-    pub fn stop_show(&mut self, now: Instant) {
+    /// Notes that this run signs no more parts and waits for no more receipts. Returns whether that needs a new version.
+    pub fn stop_show(&mut self, now: Instant) -> bool {
         for entry in &mut self.entries {
             entry.close(now, BroadcastState::Aborted);
             if !entry.is_settled {
                 entry.schedule_version(now);
             }
         }
+        self.entries.iter().any(|entry| !entry.is_settled)
     }
 
     /// Takes over an earlier run's broadcasts, given a read quorum's `records`. One is closed unless they or the homes
