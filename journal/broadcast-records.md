@@ -15,6 +15,7 @@ Clients inferred what was published from unsigned listings, silence and the curr
 | An index with each segment | The current page of up to 64 hashes: 52 kbit/s of the streamer's uplink for five holders (calculated); or one hash, and a page every 64 | One hash, which costs what a vouch does |
 | A relay's register | One per broadcast, the higher serial winning; or one per broadcast and signer | Per signer. A thief's newer key would otherwise erase the honest record's holders |
 | Where an open broadcast ends | Three of five holders' indexes; or unknown | Unknown, unless a freshness proof gives the head. Three of five holders collude for 5.8% of channels (calculated) |
+| Which key decides a fork | The higher serial, as for vouches; or only the identity key | Only the identity key. A vouch was a deliberate act, but every exported key signs indexes of its own branch unasked, so a thief's newer key would win |
 | Flooding indexes | | Rejected: 140 Mbit/s a relay at one every 16 s (calculated) |
 | The title | An added field; or a fixed one | Fixed. 140 characters can take 560 bytes, and added fields have 512 |
 | Holders | 8-byte prefixes, a quarter of a record less; or whole keys | Whole keys, since the budget holds without a second kind of relay ID |

@@ -1,11 +1,13 @@
 //! Broadcast records and segment indexes. The channel's key signs whatever decodes, as a thief would.
 #![no_main]
 
+use std::time::Duration;
+
 use gust_fuzz::{FIRST_SEQUENCE, FIXTURE};
 use gust_log::fixtures::{create_broadcast_record, create_segment_index};
 use gust_log::{
-    BroadcastRecord, BroadcastSet, BroadcastState, Hash, SegmentIndex, SessionKey,
-    VerifiedBroadcastRecord, VerifiedSegmentIndex,
+    BroadcastRecord, BroadcastSet, BroadcastState, ChannelControl, Hash, ReadContext, SegmentIndex,
+    SegmentResolver, SegmentStatus, SessionKey, VerifiedBroadcastRecord, VerifiedSegmentIndex,
 };
 
 gust_fuzz::define_target!([create_seed()], check_input);
@@ -45,6 +47,21 @@ fn check_input(input: &[u8]) -> bool {
     for record in &records {
         let merged = set.merge_broadcast(record.broadcast, 0).unwrap();
         assert_eq!(merged.progress.merge(&record.progress), merged.progress);
+    }
+    let control = ChannelControl::new(FIXTURE.channel);
+    let context = ReadContext {
+        has_read_quorum: true,
+        unix_seconds: FIRST_SEQUENCE,
+        retention: Duration::ZERO,
+    };
+    let resolver = SegmentResolver::new(&set, &control, context);
+    for record in &records {
+        if let Some(sequence) = record.broadcast.compute_sequences(&record.progress).max() {
+            assert!(matches!(
+                resolver.resolve_segment(sequence),
+                SegmentStatus::Published(_) | SegmentStatus::Forked
+            ));
+        }
     }
     for show in set.list_shows(0) {
         assert_eq!(show.id().to_string().parse(), Ok(show.id()));

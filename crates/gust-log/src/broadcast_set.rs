@@ -119,6 +119,32 @@ impl BroadcastSet {
         shows.map(|broadcasts| Show { broadcasts }).collect()
     }
 
+    /// Returns how many records of unrevoked keys a relay holds that has the newest version of each.
+    pub(crate) fn count_registers(&self, floor: u64) -> usize {
+        let records = self
+            .broadcasts
+            .values()
+            .flat_map(|statements| statements.records.values());
+        let unrevoked = records.filter(|record| record.serial() >= floor);
+        BTreeSet::from_iter(unrevoked.map(|record| (record.broadcast, record.delegation_hash)))
+            .len()
+    }
+
+    /// Returns the highest precedence of an unrevoked key that states a hash of `broadcast`.
+    pub(crate) fn find_index_precedence(
+        &self,
+        broadcast: BroadcastId,
+        floor: u64,
+    ) -> Option<(u64, bool)> {
+        let precedences = self
+            .broadcasts
+            .get(&broadcast)?
+            .hashes
+            .iter()
+            .map(|(_, precedence, _)| *precedence);
+        precedences.max().filter(|(serial, _)| *serial >= floor)
+    }
+
     /// Returns the hashes that unrevoked keys state for `sequence` of `broadcast`, each with its signer's
     /// precedence, the highest first.
     pub fn iter_hashes(

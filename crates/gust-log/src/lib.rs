@@ -29,6 +29,7 @@ mod publisher_proof;
 mod quorum;
 mod rejection;
 mod rendition;
+mod resolver;
 mod segment_index;
 mod session_key;
 mod signed;
@@ -80,6 +81,7 @@ pub use publisher_proof::PublisherProof;
 pub use quorum::{Quorum, QuorumKind, REGISTRAR_COUNT};
 pub use rejection::Rejection;
 pub use rendition::{MAX_RENDITION_COUNT, RenditionChunk, RenditionSet};
+pub use resolver::{PublishedSegment, ReadContext, SegmentResolver, SegmentStatus};
 pub use segment_index::{
     MAX_INDEX_HASH_COUNT, MAX_INDEX_RUN_COUNT, SegmentIndex, SignedSegmentIndex,
     VerifiedSegmentIndex,

@@ -5,5 +5,6 @@ mod evolution;
 mod placement;
 mod profile;
 mod renditions;
+mod resolver;
 mod vectors;
 mod verification;
