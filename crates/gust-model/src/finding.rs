@@ -28,12 +28,14 @@ pub enum Class {
     ViewerSkipsAvailableVideo,
     ViewerSkipsPendingVideo,
     RewindEndsEarly,
+    ShowsOmitsRegisteredShow,
     FalseOffline,
     FalseOfflineReason,
     FalseAbandonment,
     UnreportedSegment,
     CommandTimeout,
     FetchFailsAfterRecovery,
+    ShowsFailsAfterRecovery,
     StatusFailsAfterRecovery,
     ViewerFailsAfterRecovery,
     PublisherFailsAfterRecovery,
@@ -93,6 +95,7 @@ pub enum Metric {
     ClosedDefaultFetch,
     OpenShowFetch,
     OpenDefaultFetch,
+    Shows,
     Status,
 }
 
@@ -153,7 +156,7 @@ impl Metric {
     pub fn get_max_failure_share(self) -> f64 {
         match self {
             Self::ClosedShowFetch | Self::OpenShowFetch => 0.001,
-            Self::ClosedDefaultFetch | Self::OpenDefaultFetch | Self::Status => 0.01,
+            Self::ClosedDefaultFetch | Self::OpenDefaultFetch | Self::Shows | Self::Status => 0.01,
         }
     }
 }

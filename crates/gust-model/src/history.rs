@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use gust_log::RelayId;
+use gust_log::{BroadcastId, RelayId};
+use gust_net::client::ShowListing;
 use gust_publisher::{PublishError, PublisherEvent};
 use gust_testnet::{FetchOutcome, Host, WatchOutcome};
 use gust_viewer::{ChannelStatus, StartAt};
@@ -111,12 +112,14 @@ pub enum Request {
     Show(usize, RangeInclusive<u64>),
     Range(RangeInclusive<u64>),
     Status,
+    Shows,
     Watch(StartAt),
 }
 
 pub enum Outcome {
     Fetch(FetchOutcome),
     Status(Result<ChannelStatus, String>),
+    Shows(Result<ShowListing, String>),
     Watch(WatchOutcome),
     /// The command never ended.
     Timeout,
@@ -130,18 +133,10 @@ impl Run {
         }
     }
 
-    /// Returns when the network could first be expected to know of this show: at its first save, since the
-    /// publisher reports no registration yet.
-    pub fn find_registration_ms(&self) -> Option<u64> {
-        let mut first_sequence = u64::MAX;
-        self.events.iter().find_map(|(time_ms, event)| match event {
-            PublisherEvent::Published(part) => {
-                first_sequence = first_sequence.min(part.header.position.sequence);
-                None
-            }
-            PublisherEvent::Saved { last, .. } => {
-                (last.position.sequence >= first_sequence).then_some(*time_ms)
-            }
+    /// Returns the ID of its show, which is that of its first broadcast.
+    pub fn find_show_id(&self) -> Option<BroadcastId> {
+        self.events.iter().find_map(|(_, event)| match event {
+            PublisherEvent::Published(part) => Some(part.header.broadcast),
             _ => None,
         })
     }

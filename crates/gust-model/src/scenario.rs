@@ -119,6 +119,7 @@ pub enum ReadKind {
     ShowFetch,
     RangeFetch,
     Status,
+    Shows,
     /// With `--only-relay`.
     PinnedStatus,
     Rewind,

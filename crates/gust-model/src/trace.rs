@@ -118,6 +118,10 @@ fn describe_run(history: &History, run: &Run) -> Vec<Line> {
             PublisherEvent::Warning(_)
             | PublisherEvent::Abandoned { .. }
             | PublisherEvent::Stopped(_) => format!("{event:?}"),
+            PublisherEvent::Registered(record) => format!(
+                "registers {} as {:?}",
+                record.broadcast.first_sequence, record.state
+            ),
             PublisherEvent::Revocation(_) => "learns of a revocation".into(),
             PublisherEvent::Conflict(_) => "learns of a conflict".into(),
             _ => continue,
@@ -171,7 +175,21 @@ fn describe_read(read: &Read) -> Vec<Line> {
                 status.state, status.reason
             )
         }
-        Outcome::Status(Err(error)) => format!("fails: {error}"),
+        Outcome::Shows(Ok(listing)) => {
+            let shows = listing.shows.iter().map(|show| {
+                (
+                    show.id().first_sequence,
+                    show.last_sequence(),
+                    show.is_closed(),
+                )
+            });
+            format!(
+                "lists {:?} with confirmation {:?}",
+                Vec::from_iter(shows),
+                listing.confirmation
+            )
+        }
+        Outcome::Status(Err(error)) | Outcome::Shows(Err(error)) => format!("fails: {error}"),
         Outcome::Watch(outcome) => {
             lines.extend(describe_viewer_events(outcome));
             format!("stops with exit code {:?}", outcome.exit_code)

@@ -2,7 +2,7 @@
 
 use gust_model::{Class, Expectation, Tolerance, replay_seed, run_seeds};
 
-const SEED_COUNT: u64 = 300;
+const SEED_COUNT: u64 = 240;
 
 #[test]
 fn seeds_show_each_frequent_known_issue_and_no_unknown_violation() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::ChannelId;
-use gust_net::client::query_status;
+use gust_net::client::{query_shows, query_status};
 use gust_net::{Clock, SystemClock};
 use gust_testnet::{run_fetch, run_watch};
 use gust_viewer::fetch::Bound;
@@ -45,6 +45,7 @@ pub fn draw_request(
         }
         ReadKind::RangeFetch => Request::Range(start..=rng.u64(start..=*shows.last()?.1.end())),
         ReadKind::Status | ReadKind::PinnedStatus => Request::Status,
+        ReadKind::Shows => Request::Shows,
         ReadKind::Rewind => Request::Watch(StartAt::Sequence(start)),
         ReadKind::File | ReadKind::Pipe => Request::Watch(StartAt::Live),
     })
@@ -61,13 +62,18 @@ pub async fn run_read(
         Request::NewestShow => {
             Outcome::Fetch(run_fetch(config, channel, Bound::LastBroadcast, None).await)
         }
-        // Until shows have IDs, a user names one by its sequences.
+        // `gust fetch` takes no show ID, so a user names a show by its sequences.
         Request::Show(_, sequences) | Request::Range(sequences) => {
             let [from, to] = [*sequences.start(), *sequences.end()].map(Bound::Sequence);
             Outcome::Fetch(run_fetch(config, channel, from, Some(to)).await)
         }
         Request::Status => Outcome::Status(
             query_status(config, channel)
+                .await
+                .map_err(|error| error.to_string()),
+        ),
+        Request::Shows => Outcome::Shows(
+            query_shows(&config, channel)
                 .await
                 .map_err(|error| error.to_string()),
         ),

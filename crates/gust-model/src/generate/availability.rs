@@ -57,6 +57,7 @@ pub fn add_steps(builder: &mut Builder, family: Family) -> (NetworkConfig, Vec<K
             ReadKind::DefaultFetch,
             ReadKind::ShowFetch,
             ReadKind::Status,
+            ReadKind::Shows,
         ] {
             let (time_ms, phase) = (READ_MS + builder.draw_ms(0..=2), Phase::Measured);
             builder.add_step(

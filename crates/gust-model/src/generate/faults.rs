@@ -50,6 +50,7 @@ pub fn add_recovery(builder: &mut Builder, end_ms: u64) {
         ReadKind::ShowFetch,
         ReadKind::RangeFetch,
         ReadKind::Status,
+        ReadKind::Shows,
         ReadKind::Rewind,
     ] {
         let (side, phase) = (Side::Main, Phase::Recovered);
@@ -250,7 +251,7 @@ fn add_partition(builder: &mut Builder, relay_count: usize, shows_end_ms: u64) -
     builder.add_step(start_ms, Action::Partition { targets, cut });
     builder.add_step(end_ms, Action::Heal);
     for side in [Side::Main, Side::Other] {
-        for kind in [ReadKind::Status, ReadKind::DefaultFetch] {
+        for kind in [ReadKind::Status, ReadKind::Shows, ReadKind::DefaultFetch] {
             let (time_ms, phase) = (
                 end_ms.min(start_ms + builder.draw_ms(0..=10)),
                 Phase::Faults,
@@ -407,6 +408,7 @@ fn add_reads(builder: &mut Builder, end_ms: u64) {
         (ReadKind::ShowFetch, 2),
         (ReadKind::RangeFetch, 2),
         (ReadKind::Status, 4),
+        (ReadKind::Shows, 4),
         (ReadKind::Rewind, 1),
         (ReadKind::File, 1),
     ] {

@@ -66,7 +66,7 @@ fn add_show(builder: &mut Builder, start_ms: u64, side: Side) -> u64 {
 /// Reads on both sides of any partition, between the two times.
 fn add_reads(builder: &mut Builder, start_ms: u64, end_ms: u64) {
     for side in [Side::Main, Side::Other] {
-        for kind in [ReadKind::DefaultFetch, ReadKind::Status] {
+        for kind in [ReadKind::DefaultFetch, ReadKind::Status, ReadKind::Shows] {
             let (time_ms, phase) = (builder.rng.u64(start_ms..end_ms), Phase::Faults);
             builder.add_step(
                 time_ms,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use gust_log::{Hash, Part, Position};
+use gust_log::{BroadcastId, Hash, Part, Position};
 use gust_publisher::PublisherEvent;
 
 use crate::history::{History, Run};
@@ -40,6 +40,8 @@ pub struct ChannelLog<'a> {
     /// The index in `segments` of each header.
     segment_indices: BTreeMap<Hash, usize>,
     forks: BTreeMap<[usize; 2], u64>,
+    /// When a publisher first reported each show as registered.
+    registration_times: BTreeMap<BroadcastId, u64>,
 }
 
 impl Segment<'_> {
@@ -73,6 +75,7 @@ impl<'a> ChannelLog<'a> {
             segments: Vec::new(),
             segment_indices: BTreeMap::new(),
             forks: BTreeMap::new(),
+            registration_times: BTreeMap::new(),
         };
         for (run_index, run) in history
             .runs
@@ -120,6 +123,13 @@ impl<'a> ChannelLog<'a> {
                 self.segments.last_mut()?.parts.push((time_ms, part));
                 self.segment_indices
                     .insert(part.header.hash(), self.segments.len() - 1);
+            }
+            PublisherEvent::Registered(record) => {
+                let registered_ms = self
+                    .registration_times
+                    .entry(record.show)
+                    .or_insert(time_ms);
+                *registered_ms = time_ms.min(*registered_ms);
             }
             PublisherEvent::Receipt(receipt) => {
                 let relay = self
@@ -225,8 +235,9 @@ impl<'a> ChannelLog<'a> {
     }
 
     pub fn is_registered_by(&self, run_index: usize, time_ms: u64) -> bool {
-        (self.get_run(run_index).find_registration_ms())
-            .is_some_and(|registered_ms| registered_ms <= time_ms)
+        let show = self.get_run(run_index).find_show_id();
+        let registered_ms = show.and_then(|show| self.registration_times.get(&show));
+        registered_ms.is_some_and(|&registered_ms| registered_ms <= time_ms)
     }
 
     /// Returns whether the run had signed its end and saved every segment, well before `time_ms`.

@@ -4,6 +4,7 @@ mod fetch;
 mod log;
 mod publisher;
 mod read;
+mod shows;
 mod status;
 mod watch;
 
@@ -26,6 +27,7 @@ pub fn judge_history(history: &History) -> Verdict {
             match &read.outcome {
                 Outcome::Fetch(outcome) => fetch::check_fetch(check, outcome),
                 Outcome::Status(result) => status::check_status(check, result),
+                Outcome::Shows(result) => shows::check_shows(check, result),
                 Outcome::Watch(outcome) => watch::check_watch(check, outcome),
                 Outcome::Timeout => check.report(Class::CommandTimeout, None, "never ends"),
             }

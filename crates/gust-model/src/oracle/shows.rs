@@ -1,0 +1,84 @@
+//! Judges `gust shows`.
+
+use gust_log::Show;
+use gust_net::client::ShowListing;
+
+use super::read::ReadCheck;
+use crate::finding::{Class, Metric};
+use crate::scenario::{Phase, Role};
+
+pub fn check_shows(check: &mut ReadCheck, result: &Result<ShowListing, String>) {
+    let error = match result {
+        Ok(listing) => listing.confirmation.err().map(|error| error.to_string()),
+        Err(error) => Some(error.clone()),
+    };
+    if check.read.phase == Phase::Measured {
+        check.verdict.samples.push((Metric::Shows, error.is_none()));
+    }
+    if let Ok(listing) = result {
+        listing
+            .shows
+            .iter()
+            .for_each(|show| check_show(check, show));
+    }
+    match (result, error) {
+        (_, Some(error)) if check.must_succeed() => {
+            check.report(Class::ShowsFailsAfterRecovery, None, error)
+        }
+        (Ok(listing), None) => check_completeness(check, listing),
+        _ => {}
+    }
+}
+
+/// A listed show was published, and one that is final has all its saved segments.
+fn check_show(check: &mut ReadCheck, show: &Show) {
+    let (log, id) = (check.log, show.id());
+    let Some((run_index, _)) = log
+        .iter_runs()
+        .find(|(_, run)| run.find_show_id() == Some(id))
+    else {
+        return check.report(
+            Class::WrongBytes,
+            None,
+            format!("nobody published its show {id}"),
+        );
+    };
+    let mut segments = log
+        .segments
+        .iter()
+        .filter(|segment| segment.run_index == run_index);
+    let saved_sequence = segments
+        .rfind(|segment| segment.save.is_some())
+        .map(|segment| segment.sequence);
+    if show.is_final() && show.last_sequence() < saved_sequence {
+        check.report(
+            Class::FalseEnd,
+            None,
+            format!("ends the show {id} before the saved sequence {saved_sequence:?}"),
+        );
+    }
+}
+
+/// A confirmed list has every show that was registered before it was requested.
+fn check_completeness(check: &mut ReadCheck, listing: &ShowListing) {
+    let (log, started_ms) = (check.log, check.read.machine.started_ms);
+    for (index, run) in log.iter_runs().filter(|(_, run)| run.role != Role::Thief) {
+        let Some(id) = run
+            .find_show_id()
+            .filter(|_| log.is_registered_by(index, started_ms))
+        else {
+            continue;
+        };
+        check
+            .verdict
+            .add_coverage("registered shows owed by a list", 1);
+        if listing.shows.iter().all(|show| show.id() != id) {
+            let limit = check.find_hiding_limit(check.read.ended_ms);
+            check.report(
+                Class::ShowsOmitsRegisteredShow,
+                limit,
+                format!("exits 0 without the registered show {id}"),
+            );
+        }
+    }
+}
