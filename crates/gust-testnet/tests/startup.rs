@@ -78,6 +78,29 @@ fn standby_that_reaches_only_late_ranks_waits_for_the_primary_and_then_takes_ove
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_standby_on_late_ranks_forks_a_primary_that_is_silent_for_seconds() {
+    let (mut network, order) = start_network(25, 0);
+    let primary = start_publisher(&mut network, &order[..5]);
+    network.run_for_seconds(5);
+    let standby = start_standby(&mut network, &order[15..18]);
+    network.run_for_seconds(10);
+    assert!(!has_started(&network, standby));
+    network.partition_hosts([primary]);
+    network.run_for_seconds(15);
+    let [primary_head, standby_start] =
+        [(primary, true), (standby, false)].map(|(client, is_last)| {
+            let parts = network.get_client(client).list_parts();
+            let part = if is_last { parts.last() } else { parts.first() };
+            part.map(|part| part.header.position.sequence)
+        });
+    assert!(
+        standby_start.is_none() || standby_start > primary_head,
+        "known issue: both encoders signed sequence {standby_start:?}"
+    );
+}
+
+#[test]
 fn one_honest_late_rank_shows_a_primary_that_a_colluding_fifth_denies() {
     for (seed, liar_ranks) in (0..).zip([[0, 1, 2, 15, 16], [0, 1, 15, 16, 17]]) {
         let (mut network, order) = start_network(25, seed);

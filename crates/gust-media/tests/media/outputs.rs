@@ -88,6 +88,26 @@ fn a_pipe_plays_on_after_a_change_of_the_aac_format() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_changed_audio_format_adds_adts_headers_to_a_pipe() {
+    let [first, second] =
+        ["-t 2 -vn", "-t 2 -vn -ar 48000 -ac 2"].map(|options| transmux_clips(&[options]));
+    let fragment = second.last().unwrap().data.clone();
+    let mdat_offset = fragment.windows(4).position(|kind| kind == b"mdat");
+    let samples = &fragment[mdat_offset.unwrap()..];
+    let has_signed_samples = |chunks: &[_]| {
+        write_pipe(chunks)
+            .windows(samples.len())
+            .any(|bytes| bytes == samples)
+    };
+    assert!(has_signed_samples(&second));
+    assert!(
+        has_signed_samples(&[first, second].concat()),
+        "known issue: the samples are not raw AAC frames"
+    );
+}
+
+#[test]
 fn a_pipe_carries_a_track_that_starts_late() {
     for (kind, options) in [
         (TagKind::Audio, "-ar 48000 -ac 2"),
