@@ -3,26 +3,15 @@
 use std::ops::RangeInclusive;
 
 use gust_log::HOME_COUNT;
-use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 
 use super::fixture::ArchiveNetwork;
 use super::streams::{START, sign_stream};
 
 const SEQUENCES: RangeInclusive<u64> = START - 9..=START;
 
-/// Returns a network whose homes hold the stream, and the storage order. No relay has space for a
-/// copy beyond the five.
+/// Returns a network whose homes hold the stream, and the storage order.
 fn start_with_stream(relay_count: usize) -> (ArchiveNetwork, Vec<usize>) {
-    let mut network = ArchiveNetwork::start(relay_count);
-    for index in 0..relay_count {
-        network.set_disk_filter(index, |request| match *request {
-            DiskRequest::Write { token, options, .. } if options.class.is_evictable() => {
-                let result = Err(DiskError::Reserved);
-                Some(DiskResponse::Written { token, result })
-            }
-            _ => None,
-        });
-    }
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(relay_count);
     let order = network.get_order();
     network.store_parts(&order[..HOME_COUNT], &sign_stream(1, SEQUENCES, 0));
     network.run_for_seconds(15);

@@ -254,7 +254,7 @@ fn three_silent_domains_may_hide_the_rest_of_a_broadcast_or_a_later_one() {
 
 #[test]
 fn segments_are_found_in_time_when_27_of_30_relays_are_silent() {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let (order, parts) = (
         network.get_order(),
         sign_stream(1, START - 20..=START - 20, 0),

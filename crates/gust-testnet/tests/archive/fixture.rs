@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, derive_key};
 use gust_log::{ControlRecord, Part, RelayId, Signed};
-use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
+use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
 use gust_testnet::{Client, NetworkConfig, Probe, RelayDisk, TestNetwork};
 use gust_viewer::ViewerConfig;
@@ -28,6 +28,7 @@ pub struct ArchiveNetwork {
     network: TestNetwork,
     roster: RecordSet,
     clock_offset_ms: i64,
+    refuses_supplementary_copies: bool,
     probes: Vec<Client<Probe>>,
     replies: Rc<RefCell<Vec<Message>>>,
     fetcher: Option<Client<Fetcher>>,
@@ -62,11 +63,21 @@ impl ArchiveNetwork {
             network: TestNetwork::start_with(config, |_| {}),
             roster: RecordSet::default(),
             clock_offset_ms: 0,
+            refuses_supplementary_copies: false,
             probes: Vec::new(),
             replies: Rc::default(),
             fetcher: None,
         };
         network.add_relays(relay_count, u64::MAX);
+        network
+    }
+
+    /// Like [`Self::start`], but no disk has space for a copy beyond the five, which would mask
+    /// a missing repair or a missing shard.
+    pub fn start_without_supplementary_copies(relay_count: usize) -> Self {
+        let mut network = Self::start(relay_count);
+        network.refuses_supplementary_copies = true;
+        (0..relay_count).for_each(|index| network.set_disk_filter(index, |_| None));
         network
     }
 
@@ -96,10 +107,11 @@ impl ArchiveNetwork {
         }
         for advertisement in advertisements {
             let (disk, retention) = (self.create_disk(quota_bytes), self.retention);
-            self.add_relay_with(|host| {
+            let index = self.add_relay_with(|host| {
                 (host.settings.advertisement, host.settings.retention) = (advertisement, retention);
                 host.disk = disk;
             });
+            self.set_disk_filter(index, |_| None);
         }
         self.run_for_seconds(4);
     }
@@ -169,8 +181,18 @@ impl ArchiveNetwork {
     pub fn set_disk_filter(
         &mut self,
         index: usize,
-        filter: impl FnMut(&DiskRequest) -> Option<DiskResponse> + 'static,
+        mut filter: impl FnMut(&DiskRequest) -> Option<DiskResponse> + 'static,
     ) {
+        let is_refused = self.refuses_supplementary_copies;
+        let filter = move |request: &DiskRequest| match *request {
+            DiskRequest::Write { token, options, .. }
+                if is_refused && options.class.is_evictable() =>
+            {
+                let result = Err(DiskError::Reserved);
+                Some(DiskResponse::Written { token, result })
+            }
+            _ => filter(request),
+        };
         self.update_relay(index, |host, _| host.disk_filter = Box::new(filter));
     }
 

@@ -163,7 +163,7 @@ fn substitute_that_follows_a_live_channel_by_repair_counts_as_a_copy() {
 
 /// Returns a network in which only the certificates of the first three relays outlast 100 s.
 fn start_with_expiring_certificates() -> ArchiveNetwork {
-    let mut network = ArchiveNetwork::start(3);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(3);
     network.expires_at_seconds = START + 100;
     network.add_relays(12, u64::MAX);
     network.store_parts(&[3, 4, 5], &sign_stream(1, SEQUENCES, 0));
@@ -497,7 +497,7 @@ fn vouch_that_full_homes_refused_reaches_them_after_its_acknowledger_is_lost() {
 /// Returns whether a fetch finds a show that is saved on two crashed homes and three relays beyond
 /// rank 20, while all others block the channel.
 fn is_found_behind_blocking_relays(has_earlier_show: bool, delay_seconds: u64) -> bool {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     let carriers = [&order[..2], &order[24..27]].concat();
     for &index in order.iter().filter(|index| !carriers.contains(index)) {
@@ -538,7 +538,7 @@ fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() 
 
 #[test]
 fn show_is_found_just_after_the_relays_that_blocked_it_restart_without_the_block() {
-    let mut network = ArchiveNetwork::start(60);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(60);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     for is_blocked in [true, false] {
         for &index in &order[..50] {

@@ -19,7 +19,7 @@ fn start_with_stream(
     relay_count: usize,
     holder_count: usize,
 ) -> (ArchiveNetwork, Vec<usize>, Vec<Part>) {
-    let mut network = ArchiveNetwork::start(relay_count);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(relay_count);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..holder_count], &parts);
     (network, order, parts)

@@ -39,7 +39,7 @@ fn sign_block(network: &ArchiveNetwork, serial: u64, parts: &[Part]) -> Block {
 
 /// Returns a network whose homes have spread the stream and then failed, and the other ranks.
 fn start_with_shards(relay_count: usize) -> (ArchiveNetwork, Vec<usize>, Vec<Part>) {
-    let mut network = ArchiveNetwork::start(relay_count);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(relay_count);
     let (mut order, parts) = (network.get_order(), spread_stream(&mut network));
     order
         .drain(..HOME_COUNT)
@@ -154,7 +154,7 @@ fn spread_segments_keep_exactly_five_plain_copies_through_restarts_and_losses() 
 
 #[test]
 fn spread_segments_and_a_later_vouch_outlast_two_lost_disks_every_30_seconds() {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     network.run_for_seconds(130);
     network.revoke_keys(2);
@@ -174,7 +174,7 @@ fn spread_segments_and_a_later_vouch_outlast_two_lost_disks_every_30_seconds() {
 
 #[test]
 fn spread_segments_outlast_a_network_that_shrinks_below_eight_relays() {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let parts = spread_stream(&mut network);
     network.run_for_seconds(130);
     for indices in network.get_order()[..24].chunks(2) {
@@ -271,7 +271,7 @@ fn unsealed_prefix_does_not_prevent_the_restoration_of_its_segment() {
 #[test]
 fn lost_shards_go_to_the_domains_that_hold_the_fewest() {
     const LARGE_DOMAIN: usize = 19;
-    let mut network = ArchiveNetwork::start(0);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(0);
     network.add_relays_in_domains(39, u64::MAX, |index| index.min(LARGE_DOMAIN));
     spread_stream(&mut network);
     let list_small_holders = |network: &ArchiveNetwork| {
@@ -329,7 +329,7 @@ fn shard_repair_keeps_to_the_rate_limit() {
 
 #[test]
 fn corrupt_shards_are_found_and_replaced_without_a_reader() {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     spread_stream(&mut network);
     let holders = network.get_order()[HOME_COUNT..][..6].to_vec();
     for &index in &holders {
@@ -388,7 +388,7 @@ fn one_corrupt_shard_makes_its_holder_verify_the_others() {
 
 #[test]
 fn shards_alone_outlast_two_lost_disks_every_30_seconds() {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let parts = spread_stream(&mut network);
     network.run_for_seconds(130);
     for indices in network.get_order().chunks(2) {
@@ -403,7 +403,7 @@ fn shards_alone_outlast_two_lost_disks_every_30_seconds() {
 
 #[test]
 fn holders_of_duplicate_shards_take_lost_ones() {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     spread_stream(&mut network);
     let holders = network.get_order().split_off(HOME_COUNT);
     holders[..6]
@@ -494,7 +494,7 @@ fn block_with_too_few_shards_for_lack_of_space_gets_supplementary_copies() {
 
 #[test]
 fn vouch_that_only_a_restarted_shard_holder_took_reaches_the_homes_with_few_listings() {
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let (parts, order) = (spread_stream(&mut network), network.get_order());
     network.send_messages(order[0], sign_vouches(3, &parts));
     network.send_messages(order[20], sign_vouches(2, &parts));
@@ -599,7 +599,7 @@ fn archive_state_stops_growing_after_the_retention() {
 #[test]
 fn shards_of_recent_blocks_are_replaced_after_a_restore_from_older_snapshots() {
     const BLOCK_COUNT: u64 = 12;
-    let mut network = ArchiveNetwork::start(30);
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let order = network.get_order();
     let holders = &order[HOME_COUNT..][..6];
     let mut snapshots = Vec::new();

@@ -356,7 +356,10 @@ impl LiveNetwork {
         self.get_client(client).is_connected()
     }
 
+    /// Returns what `client` has received, and asserts that its connection is still open.
+    #[track_caller]
     pub fn get_messages(&self, client: Client) -> &[Message] {
+        assert!(self.is_connected(client), "the connection is closed");
         &self.get_client(client).messages
     }
 
