@@ -163,6 +163,9 @@ impl ControlPlane {
     pub(super) fn update_catch_up(&mut self, now: Now, outbox: &mut Outbox, budgets: &mut Budgets) {
         self.next_update_at = None;
         let (own, roster) = (&self.advertisement, self.records.roster());
+        if (self.catch_up.as_ref()).is_some_and(CatchUp::has_answer) {
+            self.overlay.follow_roster(roster);
+        }
         let is_busy = |connection| self.roster_exchange.is_comparing(connection);
         let surplus =
             (self.overlay).maintain_links(now.instant, outbox, budgets, own, roster, is_busy);
@@ -228,6 +231,11 @@ impl CatchUp {
             .keys()
             .copied()
             .filter(|_| self.is_long())
+    }
+
+    /// Returns whether a neighbour has supplied the whole set, so that the catch-up can end.
+    fn has_answer(&self) -> bool {
+        !self.whole_set.connections.is_empty()
     }
 
     fn is_long(&self) -> bool {

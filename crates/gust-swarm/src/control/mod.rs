@@ -11,6 +11,7 @@ mod neighbour;
 mod overlay;
 mod persist;
 mod postponed;
+mod preferred;
 mod reconcile;
 mod record_set;
 mod roster;

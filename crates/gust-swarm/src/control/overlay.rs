@@ -7,6 +7,7 @@ use std::time::Duration;
 use gust_log::{Advertisement, LeaseDuration, RelayId};
 use gust_wire::{ConnectionId, Contact, ControlMessage, Instant, Outbox, TokenBucket, Transport};
 
+use super::preferred::PreferredNeighbours;
 use super::reconcile::Reconciliation;
 use super::{Roster, TICK_INTERVAL};
 use crate::Budgets;
@@ -114,10 +115,7 @@ impl Link {
 pub(super) struct Overlay {
     pub links: BTreeMap<ConnectionId, Link>,
     bootstrap: Vec<Contact>,
-    preferred: Vec<Contact>,
-    /// The generation and the revision of the roster from which `preferred` is.
-    roster_generation: Option<u64>,
-    roster_revision: Option<u64>,
+    preferred: PreferredNeighbours,
     next_unranked_dial_at: Instant,
     redial_at: BTreeMap<Arc<str>, Instant>,
     banned_at: BTreeMap<RelayId, Instant>,
@@ -136,9 +134,7 @@ impl Overlay {
         Self {
             links: BTreeMap::new(),
             bootstrap: shuffle_bootstrap(own, bootstrap, rng),
-            preferred: Vec::new(),
-            roster_generation: None,
-            roster_revision: None,
+            preferred: PreferredNeighbours::new(OUTBOUND_COUNT),
             next_unranked_dial_at: Instant::default(),
             redial_at: BTreeMap::new(),
             banned_at: BTreeMap::new(),
@@ -175,6 +171,7 @@ impl Overlay {
     pub fn count_silent_neighbours(&self) -> usize {
         let is_heard = |link: &&Link| link.kind == LinkKind::Preferred && link.is_responsive();
         self.preferred
+            .contacts()
             .len()
             .saturating_sub(self.links.values().filter(is_heard).count())
     }
@@ -321,9 +318,9 @@ impl Overlay {
         self.redial_at.retain(|_, &mut redial_at| now < redial_at);
         self.banned_at
             .retain(|_, &mut banned_at| now - banned_at < BAN_DURATION);
-        self.update_preferred(own.id(), roster);
-        for index in 0..self.preferred.len() {
-            let contact = &self.preferred[index];
+        self.update_preferred(now, own.id(), roster);
+        for index in 0..self.preferred.contacts().len() {
+            let contact = &self.preferred.contacts()[index];
             if self.is_dialable(own, contact) {
                 // Control records come first, so these few dials proceed even on an empty budget.
                 budgets.try_retry(now);
@@ -470,27 +467,19 @@ impl Overlay {
             .collect()
     }
 
-    /// Orders relays by a hash of this relay's ID and their salts, which they cannot choose.
-    fn update_preferred(&mut self, own_id: RelayId, roster: &Roster) {
-        if self.roster_revision.replace(roster.revision()) == Some(roster.revision()) {
+    /// See [`PreferredNeighbours::skip_delay`].
+    pub fn follow_roster(&mut self, roster: &Roster) {
+        self.preferred.skip_delay(roster);
+    }
+
+    fn update_preferred(&mut self, now: Instant, own_id: RelayId, roster: &Roster) {
+        if !self.preferred.update(now, own_id, roster) {
             return;
         }
-        if self.roster_generation.replace(roster.generation()) == Some(roster.generation()) {
-            for contact in &mut self.preferred {
-                if let Some(relay) = contact.id.and_then(|id| roster.get(id)) {
-                    *contact = Contact::from_relay(relay);
-                }
-            }
-            return;
-        }
-        self.preferred = roster
-            .choose_neighbours(own_id, OUTBOUND_COUNT)
-            .iter()
-            .map(|relay| Contact::from_relay(relay))
-            .collect();
         for link in self.links.values_mut().filter(|link| link.is_outbound()) {
             let is_preferred = self
                 .preferred
+                .contacts()
                 .iter()
                 .any(|contact| contact.id == link.contact.id);
             link.kind = if is_preferred {

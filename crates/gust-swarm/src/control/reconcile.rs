@@ -64,7 +64,7 @@ impl Reconciliation {
         while self.in_flight.len() < QUERY_WINDOW {
             let target = self.queued.pop()?;
             let query = match target {
-                Target::Root => RecordQuery::Root,
+                Target::Root => RecordQuery::Root(tree.root_digest()),
                 Target::Branch { index, digest } if digest != tree.branch_digest(index) => {
                     RecordQuery::Branch(index as u8)
                 }
@@ -108,7 +108,9 @@ impl Reconciliation {
                     digests,
                     is_synchronized,
                 },
-            ) if digests.len() == FAN_OUT => {
+            ) if digests.len() == FAN_OUT
+                || digests.is_empty() && matches!(target, Target::Root) =>
+            {
                 if matches!(target, Target::Root) {
                     self.is_peer_synchronized = *is_synchronized;
                 }
@@ -156,7 +158,8 @@ pub(super) fn answer_query(
     is_synchronized: bool,
 ) -> Option<RecordAnswer> {
     let digests = match *query {
-        RecordQuery::Root => (0..FAN_OUT)
+        RecordQuery::Root(digest) if digest == tree.root_digest() => Vec::new(),
+        RecordQuery::Root(_) => (0..FAN_OUT)
             .map(|index| tree.branch_digest(index))
             .collect(),
         RecordQuery::Branch(index) if usize::from(index) < FAN_OUT => (0..FAN_OUT)

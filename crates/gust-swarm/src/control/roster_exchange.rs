@@ -28,9 +28,9 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
 /// Entries a second that each neighbour can always pull, and that all together can pull beyond that.
 const LINK_ANSWER_RATE: u64 = 2 * REQUEST_LENGTH as u64;
 const SHARED_ANSWER_RATE: u64 = 10_000;
-/// Records a second that are pushed whole as well, which saves a tick and a round trip on each hop.
-const PUSH_RATE: u64 = 1;
-const PUSH_BURST: u64 = 32;
+/// One record in this many seconds is pushed whole as well, which saves a tick and a round trip on each hop.
+const PUSH_INTERVAL_SECONDS: u64 = 4;
+const PUSH_BURST: u64 = 16;
 
 #[derive(Debug)]
 pub(super) struct RosterExchange {
@@ -82,7 +82,7 @@ impl RosterExchange {
             next_comparison_at: now + COMPARISON_INTERVAL,
             comparison_count: 0,
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
-            push_budget: TokenBucket::new(PUSH_RATE, PUSH_BURST),
+            push_budget: TokenBucket::new(1, PUSH_BURST * PUSH_INTERVAL_SECONDS),
         }
     }
 
@@ -121,7 +121,7 @@ impl RosterExchange {
 
     /// Returns whether one more record may be pushed whole.
     pub fn try_push(&mut self, now: Instant) -> bool {
-        self.push_budget.try_acquire(now, 1)
+        self.push_budget.try_acquire(now, PUSH_INTERVAL_SECONDS)
     }
 
     /// Handles `RosterChanges`.

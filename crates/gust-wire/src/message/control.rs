@@ -88,8 +88,8 @@ pub type Digest = [u8; 16];
 /// A request for one node of the record tree: the root, 64 branches, and 64 buckets in each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecordQuery {
-    /// Requests the digests of the branches.
-    Root,
+    /// Requests the digests of the branches. The answer has none if the root's digest is this one.
+    Root(Digest),
     /// Requests the digests of one branch's buckets.
     Branch(u8),
     /// Requests a bucket's records from key `start` on, except those at or below a `known` version.
