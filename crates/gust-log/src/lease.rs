@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Record, RelayId};
+use crate::{Record, RelayId, SecretKey, Signed};
+
+/// A departure is dated this far ahead, so that it replaces a renewal that the relay signs meanwhile.
+/// Every [`LeaseDuration`] tolerates it.
+pub const DEPARTURE_LEAD_SECONDS: u64 = 2;
 
 /// A relay's statement of its own standing. Signed by the relay. All times are Unix seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +27,20 @@ pub struct RelayLease {
 
 impl Record for RelayLease {
     const DOMAIN_TAG: &'static str = "gust/relay-lease";
+}
+
+impl RelayLease {
+    /// Signs the departure of the relay that has `key`.
+    pub fn sign_departure(key: &SecretKey, now_ms: u64) -> Signed<Self> {
+        let lease = Self {
+            relay: key.public_key().into(),
+            signed_at_seconds: now_ms / 1000 + DEPARTURE_LEAD_SECONDS,
+            standing: LeaseStanding::Departed,
+            ranked_since_seconds: 0,
+            horizon: LeaseHorizon::default(),
+        };
+        Signed::sign(lease, key)
+    }
 }
 
 /// What a [`RelayLease`] claims.

@@ -60,7 +60,10 @@ pub use header::{
     MAX_SEQUENCE, PartFlags, PartHeader, Position, SignedHeader,
 };
 pub use keys::{ChannelId, KeyParseError, NetworkId, PublicKey, RelayId, SecretKey};
-pub use lease::{LeaseDuration, LeaseDurationError, LeaseHorizon, LeaseStanding, RelayLease};
+pub use lease::{
+    DEPARTURE_LEAD_SECONDS, LeaseDuration, LeaseDurationError, LeaseHorizon, LeaseStanding,
+    RelayLease,
+};
 pub use manifest::{Manifest, Rendition};
 pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,

@@ -28,6 +28,10 @@ pub(super) enum Problem {
     Denied,
     #[error("the certificate has expired; replace the file with a renewed one")]
     Expired,
+    #[error("leaving: handing its saved video to other relays; keep it running")]
+    Leaving,
+    #[error("has left the network and handed its video over; stop it, or restart it to join again")]
+    Departed,
     #[error("cut off from every other relay, so it misses revocations; run `gust relay doctor`")]
     CutOff,
     #[error(
@@ -73,9 +77,11 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 18] = [
         Self::Denied,
         Self::Expired,
+        Self::Leaving,
+        Self::Departed,
         Self::CutOff,
         Self::Unreachable,
         Self::Draining,
@@ -97,6 +103,8 @@ impl Problem {
         match self {
             Self::Denied => "denied",
             Self::Expired => "expired",
+            Self::Leaving => "leaving",
+            Self::Departed => "departed",
             Self::CutOff => "cut_off",
             Self::Unreachable => "unreachable",
             Self::Draining => "draining",
@@ -114,6 +122,11 @@ impl Problem {
         }
     }
 
+    /// Returns whether the `body` of `/readyz` lists the problem.
+    pub fn is_listed_in(self, body: &str) -> bool {
+        body.contains(&format!("\n{}: ", self.as_label()))
+    }
+
     /// Returns whether viewers should stay away. A full disk stops saving, never the live stream.
     pub fn prevents_readiness(self) -> bool {
         self as usize <= Self::Synchronizing as usize
@@ -123,7 +136,12 @@ impl Problem {
     pub fn is_routine(self) -> bool {
         matches!(
             self,
-            Self::Draining | Self::Synchronizing | Self::Rebuilding | Self::AtCapacity
+            Self::Leaving
+                | Self::Departed
+                | Self::Draining
+                | Self::Synchronizing
+                | Self::Rebuilding
+                | Self::AtCapacity
         )
     }
 }
@@ -136,6 +154,8 @@ pub(super) struct HealthFacts {
     pub certificate_lifetime: Option<Duration>,
     pub browser_certificate_lifetime: Duration,
     pub is_draining: bool,
+    /// `None` unless the relay has departed.
+    pub pending_handover_count: Option<usize>,
     pub is_serving: bool,
     pub has_neighbour: bool,
     pub is_unreachable: bool,
@@ -158,7 +178,9 @@ pub(super) struct HealthFacts {
 
 impl HealthFacts {
     pub fn list_problems(&self) -> Vec<Problem> {
-        let is_member = !self.is_denied && self.certificate_lifetime.is_some();
+        let is_member = !self.is_denied
+            && self.certificate_lifetime.is_some()
+            && self.pending_handover_count.is_none();
         let is_synchronizing = !self.is_serving && !self.is_draining;
         let is_cut_off = !self.has_neighbour
             && (self.knows_other_relay || is_synchronizing)
@@ -167,6 +189,8 @@ impl HealthFacts {
         let is_present = |problem: &Problem| match problem {
             Problem::Denied => self.is_denied,
             Problem::Expired => self.certificate_lifetime.is_none(),
+            Problem::Leaving => self.pending_handover_count > Some(0),
+            Problem::Departed => self.pending_handover_count == Some(0),
             Problem::CutOff => is_member && is_cut_off,
             Problem::Unreachable => {
                 let lacks_address = self.lacks_address && self.uptime > START_UP_TIME;

@@ -14,6 +14,7 @@ mod host;
 mod http;
 mod identity;
 mod init;
+mod leave;
 mod limits;
 mod policy_history;
 mod reload;
@@ -45,6 +46,7 @@ pub use host::{RecordObserver, RelayHost, RelayNode};
 pub use http::serve_http;
 pub use identity::RelayIdentity;
 pub use init::initialize_relay;
+pub use leave::{LeaveError, leave_network};
 pub use limits::raise_connection_limit;
 
 use crate::server::{Listener, Server, ServerOptions};

@@ -582,3 +582,33 @@ fn relay_with_a_wrong_clock_lapses_alone_and_returns_when_it_is_corrected() {
         network.wait_until(LEASE, |network| is_network_of(network, &[0, 1, 2, 3, 4]));
     }
 }
+
+#[test]
+fn departed_relay_reports_its_handover_only_once_five_others_hold_its_segments() {
+    let mut network = start_young_network(6, 1800, 0);
+    let (identity, channel) = create_channel(0);
+    let order = network.get_storage_order(0, channel);
+    let (home, successor) = (order[0], order[5]);
+    let publisher = network.start_publisher(&identity);
+    network.run_for_seconds(5);
+    network.wait_until_saved(publisher);
+    network.pause_process(successor);
+    let key = &network.get_relay_host(home).settings.key;
+    let departure = ControlRecord::Lease(RelayLease::sign_departure(key, network.now().unix_ms));
+    let probe = network.connect_probe(order[1]);
+    network.send_message(probe, ControlMessage::Submit(departure));
+    let count_pending = |network: &TestNetwork| {
+        network
+            .get_relay(home)
+            .count_pending_handovers(network.now())
+    };
+    assert_throughout(&mut network, Duration::from_secs(40), |network| {
+        count_pending(network) == Some(1) && !list_ranked(network, order[2]).contains(&home)
+    });
+    network.resume_process(successor);
+    network.wait_until(Duration::from_secs(30), |network| {
+        count_pending(network) == Some(0)
+    });
+    let count_segments = |index| network.get_relay(index).archive_stats().segment_count;
+    assert!(count_segments(home) >= 5 && count_segments(successor) == count_segments(home));
+}

@@ -44,6 +44,7 @@ impl Snapshot {
                 .then(|| expiry.saturating_sub(Duration::from_millis(now.unix_ms))),
             browser_certificate_lifetime: status.browser_expiry.get_lifetime(now.unix_ms),
             is_draining: status.is_draining,
+            pending_handover_count: relay.count_pending_handovers(now),
             is_serving: relay.is_ready(now),
             has_neighbour: stats.neighbour_count > 0,
             is_unreachable: relay.is_unreachable(),

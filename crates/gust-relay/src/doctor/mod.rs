@@ -1,6 +1,6 @@
 //! Checks a relay's configuration and machine. It opens no store, so the relay may be running.
 
-mod probe;
+pub(super) mod probe;
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -292,7 +292,7 @@ async fn check_health(config: &RelayConfig, is_running: bool) -> Option<Outcome>
             return Some((Verdict::Warning, detail));
         }
     };
-    let is_listed = |problem: &Problem| body.contains(&format!("\n{}: ", problem.as_label()));
+    let is_listed = |problem: &Problem| problem.is_listed_in(&body);
     Some(
         match Problem::ALL
             .into_iter()

@@ -124,7 +124,7 @@ pub(super) async fn upgrade_websocket(
 }
 
 /// Returns the body of the admin server's `/readyz`.
-pub(super) async fn fetch_readiness(address: SocketAddr) -> io::Result<String> {
+pub(crate) async fn fetch_readiness(address: SocketAddr) -> io::Result<String> {
     let exchange = async {
         let (mut stream, mut response) =
             (connect_stream(address.to_string()).await?, String::new());

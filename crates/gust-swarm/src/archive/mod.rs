@@ -33,6 +33,7 @@ mod statements;
 mod targets;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use gust_log::{ChannelId, Rejection, RelayId, SignedHeader, StatementSet, VerifiedPart};
 use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now, SHARD_COUNT};
@@ -56,6 +57,7 @@ use self::settings::TICK_INTERVAL;
 pub use self::settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
 use self::shards::{SegmentRequest, ShardEntry, ShardIndex, Shards};
 use crate::ChannelPolicy;
+use crate::control::ControlPlane;
 
 /// The storage state machine of one relay.
 #[derive(Debug)]
@@ -193,6 +195,21 @@ impl Archive {
             has_space_shortage: self.catalog.has_space_shortage(self.now),
             ..self.stats
         })
+    }
+
+    /// Returns the number of channels with a retained segment that was not yet on five other relays
+    /// in the latest round of offers.
+    pub fn count_pending_handovers(&self, now: Now, control: &ControlPlane) -> usize {
+        let index = self.catalog.index();
+        let is_pending = |&channel: &ChannelId| {
+            let handed_over_at = self.protocols.replication.get_handover_time(channel);
+            let is_unoffered = |entry: &index::Entry| entry.offer_from > now.instant;
+            let mut offered = self.catalog.iter_offered(channel, now, Duration::ZERO);
+            self.placement.is_permitted(control, channel)
+                && (offered.any(|entry| Some(entry.offer_from) > handed_over_at)
+                    || index.get_entries(channel).iter().any(is_unoffered))
+        };
+        index.list_channels().into_iter().filter(is_pending).count()
     }
 
     /// Returns whether only a read can show that no stored header conflicts with `header`.

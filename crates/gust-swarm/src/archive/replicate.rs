@@ -65,10 +65,13 @@ struct ChannelReplication {
     histories: BTreeMap<RelayId, ReplicaHistory>,
     /// Rounds without segments that were due since the latest statement.
     statement_round_count: u32,
+    /// The start of the latest round, if it found every copy complete on other relays.
+    handed_over_at: Option<Instant>,
 }
 
 #[derive(Debug)]
 struct Round {
+    started_at: Instant,
     offer: Offer,
     expected_audit_hash: Option<Hash>,
     outcomes: Vec<(RelayId, Outcome)>,
@@ -106,6 +109,11 @@ struct ReplicaHistory {
 impl Replication {
     pub fn is_dialled(&self, connection: ConnectionId) -> bool {
         self.links.contains(connection)
+    }
+
+    /// Returns the time up to which a relay that has departed has handed the segments of `channel` over.
+    pub fn get_handover_time(&self, channel: ChannelId) -> Option<Instant> {
+        self.channels.get(&channel)?.handed_over_at
     }
 
     /// Schedules rounds for `channel` at a random phase.
@@ -243,6 +251,7 @@ impl Replication {
             let audit = audit.filter(|_| !parts.is_empty());
             let expected_audit_hash = audit.map(|audit| compute_audit_hash(audit.nonce, parts));
             state.round = Some(Box::new(Round {
+                started_at: environment.now.instant,
                 offer: Offer {
                     channel,
                     blocks,
@@ -405,6 +414,9 @@ impl Replication {
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
+            state.handed_over_at = (environment.control.has_departed()
+                && round.is_handed_over(environment))
+            .then_some(round.started_at);
             let settled = Coverage::from_blocks(&round.offer.blocks);
             round.offer.blocks = summarize_channel(
                 environment,
@@ -611,6 +623,19 @@ impl Round {
             return list_targets(environment, self.offer.channel, is_available);
         }
         list_supplementary_targets(environment, self.offer.channel, is_available)
+    }
+
+    /// Returns whether five other relays, or all that have ranks, hold everything that was offered.
+    fn is_handed_over(&self, environment: &mut Environment) -> bool {
+        let roster_length = environment.control.records().roster().len();
+        let is_complete = |relay: &&Advertisement| {
+            self.get_outcome(relay.id()) == Some(Outcome::Counted)
+                && self.offered.contains_key(&relay.id())
+        };
+        let is_available =
+            |relay: &Advertisement| self.get_outcome(relay.id()) != Some(Outcome::Skipped);
+        let targets = list_targets(environment, self.offer.channel, is_available);
+        targets.iter().filter(is_complete).count() >= roster_length.clamp(1, HOME_COUNT)
     }
 
     fn has_pending(&self) -> bool {

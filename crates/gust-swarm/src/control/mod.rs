@@ -227,6 +227,11 @@ impl ControlPlane {
         }
     }
 
+    /// Returns whether the operator has signed this relay's departure since its start.
+    pub fn has_departed(&self) -> bool {
+        (self.membership).has_departed(&self.records, self.advertisement.id())
+    }
+
     /// Returns whether no other relay has ranks.
     pub fn is_only_ranked(&self) -> bool {
         self.records

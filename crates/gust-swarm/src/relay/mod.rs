@@ -195,6 +195,15 @@ impl Relay {
         self.context.control.record_peer_address(connection, ip);
     }
 
+    /// If the operator has signed the relay's departure, returns how many of its channels have
+    /// segments that their new holders still lack.
+    pub fn count_pending_handovers(&self, now: Now) -> Option<usize> {
+        let Context {
+            control, archive, ..
+        } = &self.context;
+        (control.has_departed()).then(|| archive.count_pending_handovers(now, control))
+    }
+
     /// Returns whether other relays keep failing to dial this one at its advertised address.
     pub fn is_unreachable(&self) -> bool {
         self.context.control.is_unreachable()
@@ -530,6 +539,9 @@ impl Relay {
     }
 
     fn handle_tick(&mut self) {
+        if self.context.control.has_departed() {
+            self.begin_drain(self.context.now);
+        }
         let now = self.context.now.instant;
         self.live.handle_tick(&mut self.context, TICK_INTERVAL);
         let Context {

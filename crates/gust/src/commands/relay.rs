@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use clap::{Args, Subcommand};
 use gust_relay::{
     RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay, Verdict, diagnose_relay,
-    initialize_relay,
+    initialize_relay, leave_network,
 };
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -22,6 +22,8 @@ pub enum RelayCommand {
     Run(ConfigOption),
     /// Check a relay's certificates, membership, reachability, clock, disk and limits
     Doctor(ConfigOption),
+    /// Take a running relay out of the network, and wait until other relays hold its saved video
+    Leave(ConfigOption),
 }
 
 #[derive(Args)]
@@ -62,6 +64,15 @@ pub async fn run_relay_command(command: RelayCommand) -> anyhow::Result<()> {
         RelayCommand::Init(options) => create_relay_files(options),
         RelayCommand::Run(file) => run_relay(&file.config).await,
         RelayCommand::Doctor(file) => print_diagnosis(&RelayConfig::load(&file.config)?).await,
+        RelayCommand::Leave(file) => {
+            let report_departure =
+                || eprintln!("The relay has no ranks now. Handing its saved video over...");
+            leave_network(&RelayConfig::load(&file.config)?, report_departure).await?;
+            eprintln!(
+                "Other relays hold its saved video. Stop the relay; a later start joins again."
+            );
+            Ok(())
+        }
     }
 }
 

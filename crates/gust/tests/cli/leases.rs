@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use crate::harness::{Cluster, TIMEOUT, assert_success, wait_until};
+use crate::harness::{
+    Cluster, TIMEOUT, assert_failure, assert_success, generate_bytes, run_fetch, run_verify,
+    wait_until,
+};
 use crate::relay::{wait_for_problem, wait_until_healthy};
 
 #[track_caller]
@@ -63,4 +66,40 @@ fn relays_that_have_lost_most_of_the_network_report_a_minority() {
     wait_for_ranked_count(&cluster, 0, 5);
     cluster.restart_relay(2);
     wait_until_healthy(&cluster, 0);
+}
+
+#[test]
+fn relay_that_leaves_hands_its_video_over_and_joins_again_at_its_next_start() {
+    let mut cluster = Cluster::start(6, 6);
+    let expected = generate_bytes(1, 200_000);
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    publisher.feed_stdin(&expected, 100_000);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    let saved = publisher.read_events("saved");
+    let sequences = saved
+        .iter()
+        .map(|event| event["sequence"].as_u64().unwrap());
+    let sequences = sequences.clone().min().unwrap()..=sequences.max().unwrap();
+    let holder = cluster.find_relay(&saved[0]["receipts"][0]["relay"]);
+    let config = cluster.relays[holder].config.clone();
+    let leave = ["relay", "leave", "--config", &config];
+
+    assert_success(cluster.run(&leave));
+    for index in (0..6).filter(|&index| index != holder) {
+        let metrics = cluster.request_admin(index, "/metrics").unwrap();
+        assert!(metrics.contains("\ngust_roster_relays 5\n"));
+        assert!(
+            metrics.contains(&format!("\ngust_stored_segments {}\n", saved.len())),
+            "{metrics}"
+        );
+    }
+    cluster.kill_relay(holder);
+    assert_failure(cluster.run(&leave), 1, "it must run");
+    assert_success(run_fetch(&cluster, &cluster.channel, &sequences, &[]));
+    assert_success(run_verify(&cluster, &cluster.channel, &[]));
+    assert!(fs::read(cluster.path("payload")).unwrap() == expected);
+
+    cluster.restart_relay(holder);
+    wait_for_ranked_count(&cluster, (holder + 1) % 6, 6);
+    cluster.wait_until_ready(holder);
 }

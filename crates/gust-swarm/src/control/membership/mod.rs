@@ -10,7 +10,9 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Advertisement, LeaseDuration, LeaseStanding, RelayId, RelayLease};
+use gust_log::{
+    Advertisement, DEPARTURE_LEAD_SECONDS, LeaseDuration, LeaseStanding, RelayId, RelayLease,
+};
 use gust_wire::{ConnectionId, ControlMessage, DialBackOutcome, Input, Instant, Now, Outbox};
 use rustc_hash::FxHashMap;
 
@@ -29,6 +31,7 @@ const RENEWAL_PERCENT: std::ops::RangeInclusive<u32> = 75..=100;
 #[derive(Debug)]
 pub(super) struct Membership {
     duration: LeaseDuration,
+    started_at_seconds: u64,
     majority: Majority,
     check: ReachabilityCheck,
     dial_backs: DialBackService,
@@ -68,6 +71,7 @@ impl Membership {
     ) -> Self {
         Self {
             duration,
+            started_at_seconds: now.unix_ms / 1000,
             majority: Majority::new(now, duration, own_id, records),
             check: ReachabilityCheck::new(duration, rng.fork()),
             dial_backs: DialBackService::new(duration),
@@ -88,6 +92,15 @@ impl Membership {
 
     pub fn is_unreachable(&self) -> bool {
         self.check.is_unreachable()
+    }
+
+    /// Returns whether the operator has signed the departure of relay `own_id` during this run. A relay
+    /// that is started after its departure joins again.
+    pub fn has_departed(&self, records: &RecordSet, own_id: RelayId) -> bool {
+        records.get_lease(own_id).is_some_and(|lease| {
+            lease.standing == LeaseStanding::Departed
+                && lease.signed_at_seconds > self.started_at_seconds + DEPARTURE_LEAD_SECONDS / 2
+        })
     }
 
     /// Returns what a relay that learns its address advertises instead of the configured one.
@@ -195,6 +208,9 @@ impl Membership {
             let address = learner.as_ref()?.choose_address(overlay, &own.address)?;
             Some(Change::Address(address))
         };
+        if self.has_departed(records, own.id()) {
+            return None;
+        }
         if *own.address == *UNKNOWN_ADDRESS {
             return choose_address(&self.learner);
         }
