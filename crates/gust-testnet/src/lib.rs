@@ -20,7 +20,7 @@ mod commands;
 mod connections;
 mod host;
 mod network;
-mod packets;
+
 mod probe;
 mod queue;
 mod relay;
@@ -36,7 +36,7 @@ pub use self::client::{ScriptedRelays, create_input, create_welcome};
 pub use self::commands::{FetchOutcome, WatchOutcome, run_fetch, run_watch};
 pub use self::host::{Client, Host, Zone};
 pub use self::network::{NetworkConfig, TestNetwork};
-pub use self::packets::{Dial, Endpoint, NetworkModel, Packet, VirtualNetwork};
+
 pub use self::probe::Probe;
 pub use self::queue::EventQueue;
 pub use self::relay::{RelayDisk, RelayHost};

@@ -184,7 +184,7 @@ impl TestNetwork {
         &self.authority
     }
 
-    fn add_host(&mut self, host: Host, relay_id: Option<RelayId>, node: Box<dyn AnyNode>) {
+    fn add_host(&mut self, host: Host, node: Box<dyn AnyNode>) {
         let [min_us, max_us] = [self.config.delays.start(), self.config.delays.end()]
             .map(|delay| delay.as_micros() as u64);
         let interface = Interface {
@@ -192,7 +192,7 @@ impl TestNetwork {
             zone: Zone::MAIN,
             delay: Duration::from_micros(self.rng.u64(min_us..=max_us)),
             accepts_inbound: true,
-            relay_id,
+            relay_id: None,
         };
         self.scheduler.add_host(host, interface, node);
     }
@@ -218,8 +218,8 @@ impl TestNetwork {
         let mut host = RelayHost::new(settings, self.config.disk_latency);
         configure(&mut host);
         self.relay_count += 1;
-        let id = host.settings.advertisement.id();
-        self.add_host(index.into(), Some(id), Box::new(host));
+
+        self.add_host(index.into(), Box::new(host));
         self.start_relay(index);
         index
     }
@@ -227,11 +227,9 @@ impl TestNetwork {
     /// Starts a relay from its disk and settings, at their address. One that runs is killed first.
     pub fn start_relay(&mut self, index: usize) {
         self.kill_process(index);
-        let address = self.get_contact(index).address;
-        self.scheduler.update_topology(|topology| {
-            topology.addresses.retain(|_, host| *host != index.into());
-            topology.addresses.insert(address, index.into());
-        });
+        let contact = self.get_contact(index);
+        self.scheduler
+            .update_topology(|topology| topology.bind_host(index.into(), contact));
         self.scheduler.set_state(index.into(), HostState::Running);
         let seed = self.rng.u64(..);
         self.update_relay(index, |host, now| host.start_process(now, seed));
@@ -390,8 +388,15 @@ impl TestNetwork {
     pub fn start_client<N: Node + Any>(&mut self, node: N) -> Client<N> {
         let client = Client::new(self.client_count);
         self.client_count += 1;
-        self.add_host(client.into(), None, Box::new(node));
+        self.add_host(client.into(), Box::new(node));
         client
+    }
+
+    /// Lets the node of `client` play a relay: it accepts dials at the address of `contact`, in place of any earlier
+    /// one, and authenticates with its ID.
+    pub fn bind_client<N>(&mut self, client: Client<N>, contact: Contact) {
+        self.scheduler
+            .update_topology(|topology| topology.bind_host(client.into(), contact));
     }
 
     /// Returns the node of a client, also after it has stopped.

@@ -38,18 +38,11 @@ impl<Time: Copy + Ord, Event> EventQueue<Time, Event> {
 
     /// Removes the first event that is due by `deadline`.
     pub fn pop_event(&mut self, deadline: Time) -> Option<(Time, Event)> {
-        self.pop_matching(deadline, |_| true)
-    }
-
-    /// Removes the first event that is due by `deadline` and matches `predicate`.
-    pub fn pop_matching(
-        &mut self,
-        deadline: Time,
-        predicate: impl Fn(&Event) -> bool,
-    ) -> Option<(Time, Event)> {
-        let mut due = self.events.range(..=(deadline, u64::MAX));
-        let (&key, _) = due.find(|(_, event)| predicate(event))?;
-        Some((key.0, self.events.remove(&key)?))
+        let entry = self
+            .events
+            .first_entry()
+            .filter(|entry| entry.key().0 <= deadline)?;
+        Some((entry.key().0, entry.remove()))
     }
 
     /// Returns the first event, and its time.
@@ -69,10 +62,5 @@ impl<Time: Copy + Ord, Event> EventQueue<Time, Event> {
     /// Drops the events that do not match `predicate`.
     pub fn retain_events(&mut self, predicate: impl Fn(&Event) -> bool) {
         self.events.retain(|_, event| predicate(event));
-    }
-
-    /// Returns the events in order, with their times.
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Time, &mut Event)> {
-        self.events.iter_mut().map(|(key, event)| (key.0, event))
     }
 }

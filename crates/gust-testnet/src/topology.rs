@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::RelayId;
+use gust_wire::Contact;
 
 use crate::host::{Host, HostMap, Zone};
 
@@ -40,6 +41,13 @@ pub(crate) struct Topology {
 }
 
 impl Topology {
+    /// Gives `host` the address and the ID of `contact`.
+    pub fn bind_host(&mut self, host: Host, contact: Contact) {
+        self.interfaces[host].relay_id = contact.id;
+        self.addresses.retain(|_, bound| *bound != host);
+        self.addresses.insert(contact.address, host);
+    }
+
     pub fn get_delay(&self, sender: Host, receiver: Host) -> Duration {
         (self.interfaces[sender].delay + self.interfaces[receiver].delay) / 2
     }

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use gust_log::{RelayAdvertisement, Signed};
-use gust_testnet::NetworkModel;
+
 use gust_wire::Admission;
 
 use super::harness::*;

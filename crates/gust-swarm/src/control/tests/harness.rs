@@ -1,12 +1,14 @@
-//! Control planes joined by an in-memory network with 50 ms links.
+//! Bare control planes on the in-memory network. Each handles its inputs every 50 ms.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
-use gust_log::{ChannelId, ConflictProof, ControlRecord, RelayId, Revocation, Signed};
-use gust_testnet::{Dial, NetworkModel, Packet, VirtualNetwork};
+use gust_log::{
+    Advertisement, ChannelId, ConflictProof, ControlRecord, RelayId, Revocation, Signed,
+};
+use gust_testnet::{Client, NetworkConfig, Zone};
 use gust_wire::*;
 
 use crate::Budgets;
@@ -66,7 +68,7 @@ pub struct TestRelay {
     pub budgets: Budgets,
     pub is_paused: bool,
     pub drops_records: bool,
-    /// Relays on different sides lose each other's messages.
+    /// No packet passes between side 0 and side 1.
     pub side: usize,
     /// The relay is dialled at port 1 of this address, and not at the one that it advertises.
     pub ip: Option<IpAddr>,
@@ -142,7 +144,17 @@ pub struct TestNetwork {
     pub relays: Vec<TestRelay>,
     pub now: Now,
     admission: Admission,
-    network: VirtualNetwork,
+    network: gust_testnet::TestNetwork,
+    /// The zone of each side.
+    zones: [Zone; 2],
+    sockets: Vec<Client<Sockets>>,
+}
+
+/// The connections of one control plane. It greets each that it accepts, as a relay does.
+struct Sockets {
+    advertisement: Advertisement,
+    inputs: Vec<Input>,
+    commands: VecDeque<Command>,
 }
 
 impl TestNetwork {
@@ -152,14 +164,27 @@ impl TestNetwork {
     }
 
     pub fn start_with_admission(relay_count: usize, admission: Admission) -> Self {
-        let relays = (0..relay_count)
+        let relays: Vec<_> = (0..relay_count)
             .map(|index| TestRelay::new(index, admission, RecordSet::default(), START))
             .collect();
+        let config = NetworkConfig {
+            relay_count: 0,
+            delays: Duration::ZERO..=Duration::ZERO,
+            ..NetworkConfig::default()
+        };
+        let mut network = gust_testnet::TestNetwork::start_with(config, |_| {});
+        let sockets = Vec::from_iter(
+            relays
+                .iter()
+                .map(|relay| network.start_client(Sockets::new(relay))),
+        );
         let mut network = Self {
             relays,
             now: START,
             admission,
-            network: VirtualNetwork::default(),
+            zones: [Zone::MAIN, network.partition_hosts(Vec::<usize>::new())],
+            network,
+            sockets,
         };
         network.run_until(|network| {
             network.relays.iter().all(|relay| {
@@ -172,9 +197,17 @@ impl TestNetwork {
     }
 
     pub fn restart_relay(&mut self, index: usize, records: RecordSet) {
-        self.disconnect_host(index);
-        self.deliver_packets();
+        self.network.kill_process(self.sockets[index]);
         self.relays[index] = TestRelay::new(index, self.admission, records, self.now);
+        self.sockets[index] = self.network.start_client(Sockets::new(&self.relays[index]));
+    }
+
+    /// Resets every connection of a relay.
+    pub fn disconnect_host(&mut self, index: usize) {
+        for (connection, _) in self.network.list_connections(self.sockets[index]) {
+            self.network
+                .reset_connection(self.sockets[index], connection);
+        }
     }
 
     pub fn submit_record(&mut self, index: usize, record: ControlRecord) {
@@ -208,60 +241,73 @@ impl TestNetwork {
             for relay in self.relays.iter_mut().filter(|relay| !relay.is_paused) {
                 relay.process_inputs(self.now, |id| ips.get(&id).copied());
             }
-            for index in 0..self.relays.len() {
-                while let Some(command) = self.relays[index].outbox.poll_command() {
-                    self.execute_command(index, command);
-                    self.deliver_packets();
-                }
-            }
+            self.exchange_packets();
+            self.network.run_for(STEP);
             self.now = self.now + STEP;
         }
     }
 
-    /// Moves every packet to its relay's inbox. A relay greets each connection that it accepts.
-    fn deliver_packets(&mut self) {
-        while let Some((_, Packet { target, input, .. })) =
-            self.network.pop_packet(self.now.instant, |_| false)
-        {
-            if let Input::Accepted { connection, .. } = input {
-                let advertisement = self.relays[target].plane.advertisement().clone();
-                let welcome = Welcome {
-                    advertisement,
-                    unix_ms: self.now.unix_ms,
-                };
-                self.transmit_message(
-                    (target, connection),
-                    SessionMessage::Welcome(welcome).into(),
-                );
+    /// Applies each relay's side and address, executes its commands, and moves what arrives to its inbox.
+    fn exchange_packets(&mut self) {
+        for (relay, &client) in self.relays.iter().zip(&self.sockets) {
+            let mut contact = Contact::from_relay(relay.plane.advertisement());
+            if let Some(ip) = relay.ip {
+                contact.address = format!("{ip}:1").into();
             }
-            self.relays[target].inbox.push_back(input);
+            self.network.bind_client(client, contact);
+            self.network.set_zone(client, self.zones[relay.side]);
+        }
+        for (relay, &client) in self.relays.iter_mut().zip(&self.sockets) {
+            let commands = VecDeque::from_iter(std::iter::from_fn(|| relay.outbox.poll_command()));
+            let is_dial = |command: &&Command| matches!(command, Command::Connect { .. });
+            relay.dial_count += commands.iter().filter(is_dial).count();
+            self.network.update_client(client, |sockets, _| {
+                (sockets.advertisement, sockets.commands) =
+                    (relay.plane.advertisement().clone(), commands);
+            });
+        }
+        self.network.run_for(Duration::ZERO);
+        for (relay, &client) in self.relays.iter_mut().zip(&self.sockets) {
+            self.network.update_client(client, |sockets, _| {
+                relay.inbox.extend(sockets.inputs.drain(..))
+            });
         }
     }
 }
 
-impl NetworkModel for TestNetwork {
-    fn get_network(&mut self) -> &mut VirtualNetwork {
-        &mut self.network
+impl Sockets {
+    fn new(relay: &TestRelay) -> Self {
+        Self {
+            advertisement: relay.plane.advertisement().clone(),
+            inputs: Vec::new(),
+            commands: VecDeque::new(),
+        }
+    }
+}
+
+impl Node for Sockets {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        if let Input::Accepted { connection, .. } = input {
+            let welcome = Welcome {
+                advertisement: self.advertisement.clone(),
+                unix_ms: now.unix_ms,
+            };
+            self.commands.push_back(Command::Send {
+                connection,
+                message: SessionMessage::Welcome(welcome).into(),
+                priority: Priority::Control,
+            });
+        }
+        self.inputs.push(input);
     }
 
-    fn get_relay_id(&self, host: usize) -> Option<RelayId> {
-        Some(self.relays[host].plane.advertisement().id())
+    fn handle_timeout(&mut self, _now: Now) {}
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
     }
 
-    fn answer_dial(&mut self, host: usize, contact: &Contact) -> Dial {
-        self.relays[host].dial_count += 1;
-        let mut relays = self.relays.iter();
-        let target = relays.position(|relay| match relay.ip {
-            Some(ip) => format!("{ip}:1") == *contact.address,
-            None => relay.plane.advertisement().address == contact.address,
-        });
-        target
-            .filter(|&target| self.relays[target].side == self.relays[host].side)
-            .map_or(Dial::Lost, Dial::Accepted)
-    }
-
-    fn route_packet(&mut self, packet: &mut Packet) -> Option<Instant> {
-        (self.relays[packet.sender.0].side == self.relays[packet.target].side)
-            .then_some(self.now.instant)
+    fn poll_command(&mut self) -> Option<Command> {
+        self.commands.pop_front()
     }
 }
