@@ -12,6 +12,7 @@
   then restarted a relay behind a partition of 30 s. The near side never saw the renewal, and a fetch called 19 saved
   segments never published, with exit 0. Any partition that outlasts a lease does the same. A rolling restart also brought
   the old failure back for an hour. A wrong answer is worse than an exit 1, so the lease is removed.
+- **Since:** [leases](roster-leases.md) decide the ranks, but not what a fetch searches.
 - **Open:** `known_issue_three_departed_relays_fail_the_fetch_of_a_later_show`. The errors of `gust fetch`, `gust status` and
   a rewind list the silent relays and name `gust network deny`. An exact range of vouched video is not affected.
 

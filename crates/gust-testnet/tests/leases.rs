@@ -612,3 +612,18 @@ fn departed_relay_reports_its_handover_only_once_five_others_hold_its_segments()
     let count_segments = |index| network.get_relay(index).archive_stats().segment_count;
     assert!(count_segments(home) >= 5 && count_segments(successor) == count_segments(home));
 }
+
+#[test]
+fn large_sides_that_have_let_each_other_lapse_merge_again() {
+    // Each side has enough neighbours, and so dials no substitute and no bootstrap relay.
+    let mut network = start_young_network(21, 12, 0);
+    let lease = Duration::from_secs(12);
+    network.partition_hosts(11..21);
+    network.run_for(51 * lease);
+    assert_eq!(list_ranked(&network, 0), Vec::from_iter(0..11));
+    assert_eq!(list_ranked(&network, 20), Vec::from_iter(11..21));
+    network.heal_partitions();
+    network.wait_until(lease, |network| {
+        is_network_of(network, &Vec::from_iter(0..21))
+    });
+}

@@ -1,0 +1,31 @@
+# Exchanging the roster
+
+**Problem.** In a joint start, a relay received 70 to 85 times the roster. Every advertisement was flooded on 16 links, and the digests of the record tree
+differed each second, so all neighbours walked it and sent the same buckets. Ten lease renewals a second would have made that the steady state at 6,000 relays.
+
+| Option | Why |
+|---|---|
+| Keep the tree, and pull a differing bucket from one neighbour | Rejected: a walk costs up to 65 KB of digests on each link, and every second would need one (calculated) |
+| Skip walks while the roster changes | Rejected: whoever changes the roster would delay the repair of revocations |
+| **Take advertisements and leases out of the tree. Announce 24-byte versions, and pull each record from one neighbour** | Chosen |
+
+A version names a relay by 80 bits of its ID. With 64, matching one of 6,000 relays would take about 2^51 keys, and the match would hide that relay.
+
+## Measurements
+
+Real processes, by `scripts/measure-cluster-start`: 250 relays of the optimized dev profile on 4 cores that other work shared, so the times are upper bounds.
+The multiple is of 300 B for each advertisement. With its lease an entry has about 410 B.
+
+| Version | Start, s | Received by a relay, MB | Multiple |
+|---|---|---|---|
+| Flood and tree | 31.8, 34.8, 32.1 | 6.5, 6.4, 6.1 | 82 to 87 |
+| Announce and pull, with leases (one run, at another load) | 21.0 | 0.98 | 13 |
+| Also the three changes below | 22.7, 20.7, 20.8 | 0.61, 0.61, 0.58 | 7.7 to 8.2 |
+
+After the first step, a relay made 103 links, each for about 5.5 KB, because its hash-chosen neighbours changed with every step of the roster. It also received
+808 pushed records. So it now chooses again only after 2 s without a change, an equal root digest is answered without the branches, and one record in 4 s is pushed whole.
+These three were not measured singly.
+
+The start is bound by CPU, at about 0.28 s for each relay. No function of the exchange takes 1% of it. About 15% is the TLS library's seeding of its random generator.
+
+A renewal, a new address and a new version leave `Roster::generation`, and so every cached order, alone. A relay that joins or lapses still invalidates all orders.
