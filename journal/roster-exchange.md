@@ -13,7 +13,7 @@ A version names a relay by 80 bits of its ID. With 64, matching one of 6,000 rel
 
 ## Measurements
 
-Real processes, by `scripts/measure-cluster-start`: 250 relays of the optimized dev profile on 4 cores that other work shared, so the times are upper bounds.
+Real processes, by `scripts/measure-cluster-start.py`: 250 relays of the optimized dev profile on 4 cores that other work shared, so the times are upper bounds.
 The multiple is of 300 B for each advertisement. With its lease an entry has about 410 B.
 
 | Version | Start, s | Received by a relay, MB | Multiple |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Starts relay processes all at once, and prints how long they take and how many bytes each receives."""
+"""Starts relay processes all at once, and prints their start time and received bytes."""
 
 import argparse
 import json
@@ -50,13 +50,14 @@ def measure_start(gust: str, relay_count: int, directory: Path) -> dict[str, flo
     finally:
         cluster.terminate()
         cluster.wait()
+    roster_bytes = ADVERTISEMENT_BYTES * relay_count
     return {
         "relay_count": relay_count,
         "ready_s": round(ready_s, 1),
         "rosters_complete_s": round(complete_s, 1),
         "mean_received_bytes": round(statistics.mean(received)),
         "max_received_bytes": round(max(received)),
-        "mean_roster_multiple": round(statistics.mean(received) / ADVERTISEMENT_BYTES / relay_count, 1),
+        "mean_roster_multiple": round(statistics.mean(received) / roster_bytes, 1),
     }
 
 
