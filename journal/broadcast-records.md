@@ -48,6 +48,24 @@ The first guess was that the mean mattered. A relay with many links is first wit
 the last design takes 273 and 295, the difference being the repeated comparisons. Revocations took at most 63 ms without records, 65 ms in the flood, and 114 ms
 while a relay caught up through a 10 Mbit/s link without priorities. The simulation has no CPU limit.
 
+## Registration
+
+A round dials the homes, four bootstrap relays and the registrars that they list, 20 a second, and stops at its quorum. The first record waits a second, for the
+other homes and the first keyframe, and the close waits for the last receipt, so a healthy show has two versions. An exit must wait for the close, or no show
+would ever be final. It does so during the last copies, and for at most 3 s.
+
+| Scenario, simulated, one seed, without and with registration | Latency p99, ms | Relays' overhead |
+|---|---|---|
+| `raid` | 799, 848 | 1.203, 1.202 |
+| `gusthaven-60` | 786, 770 | 1.140, 1.138 |
+| `slow-sources` | 352, 352 | 1.175, 1.170 |
+| `forks` | 950, 913 | 3.099, 3.078 |
+
+Twelve scenarios had the same verdict both ways. One seed cannot tell these differences from chance.
+
+On 60 real processes with 30 ended shows, `gust shows` was right for all 30 with none, a random 12 paused and a random 12 killed, in at most 0.25, 0.75 and 0.69 s.
+With 40 killed it exited 4 for 29 of 30 channels; the share that keeps ten of its first 20 ranks is 5% (calculated).
+
 ## Attacks on the specification
 
 Two models that had not designed it attacked the first version by reading, before the formats were fixed.

@@ -20,7 +20,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_WINDOW: Duration = Duration::from_secs(30);
 /// The streamer is told once a record has been unregistered for this long.
 const WARNING_DELAY: Duration = Duration::from_secs(10);
-/// An exit waits until this long after the last record was signed, which covers a round on a 600 ms path.
+/// An exit waits until this long after the last record was signed, which covers a round on a 400 ms path.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same after a failed round. It only hands the record to the homes, which flood it once they can.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);

@@ -110,3 +110,36 @@ impl WriteQueue {
         waiters
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{create_broadcast_record, derive_key};
+    use gust_log::{BroadcastState, NetworkId, SessionKey};
+
+    use super::*;
+
+    #[test]
+    fn a_failed_write_is_repeated_with_later_changes_before_a_later_registration_is_answered() {
+        let key = SessionKey::from_identity(&derive_key("identity", 0));
+        let content = create_broadcast_record(&key, NetworkId([0; 32]), 1, 0, BroadcastState::Open);
+        let record = VerifiedBroadcastRecord::from_own_storage(key.sign_record(content));
+        let [kept, deleted] = [1, 2].map(|byte| RecordId([byte; 12]));
+        let [first, second] = [1, 3].map(|number| (ConnectionId(number), record.channel));
+        let (mut queue, now) = (WriteQueue::default(), Instant::default());
+        queue.push_record(kept, Some(record.clone()));
+        queue.push_record(deleted, Some(record.clone()));
+        queue.push_waiter(first.0, first.1).unwrap();
+        queue.poll_write(now).unwrap();
+
+        queue.push_record(deleted, None);
+        queue.push_waiter(second.0, second.1).unwrap();
+        assert_eq!(queue.poll_write(now), None);
+        assert_eq!(queue.complete_write(false), [first]);
+        let write = queue.poll_write(now).unwrap();
+        assert_eq!(
+            write.records,
+            [(kept, Some(record)), (deleted, None)].into()
+        );
+        assert_eq!(queue.complete_write(true), [second]);
+    }
+}

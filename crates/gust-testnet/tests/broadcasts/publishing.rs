@@ -334,3 +334,56 @@ fn a_show_is_registered_and_listed_with_a_fifth_colluding_and_a_fifth_absent() {
         assert!(network.now().instant - started_at < SECOND, "seed {seed}");
     }
 }
+
+#[test]
+fn a_restart_with_a_newer_exported_key_closes_the_show_of_a_revoked_one() {
+    let mut network = start_network(5);
+    let [older, newer] = [5, 6].map(|serial| {
+        Credentials::Session(create_session_key(
+            &create_channel(0).0,
+            serial,
+            START_SECONDS..=START_SECONDS + 600,
+        ))
+    });
+    let killed = start_publisher(&mut network, older, Spool::default());
+    network.run_for_seconds(8);
+    network.kill_process(killed);
+    revoke_keys(&mut network, 6);
+    assert!(list_confirmed_shows(&mut network)[0].is_revoked());
+    let spool = copy_spool(&network, killed);
+    let restarted = start_publisher(&mut network, newer, spool);
+    network.run_for_seconds(15);
+    network.wait_until_saved(restarted);
+    let shows = list_confirmed_shows(&mut network);
+    assert!(
+        shows.len() == 2
+            && shows
+                .iter()
+                .all(|show| show.is_closed() && !show.is_revoked())
+    );
+    assert_eq!(
+        shows[1].last_sequence(),
+        get_last_sequence(&network, killed)
+    );
+}
+
+#[test]
+fn a_pause_that_outlasts_the_exported_key_still_closes_the_show() {
+    let mut network = start_network(5);
+    let last_sequence = network.now().unix_ms / 1000 + 15;
+    let key = create_session_key(&create_channel(0).0, 5, START_SECONDS..=last_sequence);
+    let publisher = start_publisher(&mut network, Credentials::Session(key), Spool::default());
+    network.run_for_seconds(6);
+    network.pause_process(publisher);
+    network.run_for_seconds(100);
+    network.resume_process(publisher);
+    network.wait_until(30 * SECOND, |network| {
+        network.get_client(publisher).get_result().is_some()
+    });
+    let shows = list_confirmed_shows(&mut network);
+    assert!(shows.len() == 1 && shows[0].is_closed());
+    assert_eq!(
+        shows[0].last_sequence(),
+        get_last_sequence(&network, publisher)
+    );
+}
