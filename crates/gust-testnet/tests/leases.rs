@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use gust_log::{
-    ChannelId, ControlRecord, LeaseDuration, LeaseStanding, RecordKind, RelayLease,
-    SEARCHED_RANK_COUNT, Signed,
+    ChannelId, ControlRecord, LeaseDuration, LeaseStanding, RECORD_LIFETIME, RecordKind,
+    RelayLease, SEARCHED_RANK_COUNT, Signed,
 };
 use gust_testnet::{
     Host, HostState, NetworkConfig, RelayDisk, TestNetwork, create_channel, run_fetch,
@@ -626,4 +626,20 @@ fn large_sides_that_have_let_each_other_lapse_merge_again() {
     network.wait_until(lease, |network| {
         is_network_of(network, &Vec::from_iter(0..21))
     });
+}
+
+#[test]
+fn channel_that_lost_its_first_ranks_for_good_has_a_quorum_after_the_lifetime_of_a_record() {
+    let mut network = start_young_network(3, 12, 0);
+    network.run_for_seconds(20);
+    [1, 2]
+        .into_iter()
+        .for_each(|index| network.cut_power(index));
+    network.wait_until(Duration::from_secs(50 * 12), |network| {
+        list_ranked(network, 0) == [0]
+    });
+    network.run_for(RECORD_LIFETIME - LEASE);
+    assert!(!has_quorum_basis(&network, 0));
+    network.run_for_seconds(11 * 60);
+    assert!(is_network_of(&network, &[0]));
 }

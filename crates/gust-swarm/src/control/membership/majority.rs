@@ -3,16 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::{LeaseDuration, LeaseHorizon, LeaseStanding, RelayId};
+use gust_log::{LeaseDuration, LeaseHorizon, LeaseStanding, RECORD_LIFETIME, RelayId};
 use gust_wire::Now;
 
 use crate::control::RecordSet;
 
 /// A longer interval between two updates is a pause, which is not running time.
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
-/// Running time for which a lapsed relay may be the only one that knows of a broadcast.
-const LOSS_MEMORY: Duration = Duration::from_secs(3 * 3600);
-/// Interval between the remembered horizons, by which [`LOSS_MEMORY`] is exceeded at most.
+/// Interval between the remembered horizons, by which a lapse settles late at most.
 const HISTORY_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
@@ -134,13 +132,13 @@ impl Majority {
         records.set_horizon(horizon);
     }
 
-    /// Remembers `lapsed_before_seconds`, and returns a value of it that has just become old enough to settle.
+    /// Remembers `lapsed_before_seconds`, and returns a value of it that is older than any broadcast record.
     fn record_history(&mut self, lapsed_before_seconds: u64) -> Option<u64> {
         let now = self.running_time;
         if (self.history.back()).is_none_or(|&(time, _)| now - time >= HISTORY_INTERVAL) {
             self.history.push_back((now, lapsed_before_seconds));
         }
-        let settled = (self.history).pop_front_if(|&mut (time, _)| now - time >= LOSS_MEMORY);
+        let settled = (self.history).pop_front_if(|&mut (time, _)| now - time >= RECORD_LIFETIME);
         settled.map(|(_, seconds)| seconds)
     }
 
