@@ -29,6 +29,7 @@ pub enum Class {
     ViewerSkipsPendingVideo,
     RewindEndsEarly,
     ShowsOmitsRegisteredShow,
+    WipedSideHasQuorum,
     FalseOffline,
     FalseOfflineReason,
     FalseAbandonment,
@@ -46,7 +47,7 @@ pub enum Class {
 pub enum Expectation {
     /// It has none.
     Holds,
-    /// A known issue, which the seeds of the test suite may miss.
+    /// A known issue in under 2% of the seeds, which those of the test suite may miss.
     Rare,
     /// A known issue, which so many of those seeds show that no change of timing hides it.
     Frequent,
@@ -122,13 +123,16 @@ impl Class {
     pub const RARE: &[Self] = &[
         Self::LosingBranch,
         Self::HonestFork,
+        Self::FetchOmitsSavedVideo,
         Self::FetchDeniesSavedVideo,
         Self::ViewerOmitsSavedVideo,
         Self::ViewerDeniesSavedVideo,
         Self::ViewerSkipsPendingVideo,
         Self::RewindEndsEarly,
         Self::FalseOfflineReason,
+        Self::WipedSideHasQuorum,
         Self::UnreportedSegment,
+        Self::CommandTimeout,
     ];
 
     /// Returns whether the product has such violations.

@@ -1,16 +1,25 @@
 //! The seeds that run in the test suite. `gust-model replay SEED` explains a failure.
 
 use gust_model::{Class, Expectation, Tolerance, replay_seed, run_seeds};
+use gust_net::client::query_shows;
+use gust_testnet::{RelayDisk, TestNetwork, create_channel};
 
 const SEED_COUNT: u64 = 240;
+/// More seeds with a rare class show a regression. The commonest is expected in 2.5 of them.
+const MAX_RARE_SEED_COUNT: usize = 10;
 
 #[test]
 fn seeds_show_each_frequent_known_issue_and_no_unknown_violation() {
     let report = run_seeds(0..SEED_COUNT, None);
     let seeds = report.list_seeds_by_class();
     for (class, seeds) in &seeds {
+        let max_count = match class.get_expectation() {
+            Expectation::Holds => 0,
+            Expectation::Rare => MAX_RARE_SEED_COUNT,
+            Expectation::Frequent => usize::MAX,
+        };
         assert!(
-            class.get_expectation() != Expectation::Holds,
+            seeds.len() <= max_count,
             "{class:?} in seeds {seeds:?}\n{report}"
         );
     }
@@ -36,4 +45,27 @@ fn replay_is_repeatable() {
     for seed in [1, 2] {
         assert_eq!(replay_seed(seed, None), replay_seed(seed, None));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_relays_that_lose_their_disks_in_a_partition_confirm_an_empty_list() {
+    let mut network = TestNetwork::start(5);
+    let (identity, channel) = create_channel(0);
+    let publisher = network.start_publisher(&identity);
+    network.run_for_seconds(10);
+    network.wait_until_saved(publisher);
+    let zone = network.partition_hosts([3, 4]);
+    for index in [3, 4] {
+        network.replace_disk(index, RelayDisk::default());
+        network.start_relay(index);
+    }
+    network.run_for_seconds(60);
+    let config = network.configure_viewer();
+    let task = network.spawn_task(async move { query_shows(&config, channel).await });
+    network.set_zone(task, zone);
+    let result = network.wait_for_task(task);
+    let is_denied =
+        result.is_ok_and(|listing| listing.confirmation.is_ok() && listing.shows.is_empty());
+    assert!(!is_denied, "known issue");
 }
