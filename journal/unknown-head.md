@@ -35,7 +35,13 @@ Time from launch to the first signed part (simulated, `gust-testnet`, 25 relays,
 | 1, 3 or 5 gone | 1.5 s | 1.75, 3.6, 4.7 s |
 | 2, 4 or 5 always answer `Unknown` | 1.5 s | 1.8, 7.3, 10.8 s |
 
+On real processes with all five homes gone, a model tester measured 9.5 to 12.9 s instead: the substitutes refused one
+another, and any refusal counted as a busy home, which gets 10 s. Only a home's refusal counts now: 3.4, 4.6 and 4.6 s. A standby on late ranks still
+did not fork a primary whose first 5 or 20 ranks were gone (three runs).
+
 ## Limits
 
 - A standby forks if every relay that it has reached within 1.5 s lies.
 - Only a relay that the primary is connected to can report its link. A standby on other relays takes over after 5 s of silence.
+- Homes that a partition separates from the primary and its relays answer `NoBroadcast`, and a standby that reaches them forks.
+  The open broadcast record names the primary's relays, and a start does not read it yet.

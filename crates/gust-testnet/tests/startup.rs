@@ -6,7 +6,7 @@ use gust_net::client::query_status;
 use gust_publisher::{Credentials, PublisherConfig};
 use gust_testnet::{Client, NetworkConfig, Spool, Streamer, TestNetwork, Zone, create_channel};
 use gust_viewer::StallReason;
-use gust_wire::{Head, IngestMessage, LiveMessage, Message};
+use gust_wire::{Head, IngestMessage, LiveMessage, Message, ReferralReason};
 
 /// Returns a network, and the storage order of channel 0.
 fn start_network(relay_count: usize, seed: u64) -> (TestNetwork, Vec<usize>) {
@@ -101,6 +101,22 @@ fn known_issue_standby_on_late_ranks_forks_a_primary_that_is_silent_for_seconds(
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_standby_trusts_homes_that_are_cut_off_from_the_primary() {
+    let (mut network, order) = start_network(15, 0);
+    let homes = network.partition_hosts(order[..5].iter().copied());
+    let primary = start_publisher(&mut network, &order[10..]);
+    measure_start(&mut network, primary);
+    network.run_for_seconds(10);
+    let standby = start_publisher(&mut network, &order[10..]);
+    let zone = network.create_zone([standby]);
+    network.unblock_path(zone, homes);
+    network.unblock_path(homes, zone);
+    network.run_for_seconds(20);
+    assert!(!has_started(&network, standby), "known issue");
+}
+
+#[test]
 fn one_honest_late_rank_shows_a_primary_that_a_colluding_fifth_denies() {
     for (seed, liar_ranks) in (0..).zip([[0, 1, 2, 15, 16], [0, 1, 15, 16, 17]]) {
         let (mut network, order) = start_network(25, seed);
@@ -143,16 +159,43 @@ fn publisher_starts_whichever_homes_are_gone() {
         (25, 1),
         (25, 3),
         (25, 5),
+        (10, 5),
+        (15, 5),
     ] {
-        let (mut network, order) = start_network(relay_count, 0);
-        order[..gone_count]
-            .iter()
-            .for_each(|&index| network.cut_power(index));
-        let publisher = start_publisher(&mut network, &order[gone_count..]);
-        let delay = measure_start(&mut network, publisher);
-        println!("{gone_count} of {relay_count} gone: {delay:?}");
-        assert!(delay <= Duration::from_secs(if gone_count < 5 { 4 } else { 6 }));
+        for seed in 0..3 {
+            let (mut network, order) = start_network(relay_count, seed);
+            order[..gone_count]
+                .iter()
+                .for_each(|&index| network.cut_power(index));
+            let publisher = start_publisher(&mut network, &order[gone_count..]);
+            let delay = measure_start(&mut network, publisher);
+            println!("{gone_count} of {relay_count} gone: {delay:?}");
+            assert!(delay <= Duration::from_secs(if gone_count < 5 { 4 } else { 6 }));
+        }
     }
+}
+
+#[test]
+fn refusals_of_other_substitutes_do_not_delay_a_start_without_homes() {
+    let (mut network, order) = start_network(15, 0);
+    order[..5]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    for &index in &order[5..] {
+        network.set_message_filter(index, |_, message| {
+            if let Message::Live(LiveMessage::Subscribed { channel, .. }) = *message {
+                *message = Message::Live(LiveMessage::Referral {
+                    channel,
+                    reason: ReferralReason::Full,
+                    relays: Vec::new(),
+                    retry_after_ms: 0,
+                });
+            }
+            Some(Duration::ZERO)
+        });
+    }
+    let publisher = start_publisher(&mut network, &order[10..]);
+    assert!(measure_start(&mut network, publisher) <= Duration::from_secs(6));
 }
 
 #[test]

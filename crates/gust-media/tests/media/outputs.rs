@@ -94,7 +94,7 @@ fn known_issue_changed_audio_format_adds_adts_headers_to_a_pipe() {
         ["-t 2 -vn", "-t 2 -vn -ar 48000 -ac 2"].map(|options| transmux_clips(&[options]));
     let fragment = second.last().unwrap().data.clone();
     let mdat_offset = fragment.windows(4).position(|kind| kind == b"mdat");
-    let samples = &fragment[mdat_offset.unwrap()..];
+    let samples = &fragment[mdat_offset.unwrap() + 4..];
     let has_signed_samples = |chunks: &[_]| {
         write_pipe(chunks)
             .windows(samples.len())

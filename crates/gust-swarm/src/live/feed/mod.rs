@@ -59,7 +59,7 @@ const HOME_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// If none has answered by then, the relay stands in for the homes: any encoder that it can reach has moved to
 /// substitutes too.
 const ABSENT_HOME_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same if an upstream is running but busy.
+/// The same if a home is running but busy.
 const BUSY_HOME_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
@@ -469,7 +469,7 @@ impl Feed {
     fn get_head_for_publisher(&self, scope: &Scope) -> Head {
         let timeout = if self.upstreams.has_informed(scope) {
             HOME_ANSWER_TIMEOUT
-        } else if self.topology.has_busy_candidate() {
+        } else if self.topology.has_busy_home() {
             BUSY_HOME_TIMEOUT
         } else {
             ABSENT_HOME_TIMEOUT

@@ -57,6 +57,8 @@ pub(super) struct Topology {
     refusal_count: usize,
     /// Those of them that were not for a block of the channel, and so suggest that the parents are full.
     capacity_refusal_count: usize,
+    /// One of them was a home's, which is therefore running.
+    has_busy_home: bool,
     /// The first upstreams have been added. Every later one is a retry.
     is_started: bool,
     roster_generation: u64,
@@ -208,7 +210,7 @@ impl Topology {
             return;
         }
         (self.attempt_count, self.refusal_count) = (0, 0);
-        self.capacity_refusal_count = 0;
+        (self.capacity_refusal_count, self.has_busy_home) = (0, false);
         for upstream in upstreams
             .iter()
             .filter(|upstream| upstream.kind != UpstreamKind::Passive)
@@ -245,9 +247,9 @@ impl Topology {
             })
     }
 
-    /// Returns whether a relay has refused for lack of capacity since the feed was last healthy.
-    pub fn has_busy_candidate(&self) -> bool {
-        self.capacity_refusal_count > 0
+    /// Returns whether a home has refused for lack of capacity since the feed was last healthy.
+    pub fn has_busy_home(&self) -> bool {
+        self.has_busy_home
     }
 
     /// Returns whether a lost upstream is replaced at once. After many refusals the search sets the pace.
@@ -262,6 +264,7 @@ impl Topology {
             return;
         }
         self.capacity_refusal_count += 1;
+        self.has_busy_home |= scope.is_home(relay);
         let ranks = scope.tier_shape().get_ranks(self.tier.saturating_sub(1));
         if scope.is_within(relay, ranks.end) && !scope.is_within(relay, ranks.start) {
             if self.has_one_refusal {
