@@ -43,7 +43,9 @@ pub async fn run_shows(args: ShowsArgs) -> anyhow::Result<()> {
             writeln!(stdout, "{}", format_row(show).trim_end())?;
         }
     } else if listing.confirmation.is_ok() {
-        eprintln!("The relays retain no show of this channel");
+        eprintln!(
+            "This channel has no registered show. `gust fetch` may still find video that an earlier release published, or that was never registered"
+        );
     }
     (listing.confirmation)
         .map_err(|error| UnconfirmedError(format!("the list may lack shows: {error}")).into())
