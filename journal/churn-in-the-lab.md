@@ -1,0 +1,28 @@
+# Churn in the lab
+
+**Problem.** Volunteers' relays leave, sleep, move and sit behind firewalls. A scenario could only list crashes and late groups by hand, and had no way to change or block an address.
+
+## Decisions
+
+| Choice | Alternative | Why |
+|---|---|---|
+| The plan fixes the times, and the director picks an honest relay when one is due | Fixed victims | Colluders are chosen during the run. Replacing them with honest relays would lower their share |
+| The number of changes follows from the rate | A Poisson count | Every seed then has the stated churn. The times are still independent, so changes coincide |
+| A replacement gets the network file and its seeds | Five random first relays, as other relays have | A new operator has the file, and five relays may all have left |
+| Seeds and links keep their first addresses | Refreshing them | Nobody is assumed to tend the network |
+| A relay that moves restarts with its new address | Letting it learn the address from its peers | Learning needs IP addresses in the simulator, which it lacks. This is still open |
+
+The checker now separates running from listening. A relay behind a firewall must still learn every revocation and proof, but gives no honest path to a new connection. A moved relay counts as listening after 10 s, and never again for a party that has only its old address.
+
+## Work over its bound
+
+With a third of the relays replaced in nine minutes, one node had done 7.6 times its bound. `replacement.toml` reproduced it with 4.1 (simulated, seed 1). The node was a replacement in its first 10 s: 1,491 messages, where 360 were allowed.
+
+- **The product.** It and all 16 neighbours reconciled the roster with each other at once: 315 answers, 268 queries and 226 batches of records. The roster now has an exchange of its own.
+- **The checker.** The bound was a rate for each subscriber or channel. A third of the new relay's later messages are digests, pings and pongs, which depend on neither. Older relays were covered by their own healthy rate, but a new one has none, and went on sending about twice what its first bound allowed. It is now credited with the healthy rate of the median relay.
+
+With both changes the worst ratios are 1.7 for the signature checks of an original relay, and 1.6 for the messages of a replacement during the audit. Neither was traced.
+
+## The first run of `volunteers.toml`
+
+Simulated, seed 1, with leases of 60 s: 120 of 200 relays are replaced in twelve minutes. Viewers were live 100.000% of the time, and none of the 300 audited segments was lost. The run fails P4: 25 segments, the first at 451 s, were called saved on ranks that no fetch searches. We have not found out whether the product or the checker's model of the roster is wrong. The checker counts every relay that has started, also one that left before its advertisement spread.
