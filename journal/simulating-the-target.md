@@ -1,0 +1,98 @@
+# Simulating the target in 64 GB
+
+**Problem.** `gusthaven.toml` has 6,000 relays and 1.5 million viewers. A tenth of it took 15 to 17 GB, so the whole needed about 160 GB. It also ran without shards, whose bytes would have taken over a terabyte.
+
+**Result.** The goal is missed. Shards are now simulated, and a weighted run needs about 85 GB and 7 CPU-hours (extrapolated). At 600 relays a weighted run is kinder than a single one, so it cannot yet show that the target passes. The whole target has not been run.
+
+All figures are simulated, from one run of seed 1 each, on four cores of a busy machine. "60" and "600" are `gusthaven-60.toml` and `gusthaven-600.toml`.
+
+## The profile
+
+A sampling allocator recorded a backtrace for every 512 KB. It is not kept. At 600 with single viewers, the heap was 5.3 GB by the ninth second, and no line held over 5% of it. Viewers' state had been trimmed before. Removing three fifths of a flat profile would mean changing nearly every structure, so we built weights as well.
+
+The heap at 600 with weight 4, at 59 s and before the changes below, in MiB:
+
+| Owner | | Largest parts |
+|---|---|---|
+| Fork comparison | 1,700 | Headers 680, queued offers 470, tips 390 |
+| Storage | 1,300 | The simulated disk 570, statements 220, indices 190, digests 140 |
+| The rest of the relays | 1,470 | Live windows 300, connections 190 |
+| Streamers | 1,270 | Signed parts, which all nodes share, 660; the history 360 |
+| Viewers | 1,170 | 22 KB each, with their logs |
+
+Resident memory was 1.29 times the heap.
+
+## Each change
+
+| Change | Gain |
+|---|---|
+| Shards as sizes | Large runs have shards at all. Their indices and records take about 250 MiB at 600 |
+| Weight 4 | 60: 1.27 to 0.81 GB, and 293 to 134 CPU-seconds. 600: 4,200 to 2,050 CPU-seconds |
+| Finished records and sessions on disk | 60: 58 MiB of heap |
+| Sequences grow by an eighth | 60: 12 MiB in the witness history, about 10 in live windows and 4 in indices |
+| A tip's holders in a sorted list | 60: 6 MiB |
+| `Option<Instant>` in 8 bytes, smaller slots, links and disk records | 60: about 25 MiB |
+| The previous four together | 60: heap 554 to 453 MiB, resident 811 to 655 MB, and 6% more CPU time. 600, at 32 s: heap 5,255 to 4,640 MiB, although leases and broadcast records were added in between |
+| Broadcast records on a simulated disk as pointers | 8 bytes in place of about 45, for each of 180 million (calculated) |
+
+The gains of single lines are differences between two profiles, with a sampling error of a few MiB. Without huge pages and with immediate purging, the allocator needed 579 MB in place of 655 at 60, and 13% more CPU time. We did not try that at 600, where fixed costs matter less.
+
+### Shards as sizes
+
+A shard is a slice of one buffer of zeros, at an offset that its block's root and its index decide. It has its true length on the wire and on disk, and an altered one is still rejected. Eight different shards give access to the block's parts. Every simulation uses this, which removed the rule that turned wide storage off above 8 GB. The erasure code itself now runs only in its own tests and on processes.
+
+With shards at 60, overhead rose from 1.09 to 1.13.
+
+### No online checker
+
+A session cannot be judged when it ends: a relay that turns malicious later counts as dishonest throughout, and a proof or a vouch may follow. Judging early would need a second set of rules. Records are instead written to a temporary file each second, and the unchanged checker reads them once the hosts are gone.
+
+### Weights
+
+| Design | Why not |
+|---|---|
+| One viewer, whose every connection the relay sees four times | It needs no change to the product. But a relay takes its subscribers for a random sample, so four at once look like a surge on a channel of thousands. It also saves none of the relays' memory |
+| Weights only on large channels | Relays would see as many channels as they should only if a channel has more viewers than the network has relays. That is under a quarter of the audience (calculated) |
+| **The weight in two bits of the connection's ID** | Chosen. About ten places in the relay multiply by it, and it is always 1 in a release. New code that counts viewers must do so too |
+
+The audience estimate counts connections, and scales all but the first by their mean weight. The checker judges four copies of a weighted session.
+
+| | 60, single | 60, weight 4 | 600, single | 600, weight 4 |
+|---|---|---|---|---|
+| Live share, % | 100 | 100 | 99.798 | 99.954 |
+| Latency p50 / p99, ms | 401 / 774 | 401 / 815 | 446 / 2,933 | 430 / 1,556 |
+| Join p99, ms | 1,622 | 1,647 | 2,834 | 2,097 |
+| Overhead | 1.134 | 1.120 | 1.200 | 1.124 |
+| Relay CPU-s/GB | 4.15 | 4.07 | 6.88 | 5.59 |
+| Relays' signature checks, millions | 2.66 | 2.45 | 105 | 65 |
+| Viewers' dials, millions | 0.309 | 0.316 | 5.53 | 4.97 |
+| Violations of P4 / P5b / P8 | 0 | 0 | 101 / 216 / 1 | 32 / 12 / 0 |
+
+They agree at 60, and not at 600. Both runs at 600 fail, for the same reasons, but by different amounts. What viewers cost directly agrees: each relay receives as many `Show` messages. What they cause between relays does not, because it grows with the number of distinct channels at a relay. Four viewers that share their relays bring a quarter as many. At 16 s the single run sends 455 Gbit/s and 301 `Compare` messages a relay, and the weighted run 397 and 57.
+
+The memory that weights save in relays is therefore the load that they omit. We did not add a correction factor, which would go stale with the protocol. Compare the two again once fork comparison is bounded and a cold start leaves no extra feeds behind.
+
+## What grows faster than the network
+
+A tenth of the target hides what each relay holds for every relay or channel. We ran all 6,000 relays and 30,000 channels with 1,000 viewers until 3 s after the start of load, which took 18.6 GB and 16 CPU-minutes.
+
+| State | MiB at 3 s | At 60 s (extrapolated) |
+|---|---|---|
+| Each relay's own copy of the roster, once leases have changed it | 1,530 | About 2,000 |
+| Broadcast records in each relay's table | 620 | About 5,600 |
+| Record IDs that wait for a link, and records that wait for the disk | 2,650 | Bounded by the queues' limits |
+
+The table's size implies that a relay had about 2,300 of the 30,000 records 7 s after the streamers started. At that rate the flood takes 90 s.
+
+## What remains
+
+A weighted run at 600 should peak at about 7.6 GB, from its 6.1 GB at 32 s and the earlier run's growth. Ten times that, and 10 GB for the table above, give 85 GB. With single viewers, 600 took 13.7 GB before leases and broadcast records, so the target needs about 150 GB.
+
+| Next step | Gain at the target, weighted (calculated) |
+|---|---|
+| Halve the state of fork comparison | 8 GB |
+| A smaller gap between the heap and resident memory | Up to 10 GB |
+| One shared table of broadcast records, with a bit for each relay | 7 GB |
+| Fewer statements for each segment | 2 GB |
+| Homes share a stored segment's list of parts | 2 GB |
+
