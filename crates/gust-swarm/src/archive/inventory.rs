@@ -46,11 +46,13 @@ pub(super) fn is_well_formed(blocks: &[InventoryBlock]) -> bool {
 }
 
 /// Returns the `offered` blocks that differ, each with the mask of the sequences of which no segment is held.
+/// `is_settled` says whether all statements behind an offered digest are held.
 pub(super) fn compare_inventory(
     environment: &Environment,
     channel: ChannelId,
     offered: &[InventoryBlock],
     is_supplementary: bool,
+    is_settled: impl Fn(u64) -> bool,
 ) -> Vec<(InventoryBlock, u64)> {
     let (now, catalog) = (environment.now, &*environment.catalog);
     let is_different = |(block, held): &(&InventoryBlock, InventoryBlock)| {
@@ -60,7 +62,9 @@ pub(super) fn compare_inventory(
         // A recent block gains a vouch every second, which would take a listing in every round.
         let is_recent =
             now.unix_ms / 1000 <= last_sequence.saturating_add(ROUND_INTERVAL.as_secs());
+        let has_segments = (held.sequence_mask, held.digest) == (block.sequence_mask, block.digest);
         held != *block
+            && !(has_segments && is_settled(block.statement_digest))
             && !(is_supplementary && is_recent && held.digest == block.digest)
             && (block.sequence_mask != 0 || catalog.is_retained(now, channel, named))
     };

@@ -60,9 +60,9 @@ pub(super) struct Repairs {
     urgent_rate: RepairRate,
     /// The incomplete blocks of the offers that await an answer, with its deadline.
     deferred_offers: BTreeMap<(ConnectionId, ChannelId), (Offer, Instant)>,
-    /// The offered blocks without segments whose statements are all held. Their digests still differ if the
+    /// The offered blocks whose statements are all held. Their digests still differ if the
     /// relay has further ones, which would cause a listing for each offer.
-    settled_blocks: RecentSet<(RelayId, u64), 16_384>,
+    settled_blocks: RecentSet<(RelayId, u64), 65_536>,
     status: RebuildStatus,
 }
 
@@ -240,13 +240,9 @@ impl Repairs {
             send_status(environment, connection, channel, ReplicaStatus::Refused);
             return Ok(());
         }
-        let mut differences = compare_inventory(environment, channel, blocks, is_supplementary);
-        differences.retain(|(block, _)| {
-            block.sequence_mask != 0
-                || !self
-                    .settled_blocks
-                    .contains(&(source, block.statement_digest))
-        });
+        let is_settled = |digest| self.settled_blocks.contains(&(source, digest));
+        let differences =
+            compare_inventory(environment, channel, blocks, is_supplementary, is_settled);
         if !differences.is_empty() {
             let has_capacity = match is_supplementary {
                 true => environment.catalog.accepts_supplementary(now),
@@ -311,18 +307,18 @@ impl Repairs {
             job.add_segments(listed.filter(is_requested).take(MAX_LISTING_LENGTH));
             let source = job.source;
             for statement in listing.statements {
-                if block.sequence_mask == 0 {
-                    let (now, catalog) = (environment.now, &*environment.catalog);
-                    has_new_statement |= !catalog.statements().contains(&statement);
-                    if !catalog.is_retained(now, statement.channel(), statement.sequences()) {
-                        continue;
-                    }
+                let (now, catalog) = (environment.now, &*environment.catalog);
+                has_new_statement |= !catalog.statements().contains(&statement);
+                if block.sequence_mask != 0
+                    || catalog.is_retained(now, statement.channel(), statement.sequences())
+                {
+                    environment.store_statement(statement, None)?;
                 }
-                environment.store_statement(statement, None)?;
             }
-            if block.sequence_mask == 0 && !has_new_statement {
+            if !has_new_statement {
                 self.settled_blocks.insert((source, block.statement_digest));
             }
+            has_new_statement &= block.sequence_mask == 0;
             self.advance_jobs(environment);
         }
         Ok(has_new_statement)
@@ -483,6 +479,7 @@ impl Repairs {
                     channel,
                     &offer.blocks,
                     false,
+                    |_| false,
                 ));
                 let is_due = missing_count == 0 || now >= *deadline;
                 if is_due {
