@@ -92,6 +92,17 @@ impl SegmentIndex {
     }
 }
 
+impl SignedSegmentIndex {
+    /// Returns whether the same key states here all that it states in `other`, which a holder then need not keep.
+    pub fn covers(&self, other: &Self) -> bool {
+        (self.broadcast, self.delegation_hash) == (other.broadcast, other.delegation_hash)
+            && (other.hashed_sequences())
+                .all(|sequence| self.get_hash(sequence) == other.get_hash(sequence))
+            && (other.added_fields().is_empty() || self.added_fields() == other.added_fields())
+            && self.progress.merge(&other.progress) == self.progress
+    }
+}
+
 impl VerifiedSegmentIndex {
     /// Checks the fields of `index`, and that a key of the channel that it names signed it for `network`, if given.
     pub fn verify(
@@ -106,15 +117,6 @@ impl VerifiedSegmentIndex {
     /// Wraps an index that this node verified before it wrote it to its own disk.
     pub fn from_own_storage(index: SignedSegmentIndex) -> Self {
         Self(index)
-    }
-
-    /// Returns whether the same key states here all that it states in `other`, which a holder then need not keep.
-    pub fn covers(&self, other: &Self) -> bool {
-        (self.broadcast, self.delegation_hash) == (other.broadcast, other.delegation_hash)
-            && (other.hashed_sequences())
-                .all(|sequence| self.get_hash(sequence) == other.get_hash(sequence))
-            && (other.added_fields().is_empty() || self.added_fields() == other.added_fields())
-            && self.progress.merge(&other.progress) == self.progress
     }
 
     /// Returns the index for sending.

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::rejection::ensure;
 use crate::{
     ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, NetworkId, Position, Record,
-    Rejection, SessionKey, SessionRecord, Signed, SignedHeader,
+    Rejection, SessionKey, SessionRecord, Signed, SignedHeader, SignedSegmentIndex,
 };
 
 /// Most segments in one [`Vouch`], which then takes 2.3 KB.
 pub const MAX_VOUCH_LENGTH: usize = 64;
+const _: () = assert!(crate::MAX_INDEX_HASH_COUNT <= MAX_VOUCH_LENGTH);
 /// The part index that makes a [`Seal`] a resumption. No segment has it, so it seals none.
 const RESUMPTION_PART: u16 = u16::MAX;
 
@@ -53,6 +54,8 @@ pub enum Statement {
     Seal(Delegated<Seal>),
     /// Which segments the streamer signed.
     Vouch(Delegated<Vouch>),
+    /// Which segments the streamer signed, where they end, and which are saved or abandoned.
+    Index(SignedSegmentIndex),
 }
 
 /// The verified statements of one channel.
@@ -161,6 +164,10 @@ impl Statement {
         match self {
             Self::Seal(seal) => seal.verify(channel),
             Self::Vouch(vouch) => vouch.verify(channel),
+            Self::Index(index) => {
+                ensure(index.channel == channel, Rejection::WrongChannel)?;
+                index.verify_statement(index.broadcast.compute_last_sequence(&index.progress))
+            }
         }
     }
 
@@ -169,6 +176,7 @@ impl Statement {
         match self {
             Self::Seal(seal) => seal.channel,
             Self::Vouch(vouch) => vouch.channel,
+            Self::Index(index) => index.channel,
         }
     }
 
@@ -177,6 +185,7 @@ impl Statement {
         match self {
             Self::Seal(seal) => seal.hash(),
             Self::Vouch(vouch) => vouch.hash(),
+            Self::Index(index) => index.hash(),
         }
     }
 
@@ -185,13 +194,27 @@ impl Statement {
         match self {
             Self::Seal(seal) => &seal.delegation,
             Self::Vouch(vouch) => &vouch.delegation,
+            Self::Index(index) => &index.delegation,
         }
     }
 
-    /// Returns whether this is a vouch of a session key that has expired at `unix_ms`. It counts if it
+    /// Returns whether this is a segment index.
+    pub fn is_index(&self) -> bool {
+        matches!(self, Self::Index(_))
+    }
+
+    /// Returns whether both are indexes, and this one makes `other` redundant for every range that names `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        let (Self::Index(index), Self::Index(other_index)) = (self, other) else {
+            return false;
+        };
+        self.sequences().contains(&other_index.first_sequence) && index.covers(other_index)
+    }
+
+    /// Returns whether this is a vouch or index of a session key that has expired at `unix_ms`. It counts if it
     /// was stored earlier, but nobody may submit it.
     pub fn is_late_vouch(&self, unix_ms: u64) -> bool {
-        matches!(self, Self::Vouch(_))
+        !matches!(self, Self::Seal(_))
             && !self.delegation().is_for_statements()
             && self.delegation().is_expired(unix_ms)
     }
@@ -206,18 +229,19 @@ impl Statement {
         self.delegation().precedence()
     }
 
-    /// Returns the sequences of the segments that it names.
+    /// Returns the sequences of the segments that it names. An index without hashes names its `first_sequence`.
     pub fn sequences(&self) -> RangeInclusive<u64> {
         let (first_sequence, count) = match self {
             Self::Seal(seal) => (seal.last.position.sequence, 1),
             Self::Vouch(vouch) => (vouch.first_sequence, vouch.last_hashes.len().max(1)),
+            Self::Index(index) => (index.first_sequence, index.last_hashes.len().max(1)),
         };
         first_sequence..=first_sequence.saturating_add(count as u64 - 1)
     }
 
-    /// Returns whether this is a vouch whose signer `floor` revokes, so that it states nothing.
+    /// Returns whether this is a vouch or index whose signer `floor` revokes, so that it states nothing.
     pub fn is_void(&self, floor: u64) -> bool {
-        matches!(self, Self::Vouch(vouch) if vouch.serial() < floor)
+        !matches!(self, Self::Seal(_)) && self.serial() < floor
     }
 
     /// Returns whether it names the segment whose highest part is `last`.
@@ -229,6 +253,7 @@ impl Statement {
                 let index = index.and_then(|index| usize::try_from(index).ok());
                 index.and_then(|index| vouch.last_hashes.get(index)) == Some(&last.hash)
             }
+            Self::Index(index) => index.get_hash(last.position.sequence) == Some(last.hash),
         }
     }
 

@@ -451,6 +451,34 @@ fn quota_is_hard_across_restarts_until_files_expire() {
 }
 
 #[test]
+fn index_survives_a_power_loss_beside_a_seal() {
+    let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
+    let last = create_segments(1).remove(0)[0].header.link();
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
+    let index =
+        gust_log::fixtures::create_segment_index(&key, last.position.sequence, vec![last.hash; 64]);
+    let statements = [
+        Statement::Index(key.sign_record(index)),
+        Statement::sign_seal(&key, last),
+    ];
+    let store = TestStore::open_with(directory.path(), disk.to_options());
+    for statement in statements.clone() {
+        store.store.submit(DiskRequest::WriteStatement {
+            token: 0,
+            can_use_reserve: false,
+            clock_seconds: 10,
+            statement,
+        });
+    }
+    drop(store);
+    let directory = disk.copy_durable_state();
+    assert_eq!(
+        TestStore::open(directory.path()).recovered.statements,
+        statements.map(|statement| (0, statement))
+    );
+}
+
+#[test]
 fn statements_survive_a_power_loss_and_expire_with_their_segment() {
     let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
     let parts = create_segments(1).remove(0);

@@ -413,7 +413,7 @@ impl Catalog {
         );
     }
 
-    /// Verifies and stores a seal or vouch, and then acknowledges it to `sender`. `floor` is the channel's revocation floor.
+    /// Verifies and stores a statement, and then acknowledges it to `sender`. `floor` is the channel's revocation floor.
     pub fn write_statement(
         &mut self,
         now: Now,

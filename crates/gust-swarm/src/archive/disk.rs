@@ -17,7 +17,7 @@ pub enum DiskRequest {
         parts: Vec<Part>,
         options: WriteOptions,
     },
-    /// Stores a seal or vouch. Answered by `StatementWritten` once it is durable.
+    /// Stores a seal, vouch or index. Answered by `StatementWritten` once it is durable.
     WriteStatement {
         token: u64,
         clock_seconds: u64,

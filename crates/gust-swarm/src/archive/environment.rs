@@ -102,7 +102,7 @@ impl Environment<'_> {
             .is_expired(self.now.unix_ms)
     }
 
-    /// Stores a seal or vouch that the relay is responsible for, and then acknowledges it to `sender`.
+    /// Stores a statement that the relay is responsible for, and then acknowledges it to `sender`.
     pub fn store_statement(
         &mut self,
         statement: Statement,

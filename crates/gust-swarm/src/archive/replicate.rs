@@ -476,14 +476,25 @@ fn summarize_channel(
 ) -> Vec<InventoryBlock> {
     let (now, catalog) = (environment.now, &*environment.catalog);
     let floor = environment.control.records().floor(channel);
-    // A block of the identity key carries its own vouch to every holder of a shard.
-    let vouched_sequences = match catalog.index().get_entries(channel) {
-        [] => environment.shards.list_sequences(channel, IDENTITY_SERIAL),
-        _ => BTreeSet::new(),
-    };
-    let is_redundant = |statement: &Statement| {
-        matches!(statement, Statement::Vouch(_))
-            && (statement.sequences()).all(|sequence| vouched_sequences.contains(&sequence))
+    // A block carries its own indexes to every holder of a shard, and one of the identity key its vouch.
+    let has_segments = !catalog.index().get_entries(channel).is_empty();
+    let mut sequences_by_serial = BTreeMap::<u64, BTreeSet<u64>>::new();
+    let mut is_redundant = |statement: &Statement| {
+        let serial = match statement {
+            Statement::Vouch(_) if !has_segments => IDENTITY_SERIAL,
+            Statement::Index(_) if !has_segments => statement.serial(),
+            _ => return false,
+        };
+        let coded = (sequences_by_serial.entry(serial))
+            .or_insert_with(|| environment.shards.list_sequences(channel, serial));
+        let is_coded = |sequence| coded.contains(&sequence);
+        match statement.is_index() {
+            // A block's index also names the segments between its own.
+            true => <[_; 2]>::from(statement.sequences().into_inner())
+                .into_iter()
+                .all(is_coded),
+            false => statement.sequences().all(is_coded),
+        }
     };
     summarize_inventory(
         catalog

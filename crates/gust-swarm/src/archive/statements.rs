@@ -1,10 +1,10 @@
-//! The seals and vouches that a relay holds. Each is durable before it is acknowledged or served.
+//! The seals, vouches and segment indexes that a relay holds. Each is durable before it is acknowledged or served.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use gust_log::{ChannelId, Hash, Rejection, Statement, StatementSet};
+use gust_log::{ChannelId, Hash, MAX_ADDED_FIELDS_LENGTH, Rejection, Statement, StatementSet};
 use gust_wire::{ConnectionId, INVENTORY_BLOCK_LENGTH};
 
 use super::disk::DiskRequest;
@@ -12,18 +12,29 @@ use crate::growth::ReserveOne;
 
 /// Approximate size of a statement without its hashes.
 const OVERHEAD_BYTES: usize = 320;
+/// What an index adds to that: its broadcast and the lengths of its lists.
+const INDEX_OVERHEAD_BYTES: usize = 24;
+/// Largest encoding of a run of an index's progress.
+const MAX_RUN_BYTES: usize = 7;
 /// Bytes that one key and all newer ones may state about one inventory block: a statement for each
 /// sequence, twice over. A stolen key thus cannot use up the space of the key that replaces it,
 /// nor two encoders that of an explicit vouch.
 const MAX_BLOCK_BYTES: usize = 2 * INVENTORY_BLOCK_LENGTH as usize * (OVERHEAD_BYTES + 32);
-/// Statements of one channel about sequences past retention, which only a late backlog needs.
+/// The same for indexes, including those that others have replaced, since they stay on the disk.
+const MAX_BLOCK_INDEX_BYTES: usize = 64 * 1024;
+/// Statements of one channel about sequences past retention, which only a late backlog needs. Like
+/// the other limits, it applies to indexes apart, so that they displace no seal or vouch.
 const MAX_EXPIRED_COUNT: usize = 32_768;
 /// Statements that may wait for the disk.
 const MAX_PENDING_COUNT: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(super) struct Statements {
+    /// The seals and vouches.
     channels: BTreeMap<ChannelId, StatementSet>,
+    indexes: BTreeMap<ChannelId, StatementSet>,
+    /// By the hash of an index, the size of those that it has replaced.
+    replaced_bytes: BTreeMap<Hash, usize>,
     /// Each durable statement with the number of its file, oldest first.
     files: VecDeque<(u32, Statement)>,
     writes: BTreeMap<u64, PendingWrite>,
@@ -47,19 +58,25 @@ impl Statements {
     /// Creates the state from a store's statements.
     pub fn new(recovered: Vec<(u32, Statement)>) -> Self {
         let mut statements = Self::default();
-        for (file, statement) in recovered {
+        let (indexes, others): (Vec<_>, Vec<_>) =
+            (recovered.into_iter()).partition(|(_, statement)| statement.is_index());
+        // Newest first, so that a replaced index is compared with few others and is never inserted.
+        for (file, statement) in indexes.into_iter().rev().chain(others) {
             statements.insert_durable(file, statement);
         }
+        (statements.files.make_contiguous()).sort_by_key(|(file, _)| *file);
         statements
     }
 
+    /// Returns the seals and vouches of `channel`.
     pub fn get(&self, channel: ChannelId) -> Option<&StatementSet> {
         self.channels.get(&channel)
     }
 
+    /// Returns whether `statement` is held, or an index that covers it is durable.
     pub fn contains(&self, statement: &Statement) -> bool {
-        self.get(statement.channel())
-            .is_some_and(|set| set.contains(statement))
+        (self.get_set(statement)).is_some_and(|set| set.contains(statement))
+            || self.find_covering(statement).is_some()
     }
 
     /// Returns whether `statement` is held only in memory.
@@ -68,7 +85,8 @@ impl Statements {
     }
 
     pub fn list_channels(&self) -> Vec<ChannelId> {
-        self.channels.keys().copied().collect()
+        let channels = self.channels.keys().chain(self.indexes.keys());
+        Vec::from_iter(BTreeSet::from_iter(channels.copied()))
     }
 
     /// Returns the statements that wait for the disk.
@@ -83,13 +101,14 @@ impl Statements {
         sequences: RangeInclusive<u64>,
         floor: u64,
     ) -> impl Iterator<Item = &Statement> {
-        let set = self.get(channel).map(|set| set.iter_range(sequences));
-        set.into_iter()
-            .flatten()
+        (self.get(channel).into_iter())
+            .chain(self.indexes.get(&channel))
+            .flat_map(move |set| set.iter_range(sequences.clone()))
             .filter(move |statement| !statement.is_void(floor))
     }
 
-    /// Returns as many statements about `sequences` as fit in `max_bytes`, those of the newest keys first.
+    /// Returns as many statements about `sequences` as fit in `max_bytes`, those of the newest keys first,
+    /// and a key's indexes last.
     pub fn select_listed(
         &self,
         channel: ChannelId,
@@ -121,7 +140,8 @@ impl Statements {
             other.statement.hash() == statement.hash()
                 && (other.sender == write.sender || write.sender.is_none())
         };
-        if self.writes.len() >= MAX_PENDING_COUNT
+        let is_same_kind = |other: &&Statement| other.is_index() == statement.is_index();
+        if self.iter_pending().filter(is_same_kind).count() >= MAX_PENDING_COUNT
             || self.writes.values().any(is_pending)
             || !self.has_capacity(statement, retained)
         {
@@ -177,15 +197,17 @@ impl Statements {
     ) -> Vec<DiskRequest> {
         let mut requests = Vec::new();
         for statement in std::mem::take(&mut self.unwritten) {
-            if is_needed(&statement) {
+            if is_needed(&statement) && self.find_covering(&statement).is_none() {
                 self.renewals.insert(self.next_token, statement.clone());
                 requests.push(self.create_request(statement, clock_seconds, true));
-            } else if let Some(set) = self.channels.get_mut(&statement.channel()) {
-                set.remove(&statement);
+            } else {
+                self.get_set_mut(&statement).remove(&statement);
+                self.replaced_bytes.remove(&statement.hash());
                 self.volatile_hashes.remove(&statement.hash());
             }
         }
         self.channels.retain(|_, set| !set.is_empty());
+        self.indexes.retain(|_, set| !set.is_empty());
         requests
     }
 
@@ -205,25 +227,93 @@ impl Statements {
         }
     }
 
+    /// Returns the set to which `statement` belongs.
+    fn get_set(&self, statement: &Statement) -> Option<&StatementSet> {
+        match statement.is_index() {
+            true => self.indexes.get(&statement.channel()),
+            false => self.channels.get(&statement.channel()),
+        }
+    }
+
+    fn get_set_mut(&mut self, statement: &Statement) -> &mut StatementSet {
+        match statement.is_index() {
+            true => self.indexes.entry(statement.channel()).or_default(),
+            false => self.channels.entry(statement.channel()).or_default(),
+        }
+    }
+
+    /// Returns the other durable indexes that name a sequence of `statement`, if that is an index.
+    fn iter_overlapping<'a>(
+        &'a self,
+        statement: &'a Statement,
+    ) -> impl Iterator<Item = &'a Statement> {
+        let set = self.get_set(statement).filter(|_| statement.is_index());
+        (set.into_iter())
+            .flat_map(|set| set.iter_range(statement.sequences()))
+            .filter(|other| other.hash() != statement.hash() && !self.is_volatile(other))
+    }
+
+    fn find_covering(&self, statement: &Statement) -> Option<Hash> {
+        (self.iter_overlapping(statement))
+            .find(|other| other.covers(statement))
+            .map(Statement::hash)
+    }
+
+    /// Charges `replaced`, and all that it has replaced, to the index with `covering_hash`.
+    fn charge_replaced(&mut self, covering_hash: Hash, replaced: &Statement) {
+        let inherited_bytes = self.replaced_bytes.remove(&replaced.hash()).unwrap_or(0);
+        *self.replaced_bytes.entry(covering_hash).or_default() +=
+            inherited_bytes + measure_statement(replaced);
+    }
+
+    /// Drops the indexes that the durable `statement` covers. They stay in their files until those expire.
+    fn remove_covered(&mut self, statement: &Statement) {
+        let covered = (self.iter_overlapping(statement)).filter(|other| statement.covers(other));
+        let mut covered_hashes = BTreeSet::new();
+        for other in Vec::from_iter(covered.cloned()) {
+            self.get_set_mut(&other).remove(&other);
+            self.charge_replaced(statement.hash(), &other);
+            covered_hashes.insert(other.hash());
+        }
+        // They are nearly always among the latest writes.
+        let mut kept = Vec::new();
+        while !covered_hashes.is_empty()
+            && let Some((file, other)) = self.files.pop_back()
+        {
+            if !covered_hashes.remove(&other.hash()) {
+                kept.push((file, other));
+            }
+        }
+        self.files.extend(kept.into_iter().rev());
+    }
+
     fn insert_durable(&mut self, file: u32, statement: Statement) {
-        let set = self.channels.entry(statement.channel()).or_default();
-        if set.insert_verified(&statement) {
+        if let Some(covering_hash) = self.find_covering(&statement) {
+            self.charge_replaced(covering_hash, &statement);
+        } else if self.get_set_mut(&statement).insert_verified(&statement) {
+            self.remove_covered(&statement);
             self.files.reserve_one();
             self.files.push_back((file, statement));
         }
     }
 
     fn has_capacity(&self, statement: &Statement, retained: RangeInclusive<u64>) -> bool {
-        let (channel, sequence) = (statement.channel(), *statement.sequences().start());
+        let sequence = *statement.sequences().start();
         let block_start = sequence - sequence % INVENTORY_BLOCK_LENGTH;
         let block = block_start..=block_start.saturating_add(INVENTORY_BLOCK_LENGTH - 1);
-        let block_bytes: usize = self
-            .iter_range(channel, block, 0)
-            .filter(|other| other.precedence() >= statement.precedence())
-            .map(measure_statement)
-            .sum();
-        let mut expired = self.iter_range(channel, 0..=*retained.start(), 0);
-        block_bytes < MAX_BLOCK_BYTES
+        let iter_rivals = |sequences: RangeInclusive<u64>| {
+            let set = self.get_set(statement).map(|set| set.iter_range(sequences));
+            (set.into_iter().flatten()).filter(|other| other.precedence() >= statement.precedence())
+        };
+        let measure_charge = |other: &Statement| {
+            measure_statement(other) + self.replaced_bytes.get(&other.hash()).unwrap_or(&0)
+        };
+        let max_block_bytes = match statement.is_index() {
+            true => MAX_BLOCK_INDEX_BYTES,
+            false => MAX_BLOCK_BYTES,
+        };
+        let mut expired = iter_rivals(0..=*retained.start());
+        iter_rivals(block).map(measure_charge).sum::<usize>() < max_block_bytes
             && sequence <= *retained.end()
             && (sequence >= *retained.start() || expired.nth(MAX_EXPIRED_COUNT).is_none())
     }
@@ -235,5 +325,11 @@ pub(super) fn measure_statement(statement: &Statement) -> usize {
         + match statement {
             Statement::Seal(_) => 32,
             Statement::Vouch(vouch) => 32 * vouch.last_hashes.len(),
+            Statement::Index(index) => {
+                INDEX_OVERHEAD_BYTES
+                    + 32 * index.last_hashes.len()
+                    + MAX_RUN_BYTES * index.progress.run_count()
+                    + MAX_ADDED_FIELDS_LENGTH * usize::from(!index.added_fields().is_empty())
+            }
         }
 }

@@ -4,8 +4,8 @@ mod departures;
 mod fetching;
 mod fixture;
 mod full_relays;
+mod indexes;
 mod late_end;
-
 mod recording;
 mod redundancy;
 mod repair;

@@ -74,7 +74,7 @@ define_messages! {
         } = 12,
         /// The pending requests for `relay` will not be answered.
         ProxyFailed { relay: RelayId } = 13,
-        /// Asks the relay to store a seal or vouch. A segment without a last part gets no receipt
+        /// Asks the relay to store a seal, vouch or index. A segment without a last part gets no receipt
         /// without its seal, and `Store` is refused for a revoked key's segment without a vouch.
         Statement(Statement) = 15,
         /// The statement with the record hash `hash` is durable. A refusal has no answer.
@@ -104,7 +104,7 @@ pub struct Listing {
     pub segments: Vec<SegmentId>,
     /// The listed sequences that the relay would have to rebuild from shards, in ascending order.
     pub coded_sequences: Vec<u64>,
-    /// The seals and vouches that name a listed sequence or another of the range.
+    /// The statements that name a listed sequence or another of the range.
     pub statements: Vec<Statement>,
     /// The highest held sequence below the range.
     pub previous_sequence: Option<u64>,

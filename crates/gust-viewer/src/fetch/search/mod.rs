@@ -467,6 +467,8 @@ impl Search {
                     let coded = BTreeSet::from_iter(listing.coded_sequences.drain(..));
                     listing.segments.retain(|id| !coded.contains(&id.sequence));
                 }
+                // A fetch decides by seals and vouches.
+                listing.statements.retain(|statement| !statement.is_index());
                 let statements = listing.statements.clone();
                 let is_requested = holder.handle_listing(now, *listing);
                 if !holder.expired_coded.is_empty() {
