@@ -81,7 +81,7 @@ Two models that had not designed it attacked the first version by reading, befor
 | A thief, a spammer or flapping holders exhaust the flood's limits, and so stop saves | A holder keeps the record beside the video whatever the flood admits. The identity key has its own rate, and is evicted last |
 | An old exported key lengthens a final show, so that two readers disagree | Other keys do not count once the identity key's close is final |
 | A thief evicts its own key's records, or regroups a show | Accepted until it is revoked, as it can sign video too. Only unrevoked records count toward "full" |
-| Incomparable indexes fill a holder | Two per segment and delegation |
+| Incomparable indexes fill a holder | A byte limit for each key: see [segment-indexes-on-holders.md](segment-indexes-on-holders.md) |
 | `Abandoned` or `Pending` hides a saved segment, or makes a fetch wait for ever | A gap is named only after all but two holders have answered, and nobody waits for a publisher that cannot be alive |
 | A show's first record expires, so the show is unknown for ever | `Expired` comes before that rule, which lapses after four hours |
 | After a day off, an unreachable saved segment looks expired | Only if all but two holders have answered |

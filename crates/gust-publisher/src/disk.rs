@@ -39,6 +39,7 @@ pub struct PublisherState {
 /// Describes one segment in the spool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SpooledSegment {
+    pub(crate) broadcast: BroadcastId,
     pub(crate) last: Link,
     pub(crate) has_last_part: bool,
     pub(crate) key_serial: u64,
@@ -119,6 +120,7 @@ impl SpooledSegment {
 
     pub(crate) fn from_part(part: &Part) -> Self {
         Self {
+            broadcast: part.header.broadcast,
             last: part.header.link(),
             has_last_part: part.header.flags.is_last,
             key_serial: part.header.serial(),

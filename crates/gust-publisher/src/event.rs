@@ -15,7 +15,7 @@ pub enum PublisherEvent {
     KeyChanged(Signed<Delegation>),
     /// A part was signed.
     Published(Part),
-    /// A seal or vouch was signed.
+    /// A seal, vouch or segment index was signed.
     Stated(Statement),
     /// Payloads now go to this home.
     PushHomeChanged(RelayId),

@@ -31,7 +31,7 @@ pub const MAX_BLOCK_LENGTH: usize = DATA_SHARD_COUNT * 200_000;
 /// Most segments in one block.
 pub const MAX_BLOCK_SEGMENT_COUNT: usize = 64;
 /// Most statements in one manifest.
-pub const MAX_BLOCK_STATEMENT_COUNT: usize = 8;
+pub const MAX_BLOCK_STATEMENT_COUNT: usize = 12;
 /// Most blocks into which one run of segments is cut: enough for the largest segment.
 const MAX_STRIPE_COUNT: u8 = 16;
 
@@ -48,7 +48,7 @@ pub struct BlockManifest {
     pub content: BlockContent,
     /// The relay that is to store each shard.
     pub holders: Vec<RelayId>,
-    /// Seals and vouches, which every holder stores as they are.
+    /// Seals, vouches and indexes, which every holder stores as they are.
     pub statements: Vec<Statement>,
     /// Length of the block in bytes.
     pub length: u32,

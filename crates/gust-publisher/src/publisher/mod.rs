@@ -300,6 +300,7 @@ impl Publisher {
                 &response,
                 order,
                 &publisher.silent_relays,
+                publisher.spool.indexes(),
             );
             publisher
                 .spool
@@ -605,6 +606,7 @@ impl Publisher {
     fn stop_publishing(&mut self, now: Instant, result: Result<(), PublishError>) {
         self.phase = Phase::Stopped;
         self.segmenter.finish_input();
+        (self.spool).flush_indexes(now, &self.homes, &mut self.output);
         self.close_connections(now);
         if !self.state.unsettled_broadcasts.is_empty() {
             self.write_state();

@@ -15,6 +15,7 @@ use gust_wire::{
 
 use super::homes::Homes;
 use super::output::Output;
+use super::spool::IndexLog;
 use crate::{DiskRequest, DiskResponse, PublisherEvent};
 
 /// A block that is not full is closed when its oldest segment has been saved for this long.
@@ -37,6 +38,8 @@ const MAX_BLOCK_AGE: Duration = Duration::from_secs(300);
 const MAX_SEGMENT_AGE: Duration = Duration::from_secs(7200).saturating_sub(MAX_BLOCK_AGE);
 /// Statements that wait for a block: those of four hours.
 const MAX_STATEMENT_COUNT: usize = 1024;
+/// The share of a block's statements that is for indexes. The rest is for seals and vouches.
+const MAX_BLOCK_INDEX_COUNT: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct Spreading {
@@ -45,7 +48,10 @@ pub(super) struct Spreading {
     waiting: BTreeMap<u64, (u64, Instant)>,
     /// The segments of the next block, as far as they have been read.
     reading: BTreeMap<u64, Option<Vec<Part>>>,
+    /// The seals and vouches that no block has carried yet, newest first.
     statements: VecDeque<Statement>,
+    /// The same for indexes.
+    indexes: VecDeque<Statement>,
     blocks: Vec<PendingBlock>,
     uploads: Vec<Upload>,
     /// The holders that the publisher could not supply itself, and when each is probed again. New blocks
@@ -150,6 +156,7 @@ impl Spreading {
             waiting: BTreeMap::new(),
             reading: BTreeMap::new(),
             statements: VecDeque::new(),
+            indexes: VecDeque::new(),
             blocks: Vec::new(),
             uploads: Vec::new(),
             unavailable: BTreeMap::new(),
@@ -259,6 +266,7 @@ impl Spreading {
         response: &DiskResponse,
         order: &[Advertisement],
         silent_relays: &SilentRelays,
+        index_log: &IndexLog,
     ) {
         let Some(segment) = self.reading.get_mut(&response.sequence) else {
             return;
@@ -273,10 +281,13 @@ impl Spreading {
                 || silent_relays.measure_silence(holder) >= PROBE_DELAY
         });
         holders.truncate(SHARD_COUNT);
-        let mut segments = Vec::new();
+        let (mut segments, mut sequences) = (Vec::new(), Vec::new());
         for (sequence, parts) in std::mem::take(&mut self.reading) {
             match parts.filter(|parts| !parts.is_empty() && holders.len() == SHARD_COUNT) {
-                Some(parts) => segments.push(parts),
+                Some(parts) => {
+                    segments.push(parts);
+                    sequences.push(sequence);
+                }
                 None => self.finished.push(sequence),
             }
         }
@@ -286,8 +297,16 @@ impl Spreading {
                 let links: Vec<_> = last_parts.map(|part| part.header.link()).collect();
                 self.add_statements(Statement::sign_vouches(&self.key, &links).into_iter());
             }
-            let statement_count = self.statements.len().min(MAX_BLOCK_STATEMENT_COUNT);
-            let statements = self.statements.drain(..statement_count).collect();
+            for index in index_log.sign_block_indexes(&sequences) {
+                self.indexes.push_front(index);
+            }
+            self.indexes.truncate(MAX_STATEMENT_COUNT);
+            let index_count = self.indexes.len().min(MAX_BLOCK_INDEX_COUNT);
+            let other_count =
+                (self.statements.len()).min(MAX_BLOCK_STATEMENT_COUNT - MAX_BLOCK_INDEX_COUNT);
+            let statements = (self.statements.drain(..other_count))
+                .chain(self.indexes.drain(..index_count))
+                .collect();
             let blocks = Block::sign_blocks(&self.key, &segments, &holders, statements);
             self.blocks
                 .extend(blocks.into_iter().map(|block| PendingBlock {

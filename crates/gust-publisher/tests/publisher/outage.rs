@@ -201,7 +201,13 @@ fn an_idle_publisher_sends_each_home_one_vouch_and_one_other_message_a_second() 
     let is_vouch =
         |message: &&Message| matches!(message, Message::Archive(ArchiveMessage::Statement(_)));
     let vouch_count = network.sent_messages.iter().filter(is_vouch).count();
-    assert!(vouch_count <= 60 * HOME_COUNT, "{vouch_count}");
+    let is_index = |message: &&Message| matches!(message, Message::Archive(ArchiveMessage::Statement(statement)) if statement.is_index());
+    let index_count = network.sent_messages.iter().filter(is_index).count();
+    assert!(index_count <= HOME_COUNT, "{index_count}");
+    assert!(
+        vouch_count - index_count <= 60 * HOME_COUNT,
+        "{vouch_count}"
+    );
     assert!(
         network.sent_messages.len() - vouch_count <= 60 * (HOME_COUNT + 1),
         "{}",

@@ -1,6 +1,7 @@
 //! Broadcast records, from the publisher through the relays to a reader.
 
 mod flood_cost;
+mod indexes;
 mod publishing;
 mod reading;
 mod relays;

@@ -1,5 +1,8 @@
 //! `gust shows` lists what `gust publish` registers.
 
+use gust_log::Statement;
+use gust_store::{SegmentStore, StoreOptions};
+use gust_swarm::archive::StoredSegment;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -64,4 +67,50 @@ fn shows_are_listed_through_a_kill_a_restart_and_a_loss_of_the_quorum() {
     });
     cluster.kill_relay(2);
     assert_eq!(list_shows(&cluster), (Some(4), shows));
+}
+
+#[test]
+fn publisher_leaves_an_index_of_every_segment_on_the_disk_of_each_home() {
+    let cluster = Cluster::start(5, 5);
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    publisher.feed_stdin(&[1; 3000], 1000);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    let first_sequence = publisher.read_events("published")[0]["sequence"].as_u64();
+    let sequences = first_sequence.unwrap()..=get_last_sequence(&publisher).as_u64().unwrap();
+    for relay in &cluster.relays {
+        // The relay keeps running, so the test opens a copy of its store.
+        let has_indexes = || {
+            let copy = tempfile::TempDir::new().unwrap();
+            std::fs::create_dir(copy.path().join("segments")).unwrap();
+            for entry in std::fs::read_dir(
+                cluster
+                    .path(".")
+                    .join(&relay.data_directory)
+                    .join("segments"),
+            )
+            .unwrap()
+            {
+                let entry = entry.unwrap();
+                let _ = std::fs::copy(
+                    entry.path(),
+                    copy.path().join("segments").join(entry.file_name()),
+                );
+            }
+            let (_, stored) =
+                SegmentStore::open(copy.path(), StoreOptions::new(u64::MAX), drop).unwrap();
+            let is_indexed = |segment: &StoredSegment| {
+                stored.statements.iter().any(|(_, statement)| {
+                    matches!(statement, Statement::Index(index) if !index.progress.has_pending())
+                        && statement.names_segment(segment.id.link())
+                })
+            };
+            stored
+                .segments
+                .iter()
+                .filter(|segment| is_indexed(segment))
+                .count()
+                == sequences.clone().count()
+        };
+        wait_until("an index of each segment", TIMEOUT, has_indexes);
+    }
 }

@@ -1,5 +1,6 @@
 //! Segments that await receipts.
 
+mod indexes;
 mod offers;
 mod recovery;
 mod segment;
@@ -10,11 +11,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    ChannelId, HOME_COUNT, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, Statement,
+    ChannelId, HOME_COUNT, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, SaveState, Signed, Statement,
     StorageReceipt, count_domains,
 };
 use gust_wire::{ArchiveMessage, Instant, Priority};
 
+pub(super) use self::indexes::IndexLog;
 use self::offers::Offers;
 use self::recovery::SealCheck;
 use self::segment::Segment;
@@ -45,6 +47,8 @@ const MAX_READ_FAILURE_COUNT: u32 = 10;
 /// A segment or vouch is announced as a backlog until this many relays hold it, since one may withhold it.
 /// Waiting for three domains would hold viewers up for as long as one is down.
 const AVAILABLE_COPY_COUNT: usize = 2;
+/// Indexes that an exit sends at once, which a relay's request budget admits.
+const MAX_FLUSHED_INDEX_COUNT: usize = 64;
 
 /// The index of the spool. The parts themselves are on disk.
 #[derive(Debug)]
@@ -65,6 +69,7 @@ pub(super) struct Spool {
     retained_bytes: u64,
     offers: Offers,
     statements: StatementQueue,
+    indexes: IndexLog,
     byte_count: u64,
     max_bytes: u64,
     highest_saved: Option<u64>,
@@ -100,6 +105,7 @@ impl Spool {
             retained_bytes: 0,
             offers: Offers::new(rng),
             statements: StatementQueue::new(&config.credentials, &stored.journal),
+            indexes: IndexLog::new(config, stored),
             byte_count: 0,
             max_bytes: config.max_spool_bytes,
             highest_saved: None,
@@ -116,6 +122,10 @@ impl Spool {
 
     pub fn byte_count(&self) -> u64 {
         self.byte_count
+    }
+
+    pub fn indexes(&self) -> &IndexLog {
+        &self.indexes
     }
 
     pub fn is_full(&self) -> bool {
@@ -215,6 +225,7 @@ impl Spool {
                 output,
             );
         }
+        self.indexes.add_header(&part.header);
         let content = SpooledSegment::from_part(part);
         self.byte_count += content.byte_count;
         self.segments
@@ -239,6 +250,7 @@ impl Spool {
         {
             segment.due_at = Some(now + RECEIPT_TIMEOUT);
             self.statements.add_segment(&segment.content, output);
+            self.indexes.add_segment(&segment.content);
             segment.sign_vouch(&self.statements, output);
         }
     }
@@ -282,6 +294,7 @@ impl Spool {
             return Some(record);
         };
         segment.receipt_times.entry(record.relay).or_insert(now);
+        (self.indexes).send_partial_index(record.last.position.sequence, home.connection, output);
         let vouch = segment.sign_vouch(&self.statements, output);
         let Some(vouch) = vouch.filter(|_| !segment.vouch_holders.contains(&record.relay)) else {
             return Some(record);
@@ -338,6 +351,7 @@ impl Spool {
         if !segment.is_saved && segment.has_enough_domains() {
             (segment.is_saved, self.progress_at) = (true, now);
             self.highest_saved = self.highest_saved.max(Some(sequence));
+            (self.indexes).resolve_segment(&segment.content, SaveState::Saved);
             if let Some(spreading) = spreading {
                 spreading.add_segment(now, sequence, segment.content.byte_count);
                 self.retained.insert(sequence, segment.content.byte_count);
@@ -447,6 +461,7 @@ impl Spool {
             statements.push(resumption);
         }
         for connection in self.offers.take_recipients(sequence) {
+            (self.indexes).send_partial_index(sequence, connection, output);
             // A relay whose receipt waits lacks only the vouch.
             let needs_parts = !segment.unvouched_receipts.contains_key(&connection);
             let stores = parts
@@ -476,6 +491,7 @@ impl Spool {
     /// Records a revocation, which cuts the open segment short if it covers that segment's key.
     pub fn apply_floor(&mut self, now: Instant, floor: u64, output: &mut Output) {
         self.floor = floor;
+        self.indexes.set_floor(floor);
         let newest = self.segments.values().next_back();
         if newest.is_some_and(|segment| segment.is_revoked(floor)) {
             self.close_segment(now, output);
@@ -513,6 +529,36 @@ impl Spool {
         }
     }
 
+    /// Sends the last indexes before an exit.
+    pub fn flush_indexes(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        self.indexes.end_broadcast();
+        self.send_batch_indexes(now, MAX_FLUSHED_INDEX_COUNT, homes, output);
+    }
+
+    /// Sends up to `max_count` indexes of batches whose segments are all saved or abandoned.
+    fn send_batch_indexes(
+        &mut self,
+        now: Instant,
+        max_count: usize,
+        homes: &Homes,
+        output: &mut Output,
+    ) {
+        let holders = homes.iter_holders(now);
+        if holders.clone().next().is_none() {
+            return;
+        }
+        let has_unsaved =
+            |sequences| (self.segments.range(sequences)).any(|(_, segment)| !segment.is_saved);
+        let indexes = std::iter::from_fn(|| self.indexes.sign_next_batch(has_unsaved));
+        for index in indexes.take(max_count) {
+            for home in holders.clone() {
+                let message = ArchiveMessage::Statement(index.clone());
+                output.outbox.send_control(home.connection, message);
+            }
+            output.emit_event(PublisherEvent::Stated(index));
+        }
+    }
+
     /// Runs the timers of segments and offers.
     pub fn handle_tick(
         &mut self,
@@ -523,6 +569,7 @@ impl Spool {
     ) {
         self.statements
             .send_statements(now, self.floor, homes, output);
+        self.send_batch_indexes(now, 1, homes, output);
         // While every home refuses, live segments show at no cost whether a new one stores.
         for home in homes.iter_accepted_holders_mut() {
             if self.refusal_count >= HOME_COUNT as u32 && home.is_joining(now) {
@@ -671,6 +718,7 @@ impl Spool {
             self.resumed_sequences
                 .insert(next.map_or(sequence + 1, |(&next, _)| next));
             self.lost_count += 1;
+            (self.indexes).resolve_segment(&segment.content, SaveState::Abandoned);
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }
         self.remove_segment(sequence, output);

@@ -205,6 +205,9 @@ impl Spool {
     fn insert_recovered(&mut self, segment: Segment, output: &mut Output) {
         let sequence = segment.content.last.position.sequence;
         if segment.is_torn || self.statements.can_seal(&segment.content) {
+            if !segment.is_torn {
+                self.indexes.add_segment(&segment.content);
+            }
             self.byte_count += segment.content.byte_count;
             self.segments.insert(sequence, segment);
         } else {
