@@ -29,7 +29,7 @@ pub enum PublisherEvent {
         /// The receipts so far, in order of arrival.
         receipts: Vec<Receipt>,
     },
-    /// The publisher has finished spreading a block of saved segments.
+    /// A block of saved segments has the receipts that make it spread.
     Spread {
         /// The segments.
         sequences: Vec<u64>,

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use gust_log::{ChannelId, HOME_COUNT, SecretKey};
-use gust_publisher::PublisherEvent;
+use gust_publisher::{Credentials, PublisherConfig, PublisherEvent, PublisherWarning};
 use gust_testnet::{
-    Behaviour, Client, NetworkConfig, Streamer, TestNetwork, create_channel, run_fetch,
+    Behaviour, Client, NetworkConfig, Spool, Streamer, TestNetwork, create_channel, run_fetch,
 };
 use gust_viewer::fetch::Bound;
 use gust_wire::{ArchiveMessage, LiveMessage, Message, ShardMessage};
@@ -51,6 +51,42 @@ impl Setup {
         spare
             .take(count)
             .for_each(|&index| self.network.cut_power(index));
+    }
+
+    /// Sets the storage quota of the relays from `first_rank` on.
+    fn set_quotas(&mut self, first_rank: usize, quota_bytes: u64) {
+        for &index in &self.order[first_rank..] {
+            (self.network).update_relay(index, |host, _| host.disk.segments.set_quota(quota_bytes));
+        }
+    }
+
+    /// Returns the events of `publisher`.
+    fn iter_events(&self, publisher: Client<Streamer>) -> impl Iterator<Item = &PublisherEvent> {
+        let events = self.network.get_client(publisher).get_events().iter();
+        events.map(|(_, event)| event)
+    }
+
+    /// Returns the segment count of each `not spread` warning.
+    fn list_unspread_counts(&self, publisher: Client<Streamer>) -> Vec<usize> {
+        let counts = self.iter_events(publisher).filter_map(|event| match event {
+            PublisherEvent::Warning(PublisherWarning::NotSpread { segment_count }) => {
+                Some(*segment_count)
+            }
+            _ => None,
+        });
+        counts.collect()
+    }
+
+    /// Returns the segments that were reported as spread, sorted, each with its number of receipts.
+    fn list_spread(&self, publisher: Client<Streamer>) -> Vec<(u64, usize)> {
+        let mut segments = Vec::new();
+        for event in self.iter_events(publisher) {
+            if let PublisherEvent::Spread { sequences, holders } = event {
+                segments.extend(sequences.iter().map(|&sequence| (sequence, holders.len())));
+            }
+        }
+        segments.sort_unstable();
+        segments
     }
 
     /// Publishes for five seconds.
@@ -270,4 +306,101 @@ fn publisher_warns_and_exits_within_30_seconds_if_too_few_relays_answer_or_have_
             assert!(last_warning.starts_with("not spread: "), "{last_warning}");
         }
     }
+}
+
+#[test]
+fn blocks_that_lacked_shards_during_a_show_are_spread_before_the_exit() {
+    for (usable_count, outage_seconds) in [(13, 36), (12, 150), (7, 36)] {
+        let mut setup = Setup::start(24, 6);
+        let departed = setup.order[usable_count..].to_vec();
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.run_for_seconds(2);
+        (departed.iter()).for_each(|&index| setup.network.cut_power(index));
+        setup.network.run_for_seconds(outage_seconds);
+        (departed.iter()).for_each(|&index| setup.network.start_relay(index));
+        setup.network.run_for_seconds(6);
+        let mut exit = setup.wait_for_exit(publisher);
+        // A show cannot be registered without most of its first 20 ranks.
+        if usable_count <= 10 {
+            assert!(exit.warnings.remove(0).starts_with("not registered: "));
+        }
+        println!("{usable_count} of 24: exit after {:?}", exit.delay);
+        setup.assert_survives_losses(&exit);
+        let spread = setup.list_spread(publisher);
+        let saved_sequences = setup.network.get_client(publisher).list_saved_sequences();
+        assert_eq!(spread.len(), saved_sequences.len());
+        assert!(spread.iter().all(|&(_, receipt_count)| receipt_count >= 14));
+    }
+}
+
+#[test]
+fn blocks_are_retried_at_a_bounded_rate_and_spread_during_the_show_once_relays_have_room() {
+    let mut setup = Setup::start(24, 7);
+    setup.set_quotas(13, 0);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    let upload_count = Rc::new(Cell::new(0));
+    let counter = upload_count.clone();
+    (setup.network).set_message_filter(publisher, move |_, message| {
+        let is_upload = matches!(message, Message::Shard(ShardMessage::Put(_)));
+        counter.set(counter.get() + usize::from(is_upload));
+        Some(Duration::ZERO)
+    });
+    setup.network.run_for_seconds(400);
+    assert_eq!(setup.list_spread(publisher), []);
+    // One shard for each full relay in 30 s.
+    assert!(upload_count.get() <= 11 * 400 / 30, "{upload_count:?}");
+    // Blocks that wait for a retry do not hold up the first shards of later ones.
+    let stats = setup.network.get_relay(setup.order[12]).archive_stats();
+    assert!(stats.shard_count >= 15, "{}", stats.shard_count);
+    let saved_sequences = setup.network.get_client(publisher).list_saved_sequences();
+    setup.set_quotas(13, 1 << 30);
+    setup.network.run_for_seconds(90);
+    let spread = setup.list_spread(publisher);
+    let is_spread = |sequence: &u64| spread.iter().any(|(other, _)| other == sequence);
+    assert!(saved_sequences.iter().all(is_spread));
+}
+
+#[test]
+fn long_show_on_too_few_relays_continues_and_counts_every_segment_that_is_not_spread() {
+    // The limits are the spool's size for shards, and its size and a segment's age for copies.
+    for (relay_count, usable_count, max_spool_bytes, duration_seconds) in [
+        (24, 13, 100_000, 150),
+        (15, 5, 100_000, 150),
+        (15, 5, 1 << 30, 630),
+    ] {
+        let mut setup = Setup::start(relay_count, 8);
+        setup.set_quotas(usable_count, 0);
+        let credentials = Credentials::Identity(setup.identity.clone());
+        let mut config = PublisherConfig::new(setup.network.get_network().clone(), credentials);
+        config.max_spool_bytes = max_spool_bytes;
+        let publisher = (setup.network).start_publisher_with(config, Spool::default());
+        setup.network.run_for_seconds(duration_seconds);
+        let early_warning_count = setup.list_unspread_counts(publisher).len();
+        let exit = setup.wait_for_exit(publisher);
+        let streamer = setup.network.get_client(publisher);
+        let saved_count = streamer.list_saved_sequences().len();
+        let unspread_counts = setup.list_unspread_counts(publisher);
+        assert_eq!(unspread_counts.last(), Some(&saved_count));
+        assert_eq!(early_warning_count, 1);
+        assert!(saved_count as u64 >= duration_seconds - 2);
+        let is_paused = |warning: &String| warning.starts_with("the spool is full");
+        assert!(!exit.warnings.iter().any(is_paused));
+        assert!(exit.delay <= Duration::from_secs(30));
+        // The next run would upload these again.
+        assert!(streamer.get_spool().load_state().segments.len() <= 64);
+    }
+}
+
+#[test]
+fn segments_that_lack_copies_need_shards_once_the_network_has_24_relays() {
+    let mut setup = Setup::start(23, 9);
+    setup.set_quotas(HOME_COUNT, 0);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.run_for_seconds(10);
+    setup.network.add_relay();
+    setup.network.run_for_seconds(90);
+    setup.wait_for_exit(publisher);
+    let saved_sequences = setup.network.get_client(publisher).list_saved_sequences();
+    let unspread_counts = setup.list_unspread_counts(publisher);
+    assert_eq!(unspread_counts, [saved_sequences.len()]);
 }

@@ -19,8 +19,8 @@ mod show_log;
 mod spool;
 mod spreading;
 mod startup;
+mod unspread;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -30,7 +30,7 @@ use gust_log::{
 };
 use gust_wire::{
     Command, Contact, IngestMessage, Input, Instant, LocalHealth, Node, Now, Priority, RetryBudget,
-    SilentRelays, Transport, compute_min_shard_count,
+    SHARD_COUNT, SilentRelays, Transport, compute_min_shard_count,
 };
 
 use self::backlog::BacklogSender;
@@ -301,6 +301,7 @@ impl Publisher {
                 order,
                 &publisher.silent_relays,
                 publisher.spool.indexes(),
+                &mut publisher.output,
             );
             publisher
                 .spool
@@ -324,7 +325,7 @@ impl Publisher {
         self.keys.check_floor(self.control.floor())?;
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
-            self.spreading.skip_expired(now.unix_ms);
+            self.spreading.skip_expired(now.unix_ms, &mut self.output);
             self.handle_tick(now.instant);
             self.release_acknowledgements(now);
             self.check_reachability(now.instant)?;
@@ -338,10 +339,7 @@ impl Publisher {
         if let Some(result) = self.compute_final_result(now.instant)
             && self.registration.finish_show(now.instant, &mut self.output)
         {
-            let segment_count = self.list_unspread().len();
-            if segment_count > 0 {
-                (self.output).emit_warning(PublisherWarning::NotSpread { segment_count });
-            }
+            self.abandon_unspread();
             self.announce_backlog(now.instant, false);
             self.stop_publishing(now.instant, result);
         }
@@ -542,7 +540,11 @@ impl Publisher {
             true => usize::MAX,
             false => order.len(),
         });
-        spreading.close_block(now, output);
+        spreading.retry_block(now, output);
+        if self.uses_wide_storage && order.len() >= SHARD_COUNT {
+            self.spool.retain_saved(now, spreading);
+            spreading.close_block(now, output);
+        }
         if !self.health.is_late(now) {
             spreading.finish_uploads(now, output);
         }
@@ -558,6 +560,9 @@ impl Publisher {
         }
         for sequence in spreading.take_finished() {
             self.spool.release_segment(sequence, output);
+        }
+        if let Some(segment_count) = output.unspread.poll_warning(now) {
+            output.emit_warning(PublisherWarning::NotSpread { segment_count });
         }
     }
 
@@ -587,12 +592,21 @@ impl Publisher {
         )
     }
 
-    /// Returns the saved segments that lack required copies or shards.
-    fn list_unspread(&self) -> BTreeSet<u64> {
-        let required_count = self.homes.get_copy_target().required_count;
-        (self.spool.iter_under_replicated(required_count))
-            .chain(self.spreading.iter_unspread())
-            .collect()
+    /// Gives up the saved segments that lack required copies or shards, and warns of all that this run gave up.
+    fn abandon_unspread(&mut self) {
+        let (required_count, output) = (
+            self.homes.get_copy_target().required_count,
+            &mut self.output,
+        );
+        (output.unspread).add_segments(self.spool.iter_under_replicated(required_count));
+        self.spreading.abandon_remaining(output);
+        for sequence in self.spreading.take_finished() {
+            self.spool.release_segment(sequence, output);
+        }
+        let segment_count = output.unspread.count_segments();
+        if segment_count > 0 {
+            output.emit_warning(PublisherWarning::NotSpread { segment_count });
+        }
     }
 
     fn close_connections(&mut self, now: Instant) {

@@ -2,13 +2,16 @@
 //!
 //! A home encodes and sends the shards, so the publisher uploads only a manifest. All homes may
 //! collude, so a holder counts as unavailable only once the publisher has tried it first-hand.
+//! A block that can get too few receipts is deferred: it leaves memory, and is retried from the spool.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use gust_log::{Advertisement, HOME_COUNT, Hash, Part, RelayId, SessionKey, Signed, Statement};
+use gust_log::{
+    Advertisement, Delegated, HOME_COUNT, Hash, Part, RelayId, SessionKey, Signed, Statement,
+};
 use gust_wire::{
-    Block, ConnectionId, Contact, DATA_SHARD_COUNT, Input, Instant, MAX_BLOCK_LENGTH,
+    Block, BlockManifest, ConnectionId, Contact, Input, Instant, MAX_BLOCK_LENGTH,
     MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT, Message, Priority,
     RetryBudget, SHARD_CANDIDATE_COUNT, SHARD_COUNT, ShardMessage, ShardReceipt, SilentRelays,
 };
@@ -28,11 +31,11 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// After the end of the broadcast, the holders are probed if a home has not answered in this time.
 const PROBE_DELAY: Duration = Duration::from_secs(2);
-/// During the broadcast, a block that can get no further receipt is finished with this many. Relays add plain copies.
-const MIN_RECEIPT_COUNT: usize = DATA_SHARD_COUNT * 3 / 2;
+/// While blocks are deferred, the unavailable holders are probed and one block is retried this often.
+const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// Homes that were busy get a second turn, until a block is this old.
 const UPLOAD_DELAY: Duration = Duration::from_secs(30);
-/// A block with too few receipts to outlast its colluders is tried for this long, in case of a partition.
+/// A block whose holders the publisher cannot try itself, as in a partition, is deferred after this long.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(300);
 /// Relays take shards for two hours from a segment's sequence. This leaves [`MAX_BLOCK_AGE`] of them.
 const MAX_SEGMENT_AGE: Duration = Duration::from_secs(7200).saturating_sub(MAX_BLOCK_AGE);
@@ -53,6 +56,14 @@ pub(super) struct Spreading {
     /// The same for indexes.
     indexes: VecDeque<Statement>,
     blocks: Vec<PendingBlock>,
+    /// The blocks that wait for a retry. [`MAX_SEGMENT_AGE`] limits their number.
+    deferred: VecDeque<DeferredBlock>,
+    /// The deferred block whose segments are in `reading`.
+    resuming: Option<DeferredBlock>,
+    /// Holders may have returned since the last retry.
+    is_retry_due: bool,
+    /// When the unavailable holders were last probed for the deferred blocks, or the first was deferred.
+    probed_at: Instant,
     uploads: Vec<Upload>,
     /// The holders that the publisher could not supply itself, and when each is probed again. New blocks
     /// name other holders.
@@ -66,8 +77,6 @@ pub(super) struct Spreading {
     finished: Vec<u64>,
     /// When a block last got its shards.
     progress_at: Instant,
-    /// The segments that were finished with too few shards after the end of the broadcast.
-    unspread: BTreeSet<u64>,
     /// No live part competes for the uplink, and the streamer waits.
     has_ended: bool,
 }
@@ -89,6 +98,14 @@ struct PendingBlock {
     next_attempt_at: Instant,
 }
 
+/// A block without its payload.
+#[derive(Debug)]
+struct DeferredBlock {
+    manifest: Delegated<BlockManifest>,
+    holders: Vec<RelayId>,
+    receipts: Vec<Signed<ShardReceipt>>,
+}
+
 #[derive(Debug)]
 struct Upload {
     connection: ConnectionId,
@@ -99,6 +116,25 @@ struct Upload {
 }
 
 impl PendingBlock {
+    fn new(
+        now: Instant,
+        block: Block,
+        holders: Vec<RelayId>,
+        receipts: Vec<Signed<ShardReceipt>>,
+    ) -> Self {
+        Self {
+            block,
+            holders,
+            is_probed: false,
+            created_at: now,
+            receipt_mask: receipts.iter().map(|receipt| 1 << receipt.index).sum(),
+            receipts,
+            tried_homes: Vec::new(),
+            home: None,
+            next_attempt_at: now,
+        }
+    }
+
     fn hash(&self) -> Hash {
         self.block.manifest().hash()
     }
@@ -158,6 +194,10 @@ impl Spreading {
             statements: VecDeque::new(),
             indexes: VecDeque::new(),
             blocks: Vec::new(),
+            deferred: VecDeque::new(),
+            resuming: None,
+            is_retry_due: false,
+            probed_at: Instant::default(),
             uploads: Vec::new(),
             unavailable: BTreeMap::new(),
             suspects: BTreeSet::new(),
@@ -165,13 +205,12 @@ impl Spreading {
             distrusted_until: Instant::default(),
             finished: Vec::new(),
             progress_at: Instant::default(),
-            unspread: BTreeSet::new(),
             has_ended: false,
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.reading.is_empty() && self.blocks.is_empty()
+        self.waiting.is_empty() && self.reading.is_empty() && self.iter_manifests().next().is_none()
     }
 
     /// Returns whether a block may need holders from further ranks.
@@ -183,20 +222,38 @@ impl Spreading {
         self.progress_at
     }
 
-    /// Returns the segments that lack shards. One may occur more than once.
-    pub fn iter_unspread(&self) -> impl Iterator<Item = u64> {
-        let contents = (self.blocks.iter()).map(|pending| &pending.block.manifest().content);
-        let pending = contents.flat_map(|content| content.segments.iter().map(|id| &id.sequence));
-        (self.waiting.keys().chain(self.reading.keys()))
-            .chain(pending)
-            .chain(&self.unspread)
-            .copied()
+    /// Returns the manifests of the blocks that are not spread yet.
+    fn iter_manifests(&self) -> impl Iterator<Item = &Delegated<BlockManifest>> {
+        let deferred = self.deferred.iter().chain(&self.resuming);
+        (self.blocks.iter().map(|pending| pending.block.manifest()))
+            .chain(deferred.map(|deferred| &deferred.manifest))
+    }
+
+    /// Counts every remaining segment as not spread. The spool keeps only those that are in no block
+    /// yet, since the next run uploads what it finds there.
+    pub fn abandon_remaining(&mut self, output: &mut Output) {
+        (output.unspread).add_segments(self.waiting.keys().chain(self.reading.keys()).copied());
+        let sequences: Vec<_> = self.iter_manifests().flat_map(list_sequences).collect();
+        self.abandon_segments(&sequences, output);
+    }
+
+    /// Gives up `sequences`, and the other stripes of their blocks.
+    fn abandon_segments(&mut self, sequences: &[u64], output: &mut Output) {
+        let abandoned: BTreeSet<_> = sequences.iter().collect();
+        let is_kept = |manifest: &Delegated<BlockManifest>| {
+            !(manifest.content.segments.first()).is_some_and(|id| abandoned.contains(&id.sequence))
+        };
+        (self.blocks).retain(|pending| is_kept(pending.block.manifest()));
+        self.deferred.retain(|deferred| is_kept(&deferred.manifest));
+        output.unspread.add_segments(sequences.iter().copied());
+        self.finished.extend(sequences);
     }
 
     /// Makes the remaining blocks due at once, and the unavailable holders due for a probe.
     pub fn end_broadcast(&mut self) {
         if !std::mem::replace(&mut self.has_ended, true) {
             self.suspects.extend(self.unavailable.keys());
+            self.is_retry_due = true;
         }
     }
 
@@ -227,11 +284,63 @@ impl Spreading {
         std::mem::take(&mut self.finished)
     }
 
-    /// Skips the segments whose shards relays would refuse as too old. They get supplementary copies instead.
-    pub fn skip_expired(&mut self, unix_ms: u64) {
+    /// Gives up the segments whose shards relays would refuse as too old. They get supplementary copies instead.
+    pub fn skip_expired(&mut self, unix_ms: u64, output: &mut Output) {
         let first_sequence = (unix_ms / 1000).saturating_sub(MAX_SEGMENT_AGE.as_secs());
-        let expired = self.waiting.extract_if(..first_sequence, |_, _| true);
-        self.finished.extend(expired.map(|(sequence, _)| sequence));
+        let waiting = self.waiting.extract_if(..first_sequence, |_, _| true);
+        let mut expired: Vec<_> = waiting.map(|(sequence, _)| sequence).collect();
+        for DeferredBlock { manifest, .. } in &self.deferred {
+            if (manifest.content.segments.first()).is_some_and(|id| id.sequence < first_sequence) {
+                expired.extend(list_sequences(manifest));
+            }
+        }
+        if !expired.is_empty() {
+            self.abandon_segments(&expired, output);
+        }
+    }
+
+    /// Reads the segments of the next deferred block, if a retry is due. Each block that is spread
+    /// allows one, so a backlog drains only as fast as relays take it.
+    pub fn retry_block(&mut self, now: Instant, output: &mut Output) {
+        let interval = match self.has_ended {
+            true => ANSWER_TIMEOUT,
+            false => RETRY_INTERVAL,
+        };
+        if self.deferred.is_empty() {
+            (self.probed_at, self.is_retry_due) = (now, false);
+        } else if now - self.probed_at >= interval {
+            (self.probed_at, self.is_retry_due) = (now, true);
+            self.suspects.extend(self.unavailable.keys());
+        }
+        if self.is_retry_due
+            && self.reading.is_empty()
+            && self.blocks.len() < WINDOW_LENGTH
+            && let Some(deferred) = self.deferred.pop_front()
+        {
+            for sequence in list_sequences(&deferred.manifest) {
+                self.reading.insert(sequence, None);
+                output.request_disk(DiskRequest::ReadSegment(sequence));
+            }
+            (self.resuming, self.is_retry_due) = (Some(deferred), false);
+        }
+    }
+
+    /// Restores `deferred` from the segments that were read, or gives it up if the spool has evicted one.
+    fn resume_block(&mut self, now: Instant, deferred: DeferredBlock, output: &mut Output) {
+        let sequences = list_sequences(&deferred.manifest);
+        let segments: Option<Vec<_>> = (std::mem::take(&mut self.reading).into_values())
+            .map(|parts| parts.filter(|parts| !parts.is_empty()))
+            .collect();
+        match segments.and_then(|segments| Block::from_segments(deferred.manifest, &segments)) {
+            Some(block) => {
+                let pending = PendingBlock::new(now, block, deferred.holders, deferred.receipts);
+                self.blocks.push(pending);
+            }
+            None => {
+                self.abandon_segments(&sequences, output);
+                self.is_retry_due = true;
+            }
+        }
     }
 
     /// Closes a block if one is due.
@@ -267,6 +376,7 @@ impl Spreading {
         order: &[Advertisement],
         silent_relays: &SilentRelays,
         index_log: &IndexLog,
+        output: &mut Output,
     ) {
         let Some(segment) = self.reading.get_mut(&response.sequence) else {
             return;
@@ -274,6 +384,9 @@ impl Spreading {
         *segment = Some(response.parts.clone());
         if self.reading.values().any(Option::is_none) {
             return;
+        }
+        if let Some(deferred) = self.resuming.take() {
+            return self.resume_block(now, deferred, output);
         }
         let mut holders = list_candidates(order);
         holders.sort_by_key(|&holder| {
@@ -288,7 +401,7 @@ impl Spreading {
                     segments.push(parts);
                     sequences.push(sequence);
                 }
-                None => self.finished.push(sequence),
+                None => self.abandon_segments(&[sequence], output),
             }
         }
         if !segments.is_empty() {
@@ -308,18 +421,8 @@ impl Spreading {
                 .chain(self.indexes.drain(..index_count))
                 .collect();
             let blocks = Block::sign_blocks(&self.key, &segments, &holders, statements);
-            self.blocks
-                .extend(blocks.into_iter().map(|block| PendingBlock {
-                    block,
-                    holders: holders.clone(),
-                    is_probed: false,
-                    created_at: now,
-                    receipt_mask: 0,
-                    receipts: Vec::new(),
-                    tried_homes: Vec::new(),
-                    home: None,
-                    next_attempt_at: now,
-                }));
+            let to_pending = |block| PendingBlock::new(now, block, holders.clone(), Vec::new());
+            self.blocks.extend(blocks.into_iter().map(to_pending));
         }
     }
 
@@ -545,7 +648,7 @@ impl Spreading {
         }
     }
 
-    /// Finishes the blocks that have `min_shard_count` receipts, or can get no further one.
+    /// Finishes the blocks that have `min_shard_count` receipts, and defers those that can get no further one.
     pub fn finish_blocks(
         &mut self,
         now: Instant,
@@ -565,46 +668,31 @@ impl Spreading {
             let is_spread =
                 receipt_count >= min_shard_count && missing_count <= MAX_MISSING_SHARD_COUNT;
             let is_exhausted = missing_count == 0 && !is_probing;
-            let (min_receipt_count, retry_delay) = match self.has_ended {
-                true => (DATA_SHARD_COUNT, ANSWER_TIMEOUT),
-                false => (MIN_RECEIPT_COUNT, UPLOAD_DELAY),
-            };
-            if is_spread
-                || is_exhausted && receipt_count >= min_receipt_count
-                || now - pending.created_at >= MAX_BLOCK_AGE
-            {
-                let pending = self.blocks.remove(index);
-                self.finish_block(now, &pending, is_spread, output);
+            if !is_spread && !is_exhausted && now - pending.created_at < MAX_BLOCK_AGE {
+                index += 1;
                 continue;
             }
-            if is_exhausted && pending.home.is_none() && now >= pending.next_attempt_at {
-                (pending.tried_homes, pending.next_attempt_at) = (Vec::new(), now + retry_delay);
-                pending.is_probed = false;
-                self.unavailable.clear();
+            let pending = self.blocks.remove(index);
+            let missing = pending.iter_missing(&self.unavailable);
+            self.suspects.extend(missing.map(|(_, holder)| holder));
+            match is_spread {
+                true => self.finish_block(now, &pending, output),
+                false => self.deferred.push_back(DeferredBlock {
+                    manifest: pending.block.manifest().clone(),
+                    holders: pending.holders,
+                    receipts: pending.receipts,
+                }),
             }
-            index += 1;
         }
     }
 
-    fn finish_block(
-        &mut self,
-        now: Instant,
-        pending: &PendingBlock,
-        is_spread: bool,
-        output: &mut Output,
-    ) {
-        let missing = pending.iter_missing(&self.unavailable);
-        self.suspects.extend(missing.map(|(_, holder)| holder));
-        let segments = &pending.block.manifest().content.segments;
-        let sequences: Vec<_> = segments.iter().map(|id| id.sequence).collect();
-        if is_spread {
-            self.progress_at = now;
-        } else if self.has_ended {
-            self.unspread.extend(&sequences);
-        }
+    fn finish_block(&mut self, now: Instant, pending: &PendingBlock, output: &mut Output) {
+        (self.progress_at, self.is_retry_due) = (now, true);
+        let manifest = pending.block.manifest();
         let is_other_stripe =
-            |other: &PendingBlock| other.block.manifest().content.segments == *segments;
-        if !self.blocks.iter().any(is_other_stripe) {
+            |other: &Delegated<BlockManifest>| other.content.segments == manifest.content.segments;
+        if !self.iter_manifests().any(is_other_stripe) {
+            let sequences = list_sequences(manifest);
             self.finished.extend(&sequences);
             let holders = (pending.receipts.iter())
                 .map(|receipt| pending.holders[usize::from(receipt.index)])
@@ -612,6 +700,11 @@ impl Spreading {
             output.emit_event(PublisherEvent::Spread { sequences, holders });
         }
     }
+}
+
+fn list_sequences(manifest: &Delegated<BlockManifest>) -> Vec<u64> {
+    let segments = manifest.content.segments.iter();
+    segments.map(|id| id.sequence).collect()
 }
 
 /// Returns the relays that may hold shards. The homes have full copies, so they come last.
@@ -636,7 +729,9 @@ mod tests {
         for sequence in [old_sequence, recent_sequence] {
             spreading.add_segment(Instant::default(), sequence, 1000);
         }
-        spreading.skip_expired(NOW_SECONDS * 1000);
+        let mut output = Output::default();
+        spreading.skip_expired(NOW_SECONDS * 1000, &mut output);
+        assert_eq!(output.unspread.count_segments(), 1);
         assert_eq!(spreading.take_finished(), [old_sequence]);
         assert!(spreading.waiting.keys().eq([&recent_sequence]));
     }

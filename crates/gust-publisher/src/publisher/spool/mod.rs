@@ -352,21 +352,40 @@ impl Spool {
             (segment.is_saved, self.progress_at) = (true, now);
             self.highest_saved = self.highest_saved.max(Some(sequence));
             (self.indexes).resolve_segment(&segment.content, SaveState::Saved);
-            if let Some(spreading) = spreading {
-                spreading.add_segment(now, sequence, segment.content.byte_count);
-                self.retained.insert(sequence, segment.content.byte_count);
-                self.retained_bytes += segment.content.byte_count;
-            }
             output.emit_event(PublisherEvent::Saved {
                 last: segment.content.last,
                 receipts: segment.receipts.clone(),
             });
         }
-        if segment.is_saved && segment.receipts.len() >= copy_count && segment.trusted_count > 0 {
+        let is_complete =
+            segment.is_saved && segment.receipts.len() >= copy_count && segment.trusted_count > 0;
+        if let Some(spreading) = spreading {
+            self.retain_segment(now, sequence, spreading);
+        }
+        if is_complete {
             self.progress_at = now;
             self.remove_segment(sequence, output);
         }
         Ok(())
+    }
+
+    /// Queues the segments for shards that were saved while the network was too small for them.
+    pub fn retain_saved(&mut self, now: Instant, spreading: &mut Spreading) {
+        for sequence in self.select_sequences(|segment| segment.is_saved && !segment.needs_shards) {
+            self.retain_segment(now, sequence, spreading);
+        }
+    }
+
+    /// Queues the segment with `sequence` for shards once it is saved, and keeps its file for them.
+    fn retain_segment(&mut self, now: Instant, sequence: u64, spreading: &mut Spreading) {
+        if let Some(segment) = self.segments.get_mut(&sequence)
+            && segment.is_saved
+            && !std::mem::replace(&mut segment.needs_shards, true)
+        {
+            spreading.add_segment(now, sequence, segment.content.byte_count);
+            self.retained.insert(sequence, segment.content.byte_count);
+            self.retained_bytes += segment.content.byte_count;
+        }
     }
 
     /// Stops keeping the file of `sequence` for spreading.
@@ -585,6 +604,7 @@ impl Spool {
         for sequence in self.select_sequences(|segment| {
             segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
         }) {
+            self.count_if_unspread(sequence, homes, output);
             self.remove_segment(sequence, output);
         }
         let late = self
@@ -604,8 +624,8 @@ impl Spool {
     /// segment that no relay holds goes only if every home refuses to store: the stream is live then,
     /// and keeping the segment would stop it.
     pub fn evict_segments(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
-        // Spreading never holds up the stream.
-        while self.byte_count + self.retained_bytes > self.max_bytes
+        // Spreading never holds up the stream, nor that of a next run that finds these files.
+        while self.byte_count.max(self.max_bytes / 2) + self.retained_bytes > self.max_bytes
             && let Some(&sequence) = self.retained.keys().next()
         {
             self.release_segment(sequence, output);
@@ -637,14 +657,25 @@ impl Spool {
                     && (self.offers.is_empty() || segment.failure_count > 0)
             });
             let candidate = saved.or_else(|| {
-                self.segments
-                    .iter()
-                    .find(|(_, segment)| is_settled && is_stranded(segment))
+                let mut segments = self.segments.iter();
+                let stranded = segments.find(|(_, segment)| is_settled && is_stranded(segment))?;
+                let saved = self.segments.iter().find(|(_, segment)| segment.is_saved);
+                saved.or(Some(stranded))
             });
             let Some((&sequence, _)) = candidate else {
                 return;
             };
+            self.count_if_unspread(sequence, homes, output);
             self.abandon_segment(sequence, AbandonReason::SpoolFull, output);
+        }
+    }
+
+    /// Counts the segment with `sequence`, which is about to be removed, if it is saved and lacks required copies.
+    fn count_if_unspread(&self, sequence: u64, homes: &Homes, output: &mut Output) {
+        if self.segments.get(&sequence).is_some_and(|segment| {
+            segment.is_saved && segment.receipts.len() < homes.get_copy_target().required_count
+        }) {
+            output.unspread.add_segments([sequence]);
         }
     }
 

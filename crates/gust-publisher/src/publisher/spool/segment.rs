@@ -32,6 +32,8 @@ pub(super) struct Segment {
     pub is_synced: bool,
     pub is_overdue: bool,
     pub is_saved: bool,
+    /// It was queued for a block of shards.
+    pub needs_shards: bool,
     pub receipts: Vec<Receipt>,
     /// The relays of those receipts that were not [`Home::is_searched`].
     pub unsearched_holders: Vec<RelayId>,
@@ -65,6 +67,7 @@ impl Segment {
             is_synced: false,
             is_overdue: false,
             is_saved: false,
+            needs_shards: false,
             receipts: Vec::new(),
             unsearched_holders: Vec::new(),
             vouch: None,
