@@ -20,10 +20,10 @@ The multiple is of 300 B for each advertisement. With its lease an entry has abo
 |---|---|---|---|
 | Flood and tree | 31.8, 34.8, 32.1 | 6.5, 6.4, 6.1 | 82 to 87 |
 | Announce and pull, with leases (one run, at another load) | 21.0 | 0.98 | 13 |
-| Also the three changes below | 22.7, 20.7, 20.8 | 0.61, 0.61, 0.58 | 7.7 to 8.2 |
+| Also the three changes below, with leases among the pushed records | 22.7, 20.7, 20.8 | 0.61, 0.61, 0.58 | 7.7 to 8.2 |
 
 After the first step, a relay made 103 links, each for about 5.5 KB, because its hash-chosen neighbours changed with every step of the roster. It also received
-808 pushed records. So it now chooses again only after 2 s without a change, an equal root digest is answered without the branches, and one record in 4 s is pushed whole.
+808 pushed records. So it now chooses again only after 2 s without a change, an equal root digest is answered without the branches, and one advertisement in 4 s is pushed whole.
 These three were not measured singly.
 
 The start is bound by CPU, at about 0.28 s for each relay. No function of the exchange takes 1% of it. About 15% is the TLS library's seeding of its random generator.

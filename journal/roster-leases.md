@@ -31,6 +31,10 @@ A minority still ranks newcomers, since it needs them for repair, but does not c
 **A wrong guess.** The rule for a channel that has lost most of its first ranks first counted only lapsed relays. They lapse one after another over
 a third of a lease, and after the first had, the larger side had 10 of 20 ranks while the smaller had 11. It now also counts those that have missed a renewal.
 
+**Another.** Some renewals were first pushed whole, like advertisements. In a one-way partition of 6 and 8 relays, the six received a few of the eight's
+renewals, stayed a majority, and dropped the others one by one. They could pull no broadcast record, and confirmed a list without the newest show
+(the model test, seed 282). Renewals are now only pulled.
+
 ## What each rule is worth
 
 Each rule was removed in turn, and `crates/gust-testnet/tests/leases.rs` was run (simulated).

@@ -10,7 +10,7 @@ use gust_log::{
     RelayLease, SEARCHED_RANK_COUNT, Signed,
 };
 use gust_testnet::{
-    Host, HostState, NetworkConfig, RelayDisk, TestNetwork, create_channel, run_fetch,
+    Host, HostState, NetworkConfig, RelayDisk, TestNetwork, Zone, create_channel, run_fetch,
 };
 use gust_viewer::fetch::Bound;
 use gust_wire::{
@@ -642,4 +642,18 @@ fn channel_that_lost_its_first_ranks_for_good_has_a_quorum_after_the_lifetime_of
     assert!(!has_quorum_basis(&network, 0));
     network.run_for_seconds(11 * 60);
     assert!(is_network_of(&network, &[0]));
+}
+
+#[test]
+fn minority_that_only_receives_from_the_majority_has_no_quorum() {
+    let mut network = start_network(14);
+    let zone = network.create_zone(0..6);
+    network.block_path(zone, Zone::MAIN);
+    network.run_for(LEASE * 2 / 3);
+    assert_throughout(&mut network, 3 * LEASE, |network| {
+        (0..6).all(|index| {
+            !has_quorum_basis(network, index) && list_ranked(network, index).len() == 14
+        })
+    });
+    assert!(is_network_of(&network, &Vec::from_iter(6..14)));
 }

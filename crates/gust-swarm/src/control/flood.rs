@@ -277,7 +277,7 @@ impl ControlPlane {
         arrival: Arrival,
     ) {
         if let ControlRecord::Lease(lease) = record {
-            return self.accept_lease(now, outbox, lease, source, arrival);
+            return self.accept_lease(lease);
         }
         if self.network.admission == Admission::Granted && self.records.lacks_grant(&record) {
             self.floor_exchange.record_change(record.origin_key());
@@ -304,14 +304,10 @@ impl ControlPlane {
     }
 
     /// A crash that loses a mere renewal only makes the relay answer "unknown" until it has caught up.
-    fn accept_lease(
-        &mut self,
-        now: Now,
-        outbox: &mut Outbox,
-        lease: Signed<RelayLease>,
-        source: Option<ConnectionId>,
-        arrival: Arrival,
-    ) {
+    ///
+    /// A lease is announced and never pushed. Pulling it takes a path in both directions, so a side that only
+    /// receives does not count the other side as heard.
+    fn accept_lease(&mut self, lease: Signed<RelayLease>) {
         let is_own = lease.relay == self.advertisement.id();
         let is_renewal = self.records.roster().is_ranked(lease.relay)
             && (self.records.get_lease(lease.relay))
@@ -320,12 +316,9 @@ impl ControlPlane {
         self.records.replace_lease(lease.clone());
         let record = ControlRecord::Lease(lease);
         if is_renewal && !is_own {
-            self.persist.defer_record(record.clone());
+            self.persist.defer_record(record);
         } else {
-            self.persist.push_record(record.clone());
-        }
-        if arrival == Arrival::Pushed && self.roster_exchange.try_push(now.instant) {
-            self.forward_record(outbox, record, source);
+            self.persist.push_record(record);
         }
     }
 

@@ -28,7 +28,7 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
 /// Entries a second that each neighbour can always pull, and that all together can pull beyond that.
 const LINK_ANSWER_RATE: u64 = 2 * REQUEST_LENGTH as u64;
 const SHARED_ANSWER_RATE: u64 = 10_000;
-/// One record in this many seconds is pushed whole as well, which saves a tick and a round trip on each hop.
+/// One advertisement in this many seconds is pushed whole as well, which saves a tick and a round trip on each hop.
 const PUSH_INTERVAL_SECONDS: u64 = 4;
 const PUSH_BURST: u64 = 16;
 
@@ -119,7 +119,7 @@ impl RosterExchange {
         self.changed.insert(relay.into());
     }
 
-    /// Returns whether one more record may be pushed whole.
+    /// Returns whether one more advertisement may be pushed whole.
     pub fn try_push(&mut self, now: Instant) -> bool {
         self.push_budget.try_acquire(now, PUSH_INTERVAL_SECONDS)
     }
