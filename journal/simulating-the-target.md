@@ -96,3 +96,14 @@ A weighted run at 600 should peak at about 7.6 GB, from its 6.1 GB at 32 s and t
 | Fewer statements for each segment | 2 GB |
 | Homes share a stored segment's list of parts | 2 GB |
 
+
+## The new scenarios
+
+With single viewers. `gusthaven-steady` has only been validated, not run.
+
+| Scenario | Result | CPU-seconds; GB |
+|---|---|---|
+| `witness-fork-600` | Passes, and exercises fork detection: at most 3.4 s, of which 3 s is the wait for a chain's end. It has one violation of P4, which it does not judge | 2,550; 11.4 |
+| `event-600` | Passes. The worst cohort's p99 is 1,352 ms | 1,580; 6.9 |
+
+Our first fork scenario had colluders serve a rival branch to eclipsed viewers. It passed and counted as exercised, but every fork was found within 0.42 s, which is too soon for a witness. It now forks old segments. In a trace with little load, two of four forks met through witnesses' offers, one through storage repair, and one at the first relay.
