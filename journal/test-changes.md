@@ -593,6 +593,8 @@ and CI script, and compared the two sets of test names.
 | db5c0c39 | Two tests expect the error for a malformed `public_address` | A missing one is now valid |
 | a893f9e0 | A test requires the warning "not registered" once ten of the first 20 ranks are gone | It allows no other warning |
 | 28a7da50 | An idle publisher may also send each home one segment index | That is a new message with its own bound. The bounds on the others stand |
+| 90703994 | The simulator gives shards their sizes, without the erasure code | Looser there, so that large scenarios can have wide storage. The tests of `gust-testnet` and those on processes run the real code |
+| a6e977ba | `witness-fork-600` has other faults | Its first version passed, with forks that were found too soon to need a witness |
 
 `.ci/run` still runs every check that it ran at 5733399f.
 

@@ -4,7 +4,7 @@ use gust_model::{Class, Expectation, Tolerance, replay_seed, run_seeds};
 use gust_net::client::query_shows;
 use gust_testnet::{RelayDisk, TestNetwork, create_channel};
 
-const SEED_COUNT: u64 = 240;
+const SEED_COUNT: u64 = 300;
 /// More seeds with a rare class show a regression. The commonest is expected in 2.5 of them.
 const MAX_RARE_SEED_COUNT: usize = 10;
 
