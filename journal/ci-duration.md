@@ -66,3 +66,5 @@ of it late or not within the run.
 The passing tests of `viewer_paths`, and the healing partition of `lossless_recovery`, keep their seeds and limits. Their 12 runs failed on 1
 of 180 schedules. The partition's seed 1 also failed on one commit, at 99.885% live, while seeds 100 to 139 passed before and after it.
 Such a failure is the product's known miss, which the sweeps count: 18 of 400 lossy seeds, and 8 of 200 with random faults.
+
+The first run that passed whole took 420 s from a clean clone, with 1,975 tests and other work on the same 32 cores. The build took 101 s, and the browser tests 318 s after it.

@@ -43,6 +43,10 @@ A shard is a slice of one buffer of zeros, at an offset that its block's root an
 
 With shards at 60, overhead rose from 1.09 to 1.13.
 
+With shards, `overload.toml` fails P4 on 3 of 4 seeds: 3 to 9 rewinds wait over 10 s for a segment. That first looked like a regression of the product,
+since 5733399f passes 6 of 6. But that build ran the scenario without shards, and with `wide_storage = false` the new one passes 6 of 6 too
+(simulated). Shard traffic in an overload was never simulated before.
+
 ### No online checker
 
 A session cannot be judged when it ends: a relay that turns malicious later counts as dishonest throughout, and a proof or a vouch may follow. Judging early would need a second set of rules. Records are instead written to a temporary file each second, and the unchanged checker reads them once the hosts are gone.
