@@ -22,6 +22,9 @@ The multiple is of 300 B for each advertisement. With its lease an entry has abo
 | Announce and pull, with leases (one run, at another load) | 21.0 | 0.98 | 13 |
 | Also the three changes below, with leases among the pushed records | 22.7, 20.7, 20.8 | 0.61, 0.61, 0.58 | 7.7 to 8.2 |
 
+With 1,000 relays of a release build on 32 idle cores and tmpfs, one run, every roster was complete after 18.3 s. A relay received 2.2 MB on average, 7.2 times
+the roster, and at most 5.5 MB. An earlier measurement of 5733399f, on at most 10 busy cores, gave 110 s and 23.5 MB, so only the bytes are comparable.
+
 After the first step, a relay made 103 links, each for about 5.5 KB, because its hash-chosen neighbours changed with every step of the roster. It also received
 808 pushed records. So it now chooses again only after 2 s without a change, an equal root digest is answered without the branches, and one advertisement in 4 s is pushed whole.
 These three were not measured singly.
