@@ -6,7 +6,7 @@ use std::ops::Range;
 use crate::rejection::ensure;
 use crate::{
     BroadcastId, BroadcastState, ChannelId, Hash, IDENTITY_SERIAL, Progress, Rejection, RelayId,
-    VerifiedBroadcastRecord, VerifiedSegmentIndex,
+    SaveState, Statement, VerifiedBroadcastRecord, VerifiedHeader, VerifiedSegmentIndex,
 };
 
 /// What a channel's keys have stated about its broadcasts. Neither the order nor a repetition of insertions matters.
@@ -14,7 +14,13 @@ use crate::{
 pub struct BroadcastSet {
     channel: ChannelId,
     broadcasts: BTreeMap<BroadcastId, Statements>,
+    /// Each sequence and hash in an explicit vouch. A vouch names no broadcast.
+    explicit_hashes: BTreeSet<(u64, Hash)>,
 }
+
+/// The precedences of the identity key's automatic statements, and of an explicit vouch.
+const AUTOMATIC_PRECEDENCE: (u64, bool) = (IDENTITY_SERIAL, false);
+const EXPLICIT_PRECEDENCE: (u64, bool) = (IDENTITY_SERIAL, true);
 
 /// The statements about one broadcast. They are kept apart by signer, since a later revocation voids some.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +31,8 @@ struct Statements {
     progress: BTreeMap<u64, Progress>,
     /// Each sequence with a signer's precedence and the hash that it states.
     hashes: BTreeSet<(u64, (u64, bool), Hash)>,
+    /// The highest precedence that has stated a hash, also one that was removed since.
+    hash_precedence: Option<(u64, bool)>,
 }
 
 /// One broadcast under one revocation floor.
@@ -57,6 +65,7 @@ impl BroadcastSet {
         Self {
             channel,
             broadcasts: BTreeMap::new(),
+            explicit_hashes: BTreeSet::new(),
         }
     }
 
@@ -75,9 +84,108 @@ impl BroadcastSet {
         let statements = self.broadcasts.entry(index.broadcast).or_default();
         statements.merge_progress(index.serial(), &index.progress);
         let precedence = index.delegation.precedence();
-        let hashes = index.hashed_sequences().zip(&index.last_hashes);
-        (statements.hashes).extend(hashes.map(|(sequence, hash)| (sequence, precedence, *hash)));
+        for (sequence, &hash) in index.hashed_sequences().zip(&index.last_hashes) {
+            statements.insert_hash(sequence, precedence, hash);
+            if precedence == AUTOMATIC_PRECEDENCE
+                && self.explicit_hashes.contains(&(sequence, hash))
+            {
+                statements.insert_hash(sequence, EXPLICIT_PRECEDENCE, hash);
+            }
+        }
         Ok(())
+    }
+
+    /// Adds what `statement`, which the caller has verified for this channel, says about broadcasts. An explicit vouch
+    /// counts for the broadcast under which the identity key lists the same hash, since another key could copy it.
+    pub fn insert_statement(&mut self, statement: &Statement) {
+        match statement {
+            Statement::Index(index) => {
+                let _ = self.insert_index(&VerifiedSegmentIndex::from_own_storage(index.clone()));
+            }
+            Statement::Vouch(vouch) if statement.precedence() == EXPLICIT_PRECEDENCE => {
+                for (sequence, &hash) in statement.sequences().zip(&vouch.last_hashes) {
+                    self.insert_explicit_hash(sequence, hash);
+                }
+            }
+            Statement::Vouch(_) | Statement::Seal(_) => {}
+        }
+    }
+
+    /// Counts the segments that `header` shows to be complete, as pending ones. Another channel's is ignored.
+    pub fn insert_header(&mut self, header: &VerifiedHeader) {
+        if header.channel == self.channel {
+            let earlier_count = header.position.sequence - header.broadcast.first_sequence;
+            let count = earlier_count + u64::from(header.flags.is_last);
+            let statements = self.broadcasts.entry(header.broadcast).or_default();
+            statements.merge_progress(
+                header.serial(),
+                &Progress::from_run(count, SaveState::Pending),
+            );
+        }
+    }
+
+    /// Adds the hash of the segment that ends at `last`, for which a key of `precedence` vouches.
+    pub fn insert_vouched_segment(&mut self, last: &VerifiedHeader, precedence: (u64, bool)) {
+        if last.channel == self.channel {
+            let statements = self.broadcasts.entry(last.broadcast).or_default();
+            statements.insert_hash(last.position.sequence, precedence, last.hash());
+        }
+    }
+
+    /// Adds all that `other` has, and returns whether that included a new record. Another channel's set is ignored.
+    pub fn merge_set(&mut self, other: &Self) -> bool {
+        let mut has_new_record = false;
+        for (&id, added) in other
+            .broadcasts
+            .iter()
+            .filter(|_| other.channel == self.channel)
+        {
+            let statements = self.broadcasts.entry(id).or_default();
+            for (&hash, record) in &added.records {
+                has_new_record |= statements.records.insert(hash, record.clone()).is_none();
+            }
+            for (&serial, progress) in &added.progress {
+                statements.merge_progress(serial, progress);
+            }
+            statements.hashes.extend(&added.hashes);
+            statements.hash_precedence = statements.hash_precedence.max(added.hash_precedence);
+        }
+        let added = other
+            .explicit_hashes
+            .iter()
+            .filter(|_| other.channel == self.channel);
+        for (sequence, hash) in BTreeSet::from_iter(added.chain(&self.explicit_hashes).copied()) {
+            self.insert_explicit_hash(sequence, hash);
+        }
+        has_new_record
+    }
+
+    /// Frees the hashes of the sequences below `sequence`. Their broadcasts keep the authority that those gave them.
+    pub fn remove_hashes_before(&mut self, sequence: u64) {
+        let hash = Hash([0; 32]);
+        self.explicit_hashes = self.explicit_hashes.split_off(&(sequence, hash));
+        for statements in self.broadcasts.values_mut() {
+            statements.hashes = statements.hashes.split_off(&(sequence, (0, false), hash));
+        }
+    }
+
+    /// Returns every version of every record.
+    pub fn iter_records(&self) -> impl Iterator<Item = &VerifiedBroadcastRecord> {
+        (self.broadcasts.values()).flat_map(|statements| statements.records.values())
+    }
+
+    /// Returns whether it has any record of `broadcast`.
+    pub fn has_record(&self, broadcast: BroadcastId) -> bool {
+        (self.broadcasts.get(&broadcast)).is_some_and(|statements| !statements.records.is_empty())
+    }
+
+    fn insert_explicit_hash(&mut self, sequence: u64, hash: Hash) {
+        self.explicit_hashes.insert((sequence, hash));
+        for statements in self.broadcasts.values_mut() {
+            if (statements.hashes).contains(&(sequence, AUTOMATIC_PRECEDENCE, hash)) {
+                statements.insert_hash(sequence, EXPLICIT_PRECEDENCE, hash);
+            }
+        }
     }
 
     /// Returns whether it has the record with `hash`, so that a reader need not verify each relay's copy.
@@ -121,11 +229,9 @@ impl BroadcastSet {
 
     /// Returns how many records of unrevoked keys a relay holds that has the newest version of each.
     pub(crate) fn count_registers(&self, floor: u64) -> usize {
-        let records = self
-            .broadcasts
-            .values()
-            .flat_map(|statements| statements.records.values());
-        let unrevoked = records.filter(|record| record.serial() >= floor);
+        let unrevoked = self
+            .iter_records()
+            .filter(|record| record.serial() >= floor);
         BTreeSet::from_iter(unrevoked.map(|record| (record.broadcast, record.delegation_hash)))
             .len()
     }
@@ -136,13 +242,7 @@ impl BroadcastSet {
         broadcast: BroadcastId,
         floor: u64,
     ) -> Option<(u64, bool)> {
-        let precedences = self
-            .broadcasts
-            .get(&broadcast)?
-            .hashes
-            .iter()
-            .map(|(_, precedence, _)| *precedence);
-        precedences.max().filter(|(serial, _)| *serial >= floor)
+        (self.broadcasts.get(&broadcast)?.hash_precedence).filter(|(serial, _)| *serial >= floor)
     }
 
     /// Returns the hashes that unrevoked keys state for `sequence` of `broadcast`, each with its signer's
@@ -162,6 +262,11 @@ impl BroadcastSet {
 }
 
 impl Statements {
+    fn insert_hash(&mut self, sequence: u64, precedence: (u64, bool), hash: Hash) {
+        self.hashes.insert((sequence, precedence, hash));
+        self.hash_precedence = self.hash_precedence.max(Some(precedence));
+    }
+
     fn merge_progress(&mut self, serial: u64, progress: &Progress) {
         let merged = self.progress.entry(serial).or_default();
         *merged = merged.merge(progress);

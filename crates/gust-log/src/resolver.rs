@@ -63,8 +63,8 @@ pub struct SegmentResolver<'a> {
     revoked: Vec<Range<u64>>,
     /// The further sequences that their open broadcasts may have.
     possibly_revoked: Vec<Range<u64>>,
-    /// The sequences from the start to the end of each final show.
-    final_shows: Vec<Range<u64>>,
+    /// The pauses between broadcasts that the identity key has linked.
+    pauses: Vec<Range<u64>>,
     /// The sequences that a broadcast may have although no statement at hand counts them.
     uncertain: Vec<Range<u64>>,
 }
@@ -118,10 +118,6 @@ impl<'a> SegmentResolver<'a> {
             (broadcast.state == BroadcastState::Open)
                 .then(|| broadcast.sequences().end..end.min(key_end))
         };
-        let final_shows = set
-            .list_shows(floor)
-            .into_iter()
-            .filter(|show| show.is_final());
         Self {
             set,
             control,
@@ -131,9 +127,7 @@ impl<'a> SegmentResolver<'a> {
                 .map(|broadcast| broadcast.sequences())
                 .collect(),
             possibly_revoked: revoked.iter().filter_map(find_open_tail).collect(),
-            final_shows: final_shows
-                .filter_map(|show| Some(show.id().first_sequence..show.last_sequence()? + 1))
-                .collect(),
+            pauses: list_pauses(&broadcasts),
             uncertain: list_uncertain(set, floor, &broadcasts, context),
             broadcasts,
         }
@@ -157,7 +151,7 @@ impl<'a> SegmentResolver<'a> {
             (Some((broadcast, _)), None) => self.resolve_counted(broadcast, sequence),
             _ if counting.count() > 0 => SegmentStatus::Superseded,
             _ if contains(&self.revoked) => SegmentStatus::Revoked,
-            _ if contains(&self.final_shows) => SegmentStatus::NotPublished,
+            _ if contains(&self.pauses) => SegmentStatus::NotPublished,
             _ if !has_read_quorum => SegmentStatus::Unknown,
             _ if sequence < unix_seconds.saturating_sub(retention.as_secs()) => {
                 SegmentStatus::Expired
@@ -166,6 +160,39 @@ impl<'a> SegmentResolver<'a> {
             _ if contains(&self.possibly_revoked) => SegmentStatus::Revoked,
             _ => SegmentStatus::NotPublished,
         }
+    }
+
+    /// Returns the last sequence up to which the status of `sequence` cannot change, apart from the hashes.
+    pub fn find_run_end(&self, sequence: u64) -> u64 {
+        let runs = self.broadcasts.iter().flat_map(|(broadcast, _)| {
+            let first = broadcast.id().first_sequence;
+            (broadcast.progress.iter_runs()).map(move |(run, _)| first + run.start..first + run.end)
+        });
+        let lists = [
+            &self.revoked,
+            &self.possibly_revoked,
+            &self.pauses,
+            &self.uncertain,
+        ];
+        let retained_from =
+            (self.context.unix_seconds).saturating_sub(self.context.retention.as_secs());
+        let boundaries = (lists.into_iter().flatten().cloned().chain(runs))
+            .flat_map(|range| [range.start, range.end])
+            .chain([retained_from]);
+        (boundaries.filter(|&boundary| boundary > sequence).min())
+            .map_or(u64::MAX, |boundary| boundary - 1)
+    }
+
+    /// Returns the unrevoked broadcasts, in ascending order.
+    pub fn iter_broadcasts(&self) -> impl DoubleEndedIterator<Item = &MergedBroadcast> + Clone {
+        self.broadcasts.iter().map(|(broadcast, _)| broadcast)
+    }
+
+    /// Returns the broadcasts that have lost a fork by `sequence`.
+    pub fn list_lost(&self, sequence: u64) -> Vec<BroadcastId> {
+        let lost = (self.broadcasts.iter())
+            .filter(|(broadcast, authority)| self.has_lost(broadcast, *authority, sequence));
+        lost.map(|(broadcast, _)| broadcast.id()).collect()
     }
 
     /// Returns whether `broadcast` has forked by `sequence` with one of a higher authority. Its tail is lost too.
@@ -224,6 +251,19 @@ fn find_next_start(
             && *other_authority >= authority.min(Authority::Identity)
     };
     (broadcasts.iter().find(is_next)).map_or(u64::MAX, |(next, _)| next.id().first_sequence)
+}
+
+fn list_pauses(broadcasts: &[(MergedBroadcast, Authority)]) -> Vec<Range<u64>> {
+    let by_identity = (broadcasts.iter().map(|(broadcast, _)| broadcast))
+        .filter(|broadcast| broadcast.record.serial() == IDENTITY_SERIAL);
+    let find_pause = |next: &MergedBroadcast| {
+        let previous = by_identity.clone().find(|previous| {
+            (Some(previous.id()), previous.record.show) == (next.record.previous, next.record.show)
+                && (previous.is_final || previous.state == BroadcastState::Interrupted)
+        })?;
+        Some(previous.sequences().end..next.id().first_sequence)
+    };
+    by_identity.clone().filter_map(find_pause).collect()
 }
 
 fn list_uncertain(

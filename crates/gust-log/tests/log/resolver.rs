@@ -158,6 +158,67 @@ fn absence_needs_a_quorum_except_inside_a_final_show() {
 }
 
 #[test]
+fn a_pause_of_an_open_show_needs_no_quorum() {
+    let reader = Reader::new()
+        .add_show(&get_identity_key(), 0, 2, Interrupted)
+        .add_continuation(0, 5, 2, Open);
+    assert_eq!(reader.remove_quorum().format_statuses(), "SS---ss???");
+}
+
+#[test]
+fn a_run_ends_where_the_status_changes() {
+    let reader = Reader::new()
+        .add_show(&get_identity_key(), 1, 2, Open)
+        .add_show(&get_identity_key(), 6, 2, Ended);
+    let resolver = SegmentResolver::new(&reader.set, &reader.control, reader.context);
+    let ends = [0, 1, 3, 6].map(|offset| resolver.find_run_end(START + offset) - START);
+    assert_eq!(ends, [0, 2, 5, 7]);
+    assert_eq!(resolver.find_run_end(START + 8), u64::MAX);
+}
+
+#[test]
+fn a_header_counts_the_segments_before_it() {
+    let key = get_exported_key(1);
+    let mut reader = Reader::new().add_show(&key, 0, 1, Open);
+    let mut parts = create_stream(&key, START..=START + 3, 0).into_iter();
+    let part = parts.find(|part| part.header.position.sequence == START + 3);
+    let mut verifier = ChannelVerifier::new(key.delegation.channel);
+    let header = verifier.verify_header(part.unwrap().header).unwrap();
+    reader.set.insert_header(&header);
+    assert_eq!(reader.format_statuses(), "SPP???????");
+}
+
+#[test]
+fn an_explicit_vouch_decides_for_the_broadcast_that_the_identity_key_lists_it_in() {
+    let (key, thief) = (get_identity_key(), get_exported_key(1));
+    let link = Link {
+        position: Position::new(START + 2, 0),
+        hash: Hash([3; 32]),
+    };
+    let voucher = SessionKey::derive_explicit_voucher(&get_identity());
+    let vouch = Statement::sign_vouches(&voucher, &[link]).remove(0);
+    let forked = (Reader::new().add_show(&key, 0, 3, Ended)).add_show(&key, 2, 4, Ended);
+
+    let mut vouch_first = forked.clone();
+    vouch_first.set.insert_statement(&vouch);
+    let copied = vouch_first.clone().add_index(&thief, 2, &[3]);
+    assert_eq!(copied.format_statuses(), "SSFSSS----");
+    let vouch_first = vouch_first.add_index(&key, 0, &[1, 2, 3]);
+    assert_eq!(vouch_first.format_statuses(), "SSSXXX----");
+
+    let mut merged = forked.clone();
+    merged.set.insert_statement(&vouch);
+    assert!(
+        !merged
+            .set
+            .merge_set(&forked.add_index(&key, 0, &[1, 2, 3]).set)
+    );
+    assert_eq!(merged.set, vouch_first.set);
+    merged.set.remove_hashes_before(START + 3);
+    assert_eq!(merged.format_statuses(), "SSSXXX----");
+}
+
+#[test]
 fn a_tail_is_unknown_until_a_close_or_the_next_broadcast() {
     let key = get_identity_key();
     for (state, expected) in [

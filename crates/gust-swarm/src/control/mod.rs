@@ -578,6 +578,7 @@ impl ControlPlane {
                 roster.sample_relays(&mut self.rng, count, |relay| relay.browser_url.is_some())
             }
             RelayQuery::Sample { key, is_browser } => roster.sample_order(key, count, is_browser),
+            RelayQuery::Relay(id) => Vec::from_iter(roster.get(id).cloned()),
             RelayQuery::Registrars(channel) => roster.storage_order(channel, count),
             RelayQuery::StorageOrder { channel, offset } => {
                 let depth = (usize::from(offset) + count).min(MAX_STORAGE_ORDER_DEPTH);

@@ -17,6 +17,7 @@ mod locator;
 mod missing;
 mod node;
 mod range;
+pub mod reaction;
 mod recording;
 mod search;
 mod slow_link;

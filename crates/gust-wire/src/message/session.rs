@@ -61,6 +61,8 @@ pub enum RelayQuery {
     Sample { key: u64, is_browser: bool },
     /// The first leased relays of the channel's storage order, among which quorums are counted.
     Registrars(ChannelId),
+    /// The relay with this ID, also if its lease has lapsed. A broadcast record names its holders so.
+    Relay(RelayId),
 }
 
 impl Welcome {
