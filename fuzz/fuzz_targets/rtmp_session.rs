@@ -3,8 +3,8 @@
 
 use bytes::BufMut;
 use gust_fuzz::media::{encode_clip, read_tags};
-use gust_media::rtmp::{Session, SessionEvent};
-use gust_media::transmux::TagKind;
+use gust_ingest::rtmp::{Session, SessionEvent};
+use gust_media::transmux::TrackKind;
 use rtmp_rs::protocol::constants as rtmp;
 
 // Timestamps from 2^24 - 1 use the extended header.
@@ -41,8 +41,8 @@ fn create_seed(first_timestamp_ms: u32) -> Vec<u8> {
     }
     for tag in read_tags(&encode_clip("-f flv")) {
         let message_type = match tag.kind {
-            TagKind::Audio => rtmp::MSG_AUDIO,
-            TagKind::Video => rtmp::MSG_VIDEO,
+            TrackKind::Audio => rtmp::MSG_AUDIO,
+            TrackKind::Video => rtmp::MSG_VIDEO,
         };
         send_message(
             message_type,

@@ -1,7 +1,7 @@
 //! Video formats at the two ends of a Gust stream. Relays never use this crate.
 //!
 //! ```text
-//! encoder -> rtmp -> transmux -> (publisher, relays, viewer) -> playback -> file, hls or browser
+//! (gust-ingest) -> transmux -> (publisher, relays, viewer) -> playback -> file, hls or browser
 //! ```
 //!
 //! A video stream's payload is a series of fragmented MP4 fragments (`moof` and `mdat`), each with
@@ -18,8 +18,6 @@ mod mp4;
 #[cfg(not(target_arch = "wasm32"))]
 mod output;
 mod playback;
-#[cfg(not(target_arch = "wasm32"))]
-pub mod rtmp;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod transmux;
 

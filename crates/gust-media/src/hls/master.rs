@@ -4,7 +4,7 @@ use gust_log::Rendition;
 
 use super::PLAYLIST_PATH;
 use super::playlist::Playlist;
-use crate::rtmp::compute_target_rate;
+use crate::transmux::compute_target_rate;
 
 /// Code points of ITU-T H.273.
 const TRANSFER_PQ: u16 = 16;

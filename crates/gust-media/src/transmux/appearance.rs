@@ -27,12 +27,13 @@ const PIXEL_ASPECT_RATIOS: [(u32, u32); 16] = [
     (2, 1),
 ];
 
+/// The codec, shape and colours of a video track.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Appearance {
+pub struct Appearance {
     /// The type of the sample entry, such as `avc1`.
-    pub codec: [u8; 4],
-    pub geometry: Geometry,
-    pub colour: Colour,
+    pub(crate) codec: [u8; 4],
+    pub(crate) geometry: Geometry,
+    pub(crate) colour: Colour,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,9 +60,9 @@ impl Default for Colour {
 
 /// What is stated outside the bitstream. It takes precedence, except for the range.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Overrides {
-    pub orientation: Option<Orientation>,
-    pub colour: Colour,
+pub struct Overrides {
+    pub(crate) orientation: Option<Orientation>,
+    pub(crate) colour: Colour,
 }
 
 impl Appearance {
@@ -88,6 +89,16 @@ impl Appearance {
         colour.mastering_display = stated.mastering_display.or(colour.mastering_display);
         self.geometry.orientation = overrides.orientation.unwrap_or(self.geometry.orientation);
         self
+    }
+
+    /// Returns the coded size of a transcode that has square pixels and is displayed with `height`. It keeps this
+    /// orientation, since a file or pipe that switches between the two has one rotation.
+    pub fn compute_transcode_size(&self, height: u16) -> (u16, u16) {
+        let (source_width, source_height) = self.geometry.get_display_size();
+        let half_width =
+            f64::from(source_width) * f64::from(height) / f64::from(source_height) / 2.0;
+        let width = 2 * half_width.round().clamp(1.0, f64::from(u16::MAX / 2)) as u16;
+        self.geometry.orientation.rotate_size((width, height))
     }
 
     /// Returns what a transcode inherits from this source.

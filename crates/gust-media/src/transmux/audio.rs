@@ -2,8 +2,9 @@
 
 use bytes::{Buf, Bytes};
 
-use super::flv::{Content, Packet, get_four_cc_name, take_bytes};
+use super::flv::take_bytes;
 use super::format::TrackFormat;
+use super::frame::{Codec, Content, Frame};
 use super::opus::{OpusHeaders, get_opus_duration};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::aac::{AacConfig, OBJECT_TYPE_LOW_COMPLEXITY, SAMPLE_RATES, get_program_config_length};
@@ -24,27 +25,27 @@ impl AudioParser {
         self.format.as_ref()
     }
 
-    /// Returns the frames of `packet`, or `None` if their format is unknown.
-    pub fn push_packet(
+    /// Returns the samples of `frame`, or `None` if their format is unknown.
+    pub fn push_frame(
         &mut self,
-        packet: &Packet,
+        frame: &Frame,
         warnings: &mut Warnings,
     ) -> Result<Option<Vec<Sample>>, TransmuxError> {
-        let data = packet.data.clone();
-        match (&packet.codec, packet.content) {
-            (b"mp4a", Content::Config) if !is_adts(&data) => {
+        let data = frame.data.clone();
+        match (frame.codec, frame.content) {
+            (Codec::AAC, Content::Config) if !is_adts(&data) => {
                 self.set_aac_config(&data, warnings)?
             }
             // AAC describes its own channel layout.
-            (b"mp4a", Content::Metadata) => {}
-            (b"mp4a", _) => return self.split_aac_frames(data, warnings),
-            (b"Opus", Content::Frame { .. }) => {
+            (Codec::AAC, Content::Metadata) => {}
+            (Codec::AAC, _) => return self.split_aac_frames(data, warnings),
+            (Codec::OPUS, Content::Coded { .. }) => {
                 self.opus_headers.record_frame();
-                let sample = Sample::from_audio(data, get_opus_duration(&packet.data));
+                let sample = Sample::from_audio(data, get_opus_duration(&frame.data));
                 let is_configured = self.format.is_some() && self.aac_config.is_none();
                 return Ok(is_configured.then(|| vec![sample]));
             }
-            (b"Opus", content) => {
+            (Codec::OPUS, content) => {
                 warnings.add_warning(TransmuxWarning::Opus);
                 match content {
                     Content::Config => self.opus_headers.push_sequence_header(&data)?,
@@ -54,7 +55,7 @@ impl AudioParser {
                     (self.format, self.aac_config) = (Some(TrackFormat::from_opus(config)?), None);
                 }
             }
-            (&codec, _) => return Err(TransmuxError::AudioCodec(get_four_cc_name(codec))),
+            (codec, _) => return Err(TransmuxError::AudioCodec(codec.format_name())),
         }
         Ok(Some(Vec::new()))
     }

@@ -2,54 +2,18 @@
 
 use bytes::{Buf, Bytes};
 
+use super::frame::{Codec, Content, Frame, TrackKind};
 use super::report::TransmuxError;
 
 /// The body of one RTMP audio or video message.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Tag {
     /// The RTMP message type.
-    pub kind: TagKind,
+    pub kind: TrackKind,
     /// Decode time on the encoder's clock. It wraps after 49.7 days.
     pub timestamp_ms: u32,
     /// The FLV `AUDIODATA` or `VIDEODATA` structure, header included.
     pub body: Bytes,
-}
-
-/// Whether a tag holds audio or video.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum TagKind {
-    /// RTMP message type 8.
-    Audio,
-    /// RTMP message type 9.
-    Video,
-}
-
-/// What a tag holds for one track.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct Packet {
-    pub track_id: u8,
-    /// The Enhanced RTMP FourCC.
-    pub codec: [u8; 4],
-    pub content: Content,
-    pub data: Bytes,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Content {
-    /// A sequence header.
-    Config,
-    /// The name-value pairs of video, or the `MultichannelConfig` of audio.
-    Metadata,
-    Frame {
-        is_keyframe: bool,
-        composition_offset_ms: i32,
-    },
-}
-
-impl Content {
-    pub fn is_frame(self) -> bool {
-        matches!(self, Self::Frame { .. })
-    }
 }
 
 impl Tag {
@@ -63,8 +27,8 @@ impl Tag {
             let end = TAG_HEADER_SIZE + length;
             let body = take_bytes(input, end + 4).ok()?.slice(TAG_HEADER_SIZE..end);
             let kind = match tag_type {
-                8 => TagKind::Audio,
-                9 => TagKind::Video,
+                8 => TrackKind::Audio,
+                9 => TrackKind::Video,
                 _ => continue,
             };
             return Some(Self {
@@ -104,22 +68,22 @@ const MULTITRACK_MANY_CODECS: u8 = 2;
 
 /// Returns the sequence headers, metadata and frames in `tag`, without end markers and commands. The AV1
 /// descriptor of an `MPEG2TSSequenceStart` is skipped too, since the frames then have the sequence header.
-pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
+pub fn parse_tag(tag: &Tag) -> Result<Vec<Frame>, TransmuxError> {
     let mut body = tag.body.clone();
     let Ok(first_byte) = body.try_get_u8() else {
         return Ok(Vec::new());
     };
     let frame_type = (first_byte >> 4) & 0x07;
-    let is_legacy_video = tag.kind == TagKind::Video && first_byte & VIDEO_EXTENDED_FLAG == 0;
+    let is_legacy_video = tag.kind == TrackKind::Video && first_byte & VIDEO_EXTENDED_FLAG == 0;
     let (packet_type, tracks) = match (tag.kind, first_byte >> 4) {
         // The frame type of a metadata packet is ignored.
-        (TagKind::Video, _) if frame_type == FRAME_TYPE_COMMAND => {
+        (TrackKind::Video, _) if frame_type == FRAME_TYPE_COMMAND => {
             match split_tracks(first_byte, PACKET_VIDEO_MULTITRACK, body) {
                 Ok(content @ (PACKET_METADATA, _)) if !is_legacy_video => content,
                 _ => return Ok(Vec::new()),
             }
         }
-        (TagKind::Video, _) if is_legacy_video => {
+        (TrackKind::Video, _) if is_legacy_video => {
             let codec = match first_byte & 0x0f {
                 CODEC_ID_AVC => b"avc1",
                 // Unofficial identifiers that predate Enhanced RTMP.
@@ -129,19 +93,19 @@ pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
             };
             (body.try_get_u8()?, vec![(0, *codec, body)])
         }
-        (TagKind::Video, _) => split_tracks(first_byte, PACKET_VIDEO_MULTITRACK, body)?,
-        (TagKind::Audio, SOUND_FORMAT_AAC) => (body.try_get_u8()?, vec![(0, *b"mp4a", body)]),
-        (TagKind::Audio, SOUND_FORMAT_EXTENDED) => {
+        (TrackKind::Video, _) => split_tracks(first_byte, PACKET_VIDEO_MULTITRACK, body)?,
+        (TrackKind::Audio, SOUND_FORMAT_AAC) => (body.try_get_u8()?, vec![(0, *b"mp4a", body)]),
+        (TrackKind::Audio, SOUND_FORMAT_EXTENDED) => {
             split_tracks(first_byte, PACKET_AUDIO_MULTITRACK, body)?
         }
-        (TagKind::Audio, format) => {
+        (TrackKind::Audio, format) => {
             return Err(TransmuxError::AudioCodec(get_sound_format_name(format)));
         }
     };
-    let mut packets = Vec::new();
+    let mut frames = Vec::new();
     for (track_id, codec, mut data) in tracks {
         let is_frame = packet_type == PACKET_FRAME
-            || (packet_type == PACKET_FRAME_WITHOUT_OFFSET && tag.kind == TagKind::Video);
+            || (packet_type == PACKET_FRAME_WITHOUT_OFFSET && tag.kind == TrackKind::Video);
         if !is_frame && !matches!(packet_type, PACKET_CONFIG | PACKET_METADATA) {
             continue;
         }
@@ -153,7 +117,7 @@ pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
             false => 0,
         };
         let content = match is_frame {
-            true => Content::Frame {
+            true => Content::Coded {
                 is_keyframe: matches!(frame_type, FRAME_TYPE_KEY | FRAME_TYPE_GENERATED_KEY),
                 composition_offset_ms,
             },
@@ -161,15 +125,18 @@ pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
             false => Content::Config,
         };
         if !data.is_empty() || (content == Content::Config && &codec == b"Opus") {
-            packets.push(Packet {
+            frames.push(Frame {
+                kind: tag.kind,
                 track_id,
-                codec,
+                codec: Codec(codec),
+                timestamp_ms: tag.timestamp_ms,
                 content,
                 data,
+                follows_loss: false,
             });
         }
     }
-    Ok(packets)
+    Ok(frames)
 }
 
 /// The ID, codec and data of one track in a tag.
@@ -232,15 +199,6 @@ pub(super) fn take_bytes(buffer: &mut Bytes, length: usize) -> Result<Bytes, Tra
     Ok(buffer.split_to(length))
 }
 
-pub(super) fn get_four_cc_name(codec: [u8; 4]) -> String {
-    match &codec {
-        b"vp08" => "VP8".into(),
-        b"vp09" => "VP9".into(),
-        b".mp3" => "MP3".into(),
-        other => other.escape_ascii().to_string(),
-    }
-}
-
 fn get_video_codec_name(codec_id: u8) -> String {
     match codec_id {
         2 => "Sorenson H.263 (FLV1)".into(),
@@ -262,7 +220,7 @@ fn get_sound_format_name(format: u8) -> String {
 mod tests {
     use super::*;
 
-    fn parse_body(kind: TagKind, body: &'static [u8]) -> Vec<Packet> {
+    fn parse_body(kind: TrackKind, body: &'static [u8]) -> Vec<Frame> {
         parse_tag(&Tag {
             kind,
             timestamp_ms: 0,
@@ -274,12 +232,12 @@ mod tests {
     #[test]
     fn multitrack_tags_yield_every_track() {
         let packets = parse_body(
-            TagKind::Audio,
+            TrackKind::Audio,
             b"\x95\x21mp4a\x01\0\0\x01bOpus\x00\0\0\x01a",
         );
         let tracks: Vec<_> = packets
             .iter()
-            .map(|packet| (packet.track_id, &packet.codec, &packet.data[..]))
+            .map(|packet| (packet.track_id, &packet.codec.0, &packet.data[..]))
             .collect();
         assert_eq!(tracks, [(1, b"mp4a", &b"b"[..]), (0, b"Opus", b"a")]);
     }
@@ -290,16 +248,14 @@ mod tests {
             &b"\x17\x01\xff\xff\xdfx"[..],
             b"\x97\x02abc\x01avc1\xff\xff\xdfx",
         ] {
-            let expected = Packet {
-                track_id: 0,
-                codec: *b"avc1",
-                content: Content::Frame {
+            let expected = Frame {
+                content: Content::Coded {
                     is_keyframe: true,
                     composition_offset_ms: -33,
                 },
-                data: "x".into(),
+                ..Frame::new(TrackKind::Video, Codec::H264, 0, "x".into())
             };
-            assert_eq!(parse_body(TagKind::Video, body), [expected]);
+            assert_eq!(parse_body(TrackKind::Video, body), [expected]);
         }
     }
 }

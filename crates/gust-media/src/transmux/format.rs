@@ -12,7 +12,7 @@ use crate::mp4::{encode_init, replace_sample_entry};
 pub(super) const VIDEO_TRACK_ID: u32 = 1;
 pub(super) const AUDIO_TRACK_ID: u32 = 2;
 
-/// RTMP timestamps are in milliseconds.
+/// The timestamps of frames are in milliseconds.
 const VIDEO_TIMESCALE: u32 = 1000;
 const OPUS_TIMESCALE: u32 = 48_000;
 const OBJECT_TYPE_MPEG4_AUDIO: u8 = 0x40;

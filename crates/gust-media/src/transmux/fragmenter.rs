@@ -9,7 +9,7 @@ use super::timing::{AudioClock, FallbackClock, VideoClock};
 use crate::mp4::{Run, Sample};
 
 /// The newest picture is published this long after its arrival, even if none has followed.
-pub(crate) const STILL_TIMEOUT: Duration = Duration::from_millis(400);
+pub const STILL_TIMEOUT: Duration = Duration::from_millis(400);
 /// A fragment is cut early at this size: 200 ms at 160 Mbit/s.
 const MAX_PENDING_SIZE: usize = 4 << 20;
 /// The first fragment waits this long for a second track, so that a pipe declares it instead of a placeholder.

@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use super::flv::TagKind;
 use super::format::TrackFormat;
+use super::frame::TrackKind;
 use super::picture::Picture;
 use super::timing::{MAX_FRAME_DURATION_MS, MAX_INTERLEAVING_MS};
 use crate::mp4::Sample;
@@ -28,17 +28,17 @@ pub(super) enum Media {
 }
 
 #[derive(Debug)]
-pub(super) struct Frame {
+pub(super) struct TimedMedia {
     pub media: Media,
     pub time_ms: u64,
     pub received_at: Instant,
 }
 
-impl Frame {
-    fn get_kind(&self) -> TagKind {
+impl TimedMedia {
+    fn get_kind(&self) -> TrackKind {
         match self.media {
-            Media::Audio(..) => TagKind::Audio,
-            Media::Video(..) => TagKind::Video,
+            Media::Audio(..) => TrackKind::Audio,
+            Media::Video(..) => TrackKind::Video,
         }
     }
 
@@ -54,8 +54,8 @@ impl Frame {
 
 #[derive(Debug, Default)]
 pub(super) struct Interleaver {
-    /// By [`TagKind`].
-    queues: [VecDeque<Frame>; 2],
+    /// By [`TrackKind`].
+    queues: [VecDeque<TimedMedia>; 2],
     newest_times_ms: [u64; 2],
     queued_size: usize,
     lag: Option<Lag>,
@@ -63,7 +63,7 @@ pub(super) struct Interleaver {
 
 #[derive(Debug)]
 struct Lag {
-    kind: TagKind,
+    kind: TrackKind,
     /// The time of the lagging track when it was first `initial_ms` behind.
     start_ms: u64,
     initial_ms: u64,
@@ -73,7 +73,7 @@ struct Lag {
 
 impl Interleaver {
     /// Returns the track for which the other waits.
-    pub fn get_lagging_kind(&self) -> Option<TagKind> {
+    pub fn get_lagging_kind(&self) -> Option<TrackKind> {
         self.lag
             .as_ref()
             .filter(|lag| lag.is_steady)
@@ -82,13 +82,13 @@ impl Interleaver {
 
     /// Returns whether the next picture waits for more audio than lies between two pictures.
     pub fn is_realigning_video(&self) -> bool {
-        let limit_ms = self.newest_times_ms[TagKind::Audio as usize] + MAX_FRAME_DURATION_MS;
-        self.queues[TagKind::Video as usize]
+        let limit_ms = self.newest_times_ms[TrackKind::Audio as usize] + MAX_FRAME_DURATION_MS;
+        self.queues[TrackKind::Video as usize]
             .front()
             .is_some_and(|frame| frame.time_ms > limit_ms)
     }
 
-    pub fn push_frame(&mut self, frame: Frame) {
+    pub fn push_frame(&mut self, frame: TimedMedia) {
         let (kind, time_ms) = (frame.get_kind(), frame.time_ms);
         if std::mem::replace(&mut self.newest_times_ms[kind as usize], time_ms) < time_ms {
             self.measure_lag(kind, time_ms, frame.received_at);
@@ -98,7 +98,7 @@ impl Interleaver {
     }
 
     /// Returns a frame that need not wait. Without `now` the stream has ended.
-    pub fn poll_frame(&mut self, now: Option<Instant>) -> Option<Frame> {
+    pub fn poll_frame(&mut self, now: Option<Instant>) -> Option<TimedMedia> {
         let [audio_ms, video_ms] = self.newest_times_ms;
         self.lag.take_if(|lag| {
             now.is_none_or(|now| now >= lag.advanced_at + PAUSE_TIMEOUT)
@@ -116,7 +116,7 @@ impl Interleaver {
         Some(frame)
     }
 
-    fn measure_lag(&mut self, kind: TagKind, time_ms: u64, now: Instant) {
+    fn measure_lag(&mut self, kind: TrackKind, time_ms: u64, now: Instant) {
         let lag_ms = self.newest_times_ms[1 - kind as usize].saturating_sub(time_ms);
         self.lag
             .take_if(|lag| match (lag.kind == kind, lag.is_steady) {

@@ -1,7 +1,7 @@
-//! Converts FLV tags to fragmented MP4, without transcoding and without I/O.
+//! Converts an encoder's frames to fragmented MP4, without transcoding and without I/O.
 //!
 //! ```text
-//! flv (packets) -> video, audio (samples) -> timing -> interleaver -> fragmenter (cuts) -> renditions
+//! frame -> video, audio (samples) -> timing -> interleaver -> fragmenter (cuts) -> renditions
 //! ```
 
 mod appearance;
@@ -11,9 +11,11 @@ mod colour_info;
 mod flv;
 mod format;
 mod fragmenter;
+mod frame;
 mod h264;
 mod hevc;
 mod interleaver;
+mod keyframe;
 mod nal;
 mod opus;
 mod picture;
@@ -30,18 +32,19 @@ use bytes::Bytes;
 
 use crate::aac::AacConfig;
 use crate::mp4::{Run, encode_fragment};
-pub(crate) use appearance::{Appearance, Overrides};
+pub use appearance::{Appearance, Overrides};
 use audio::AudioParser;
-use flv::Packet;
-pub use flv::{Tag, TagKind, unwrap_flv_timestamp};
+pub use flv::{Tag, parse_tag, unwrap_flv_timestamp};
 use format::{TrackFormat, VIDEO_TRACK_ID, encode_formats};
 use fragmenter::Fragmenter;
-pub(crate) use fragmenter::STILL_TIMEOUT;
-pub use fragmenter::StreamFormat;
-use interleaver::{Frame, Interleaver, Media};
+pub use fragmenter::{STILL_TIMEOUT, StreamFormat};
+pub use frame::{Codec, Content, Frame, TrackKind};
+use interleaver::{Interleaver, Media, TimedMedia};
+use keyframe::KeyframeScheduler;
 use picture::{PictureKind, TimedPicture};
-pub(crate) use renditions::PROCESS_TIMEOUT_FACTOR;
-pub use renditions::{DEFAULT_RENDITION_TIMEOUT, MediaChunk};
+pub use renditions::{
+    DEFAULT_RENDITION_TIMEOUT, MediaChunk, PROCESS_TIMEOUT_FACTOR, compute_target_rate,
+};
 use renditions::{RenditionMuxer, TrackSource};
 use report::Warnings;
 pub use report::{TransmuxError, TransmuxWarning};
@@ -63,15 +66,16 @@ const DEFAULT_TRACK_ID: u8 = 0;
 pub struct Transmuxer {
     video: VideoParser,
     audio: AudioParser,
-    /// By [`TagKind`]: the main track, which is the first to arrive. For audio, the default track replaces it.
+    /// By [`TrackKind`]: the main track, which is the first to arrive. For audio, the default track replaces it.
     track_ids: [Option<u8>; 2],
-    /// By [`TagKind`]: frames whose decoder configuration has not arrived.
+    /// By [`TrackKind`]: frames whose decoder configuration has not arrived.
     waiting_frames: [Vec<Arrival>; 2],
-    /// By [`TagKind`]: a frame that arrived before its time, and waits for its successor.
+    /// By [`TrackKind`]: a frame that arrived before its time, and waits for its successor.
     early_arrivals: [Option<Arrival>; 2],
     skipped_picture_count: usize,
     /// When the newest picture of the main track arrived.
     picture_received_at: Option<Instant>,
+    keyframes: KeyframeScheduler,
     timeline: Timeline,
     interleaver: Interleaver,
     /// The latest time at which all video waited for lagging audio to catch up.
@@ -88,12 +92,16 @@ pub struct Transmuxer {
 
 /// A picture of the main track, as input for a transcoder.
 #[derive(Debug)]
-pub(crate) struct SourcePicture {
-    /// The initialization segment of the video alone, and a fragment with this picture.
+pub struct SourcePicture {
+    /// The initialization segment of the video alone.
     pub init: Bytes,
+    /// A fragment with this picture.
     pub fragment: Bytes,
+    /// That of its track.
     pub appearance: Appearance,
+    /// Decoding can start here.
     pub is_sync: bool,
+    /// The decode time.
     pub time_ms: u64,
     /// The renditions to produce.
     pub heights: Vec<u16>,
@@ -101,8 +109,7 @@ pub(crate) struct SourcePicture {
 
 #[derive(Debug)]
 struct Arrival {
-    packet: Packet,
-    timestamp_ms: u32,
+    frame: Frame,
     received_at: Instant,
 }
 
@@ -116,34 +123,42 @@ impl Transmuxer {
     }
 
     /// Makes the stream wait for transcoded renditions of these heights, if they are below the source's.
-    pub(crate) fn configure_renditions(&mut self, heights: &[u16], timeout: Duration) {
+    pub fn configure_renditions(&mut self, heights: &[u16], timeout: Duration) {
         self.muxer.set_timeout(timeout);
         self.transcoded_heights = heights.to_vec();
     }
 
-    pub(crate) fn poll_source_picture(&mut self) -> Option<SourcePicture> {
+    /// States that the timestamps of all tracks have one base, even if the tracks start seconds apart.
+    pub fn declare_shared_clock(&mut self) {
+        self.timeline.declare_shared_clock();
+    }
+
+    /// Returns whether to ask the encoder for a keyframe now: at the start, after a loss, and every 2 s.
+    pub fn poll_keyframe_request(&mut self, now: Instant) -> bool {
+        self.keyframes.poll_request(now)
+    }
+
+    /// Returns the next picture for the transcoders.
+    pub fn poll_source_picture(&mut self) -> Option<SourcePicture> {
         self.source_pictures.pop_front()
     }
 
     /// Adds the output of the transcoder for `height`, which has the times of its input.
-    pub(crate) fn push_transcoded(
+    pub fn push_transcoded(
         &mut self,
         height: u16,
-        output: Result<(Tag, Overrides), String>,
+        output: Result<(Frame, Overrides), String>,
         now: Instant,
     ) {
-        let result = output.and_then(|(tag, overrides)| {
+        let result = output.and_then(|(frame, overrides)| {
             let parser = self
                 .secondary_parsers
                 .entry(TrackSource::Transcoder(height));
             parser.or_default().set_overrides(overrides);
             let reference_ms = self.fragmenter.get_last_picture_ms().unwrap_or(0);
-            let time_ms = unwrap_flv_timestamp(tag.timestamp_ms, reference_ms);
-            let push_packet = |packet| {
-                self.push_secondary(TrackSource::Transcoder(height), &packet, Some(time_ms))
-            };
-            let result = flv::parse_tag(&tag)
-                .and_then(|packets| packets.into_iter().try_for_each(push_packet));
+            let time_ms = unwrap_flv_timestamp(frame.timestamp_ms, reference_ms);
+            let result =
+                self.push_secondary(TrackSource::Transcoder(height), &frame, Some(time_ms));
             result.map_err(|error| error.to_string())
         });
         if let Err(cause) = result {
@@ -154,29 +169,43 @@ impl Transmuxer {
     }
 
     /// Returns whether input should pause until the transcoders have caught up.
-    pub(crate) fn is_backlogged(&self) -> bool {
+    pub fn is_backlogged(&self) -> bool {
         !self.transcoded_heights.is_empty() && self.muxer.is_backlogged()
     }
 
     /// Reports that the consumer of the chunks has blocked all input for `duration`.
-    pub(crate) fn excuse_delay(&mut self, duration: Duration) {
+    pub fn excuse_delay(&mut self, duration: Duration) {
         self.muxer.excuse_delay(duration);
     }
 
-    /// Adds a tag that arrived at `now`. A malformed tag is skipped with a warning.
+    /// Adds the frames of an FLV tag that arrived at `now`. A malformed tag is skipped with a warning.
     pub fn push_tag(&mut self, tag: Tag, now: Instant) -> Result<(), TransmuxError> {
-        let result = flv::parse_tag(&tag).and_then(|packets| {
-            packets.into_iter().try_for_each(|packet| {
-                self.push_packet(
-                    tag.kind,
-                    Arrival {
-                        packet,
-                        timestamp_ms: tag.timestamp_ms,
-                        received_at: now,
-                    },
-                )
-            })
-        });
+        match parse_tag(&tag) {
+            Ok(frames) => (frames.into_iter()).try_for_each(|frame| self.push_frame(frame, now)),
+            Err(error) => error
+                .into_warning(tag.kind)
+                .map(|warning| self.add_warning(warning)),
+        }
+    }
+
+    /// Adds a warning of the ingest protocol, unless it has been reported.
+    pub fn add_warning(&mut self, warning: TransmuxWarning) {
+        self.warnings.add_warning(warning);
+    }
+
+    /// Adds a frame that arrived at `now`. A malformed frame is skipped with a warning.
+    pub fn push_frame(&mut self, frame: Frame, now: Instant) -> Result<(), TransmuxError> {
+        let kind = frame.kind;
+        if frame.follows_loss {
+            self.add_warning(TransmuxWarning::LostData(kind.get_name()));
+        }
+        let result = match frame.data.is_empty() && frame.content.is_coded() {
+            true => Ok(()),
+            false => self.route_arrival(Arrival {
+                frame,
+                received_at: now,
+            }),
+        };
         self.handle_timeout(now);
         if self.timeline.has_different_bases() {
             self.warnings
@@ -187,7 +216,7 @@ impl Transmuxer {
         }
         if let Some(kind) = self.interleaver.get_lagging_kind() {
             self.warnings
-                .add_warning(TransmuxWarning::LaggingTrack(get_kind_name(kind)));
+                .add_warning(TransmuxWarning::LaggingTrack(kind.get_name()));
         }
         if self.fragmenter.has_stuck_timestamps() {
             self.warnings.add_warning(TransmuxWarning::StuckTimestamps);
@@ -195,15 +224,14 @@ impl Transmuxer {
         if self.fragmenter.has_sparse_audio() {
             self.warnings.add_warning(TransmuxWarning::SparseAudio);
         }
-        if let Err(TransmuxError::Truncated(_) | TransmuxError::MalformedMetadata) = result {
-            self.warnings
-                .add_warning(TransmuxWarning::MalformedTag(get_kind_name(tag.kind)));
-            return Ok(());
-        }
-        result
+        result.or_else(|error| {
+            error
+                .into_warning(kind)
+                .map(|warning| self.add_warning(warning))
+        })
     }
 
-    /// Emits the frames that have waited too long for a successor. Call it while no tag arrives.
+    /// Emits the frames that have waited too long for a successor. Call it while no frame arrives.
     pub fn handle_timeout(&mut self, now: Instant) {
         if self
             .picture_received_at
@@ -218,7 +246,7 @@ impl Transmuxer {
             self.excuse_delay(now.saturating_duration_since(previous_at));
         }
         // The successor of a delayed picture has already arrived.
-        if self.interleaver.get_lagging_kind() != Some(TagKind::Audio) {
+        if self.interleaver.get_lagging_kind() != Some(TrackKind::Audio) {
             self.fragmenter.handle_timeout(now);
         }
         self.encode_cuts(Some(now));
@@ -226,15 +254,15 @@ impl Transmuxer {
 
     /// Emits every pending frame, at the end of the stream.
     pub fn flush(&mut self) {
-        for kind in [TagKind::Audio, TagKind::Video] {
+        for kind in [TrackKind::Audio, TrackKind::Video] {
             if let Some(early) = self.early_arrivals[kind as usize].take()
                 && self.convert_arrival(kind, early).is_err()
             {
-                (self.warnings).add_warning(TransmuxWarning::MalformedTag(get_kind_name(kind)));
+                (self.warnings).add_warning(TransmuxWarning::MalformedFrame(kind.get_name()));
             }
             if !self.waiting_frames[kind as usize].is_empty() {
                 self.warnings
-                    .add_warning(TransmuxWarning::MissingConfig(get_kind_name(kind)));
+                    .add_warning(TransmuxWarning::MissingConfig(kind.get_name()));
             }
         }
         self.push_waiting_pictures();
@@ -267,8 +295,8 @@ impl Transmuxer {
     }
 
     fn push_secondary_arrival(&mut self, arrival: Arrival) -> Result<(), TransmuxError> {
-        let time_ms = self.timeline.follow_video(arrival.timestamp_ms);
-        if arrival.packet.content.is_frame()
+        let time_ms = self.timeline.follow_video(arrival.frame.timestamp_ms);
+        if arrival.frame.content.is_coded()
             && time_ms.is_none()
             && self.early_frames.len() < MAX_WAITING_FRAMES
         {
@@ -276,8 +304,8 @@ impl Transmuxer {
             return Ok(());
         }
         self.push_secondary(
-            TrackSource::Encoder(arrival.packet.track_id),
-            &arrival.packet,
+            TrackSource::Encoder(arrival.frame.track_id),
+            &arrival.frame,
             time_ms,
         )
     }
@@ -285,14 +313,14 @@ impl Transmuxer {
     fn push_secondary(
         &mut self,
         source: TrackSource,
-        packet: &Packet,
+        frame: &Frame,
         time_ms: Option<u64>,
     ) -> Result<(), TransmuxError> {
         let parser = self.secondary_parsers.entry(source).or_default();
-        let mut pictures = parser.push_packet(packet, &mut self.warnings)?;
+        let mut pictures = parser.push_frame(frame, &mut self.warnings)?;
         pictures.retain(|picture| !picture.data.is_empty());
         if let Some(time_ms) = time_ms {
-            let pictures = parser.timer.push_message(pictures, time_ms, packet.content);
+            let pictures = parser.time_pictures(pictures, time_ms, frame.content);
             self.muxer.push_pictures(source, pictures);
         }
         Ok(())
@@ -338,21 +366,22 @@ impl Transmuxer {
         });
     }
 
-    fn push_packet(&mut self, kind: TagKind, arrival: Arrival) -> Result<(), TransmuxError> {
-        let track_id = arrival.packet.track_id;
-        if (kind, track_id) == (TagKind::Audio, DEFAULT_TRACK_ID) {
+    fn route_arrival(&mut self, arrival: Arrival) -> Result<(), TransmuxError> {
+        let Frame { kind, track_id, .. } = arrival.frame;
+        if (kind, track_id) == (TrackKind::Audio, DEFAULT_TRACK_ID) {
             self.select_default_audio();
         }
         if *self.track_ids[kind as usize].get_or_insert(track_id) != track_id {
-            if kind == TagKind::Video && self.muxer.declare_track(TrackSource::Encoder(track_id)) {
+            if kind == TrackKind::Video && self.muxer.declare_track(TrackSource::Encoder(track_id))
+            {
                 return self.push_secondary_arrival(arrival);
             }
             self.warnings
-                .add_warning(TransmuxWarning::ExtraTrack(get_kind_name(kind), track_id));
+                .add_warning(TransmuxWarning::ExtraTrack(kind.get_name(), track_id));
             return Ok(());
         }
         // A frame of the other track must not establish a new clock ahead of the waiting one.
-        for early_kind in [TagKind::Audio, TagKind::Video] {
+        for early_kind in [TrackKind::Audio, TrackKind::Video] {
             if let Some(early) = self.early_arrivals[early_kind as usize].take() {
                 let received_at = arrival.received_at;
                 self.convert_arrival(
@@ -364,8 +393,10 @@ impl Transmuxer {
                 )?;
             }
         }
-        let is_frame = arrival.packet.content.is_frame();
-        if is_frame && (self.timeline).is_early(kind, arrival.timestamp_ms, arrival.received_at) {
+        let is_coded = arrival.frame.content.is_coded();
+        if is_coded
+            && (self.timeline).is_early(kind, arrival.frame.timestamp_ms, arrival.received_at)
+        {
             self.early_arrivals[kind as usize] = Some(arrival);
             return Ok(());
         }
@@ -373,7 +404,7 @@ impl Transmuxer {
     }
 
     fn select_default_audio(&mut self) {
-        let index = TagKind::Audio as usize;
+        let index = TrackKind::Audio as usize;
         if let Some(track_id) = self.track_ids[index].take_if(|id| *id != DEFAULT_TRACK_ID) {
             (self.warnings).add_warning(TransmuxWarning::ExtraTrack("audio", track_id));
             (
@@ -384,9 +415,9 @@ impl Transmuxer {
         }
     }
 
-    fn convert_arrival(&mut self, kind: TagKind, arrival: Arrival) -> Result<(), TransmuxError> {
-        let is_config = !arrival.packet.content.is_frame();
-        if self.convert_packet(kind, &arrival)? {
+    fn convert_arrival(&mut self, kind: TrackKind, arrival: Arrival) -> Result<(), TransmuxError> {
+        let is_config = !arrival.frame.content.is_coded();
+        if self.convert_frame(kind, &arrival)? {
             return match is_config {
                 true => self.convert_waiting_frames(kind),
                 false => Ok(()),
@@ -396,46 +427,50 @@ impl Transmuxer {
         waiting_frames.push(arrival);
         let size: usize = waiting_frames
             .iter()
-            .map(|frame| frame.packet.data.len())
+            .map(|arrival| arrival.frame.data.len())
             .sum();
         if let [first, .., last] = &waiting_frames[..]
             && (waiting_frames.len() >= MAX_WAITING_FRAMES || size > MAX_WAITING_SIZE)
         {
-            if &last.packet.codec == b"mp4a" {
-                let span_ms = last.timestamp_ms.wrapping_sub(first.timestamp_ms);
+            if last.frame.codec == Codec::AAC {
+                let span_ms = last
+                    .frame
+                    .timestamp_ms
+                    .wrapping_sub(first.frame.timestamp_ms);
                 let interval_ms = f64::from(span_ms) / (waiting_frames.len() - 1) as f64;
                 self.audio
-                    .guess_aac_config(&last.packet.data, interval_ms, &mut self.warnings)?;
+                    .guess_aac_config(&last.frame.data, interval_ms, &mut self.warnings)?;
                 return self.convert_waiting_frames(kind);
             }
             self.warnings
-                .add_warning(TransmuxWarning::MissingConfig(get_kind_name(kind)));
+                .add_warning(TransmuxWarning::MissingConfig(kind.get_name()));
             waiting_frames.clear();
         }
         Ok(())
     }
 
-    fn convert_waiting_frames(&mut self, kind: TagKind) -> Result<(), TransmuxError> {
+    fn convert_waiting_frames(&mut self, kind: TrackKind) -> Result<(), TransmuxError> {
         for arrival in std::mem::take(&mut self.waiting_frames[kind as usize]) {
-            if !self.convert_packet(kind, &arrival)? {
+            if !self.convert_frame(kind, &arrival)? {
                 self.waiting_frames[kind as usize].push(arrival);
             }
         }
         Ok(())
     }
 
-    /// Returns `false` if the packet needs a decoder configuration that has not arrived.
-    fn convert_packet(&mut self, kind: TagKind, arrival: &Arrival) -> Result<bool, TransmuxError> {
+    /// Returns `false` if the frame needs a decoder configuration that has not arrived.
+    fn convert_frame(&mut self, kind: TrackKind, arrival: &Arrival) -> Result<bool, TransmuxError> {
         match kind {
-            TagKind::Video => self.convert_video(arrival),
-            TagKind::Audio => self.convert_audio(arrival),
+            TrackKind::Video => self.convert_video(arrival),
+            TrackKind::Audio => self.convert_audio(arrival),
         }
     }
 
     fn convert_video(&mut self, arrival: &Arrival) -> Result<bool, TransmuxError> {
-        let pictures = self
-            .video
-            .push_packet(&arrival.packet, &mut self.warnings)?;
+        if arrival.frame.content.is_coded() {
+            self.keyframes.record_frame(arrival.frame.follows_loss);
+        }
+        let pictures = self.video.push_frame(&arrival.frame, &mut self.warnings)?;
         if pictures
             .iter()
             .any(|picture| picture.kind == PictureKind::Unconfigured)
@@ -449,15 +484,14 @@ impl Transmuxer {
             }
             return Ok(true);
         }
-        self.waiting_frames[TagKind::Video as usize].clear();
+        self.waiting_frames[TrackKind::Video as usize].clear();
         let now = *self.picture_received_at.insert(arrival.received_at);
-        let time_ms = self
-            .timeline
-            .map_timestamp(TagKind::Video, arrival.timestamp_ms, now);
+        let time_ms =
+            self.timeline
+                .map_timestamp(TrackKind::Video, arrival.frame.timestamp_ms, now);
         let pictures = self
             .video
-            .timer
-            .push_message(pictures, time_ms, arrival.packet.content);
+            .time_pictures(pictures, time_ms, arrival.frame.content);
         self.push_pictures(pictures, now);
         if self.fragmenter.has_picture() {
             for arrival in std::mem::take(&mut self.early_frames) {
@@ -470,18 +504,18 @@ impl Transmuxer {
     /// Stops waiting for the timestamp that follows a message of several pictures.
     fn push_waiting_pictures(&mut self) {
         for (&source, parser) in &mut self.secondary_parsers {
-            self.muxer
-                .push_pictures(source, parser.timer.take_waiting());
+            self.muxer.push_pictures(source, parser.take_waiting());
         }
         if let Some(received_at) = self.picture_received_at.take() {
-            let pictures = self.video.timer.take_waiting();
+            let pictures = self.video.take_waiting();
             self.push_pictures(pictures, received_at);
         }
     }
 
     fn push_pictures(&mut self, pictures: Vec<TimedPicture>, received_at: Instant) {
         for timed in pictures {
-            self.push_frame(
+            self.keyframes.record_picture(&timed);
+            self.push_media(
                 Media::Video(timed.picture, timed.offset_ms),
                 timed.time_ms,
                 received_at,
@@ -490,28 +524,25 @@ impl Transmuxer {
     }
 
     fn convert_audio(&mut self, arrival: &Arrival) -> Result<bool, TransmuxError> {
-        let Some(samples) = self
-            .audio
-            .push_packet(&arrival.packet, &mut self.warnings)?
-        else {
+        let Some(samples) = self.audio.push_frame(&arrival.frame, &mut self.warnings)? else {
             return Ok(false);
         };
         let (Some(format), now) = (self.audio.get_format(), arrival.received_at) else {
             return Ok(true);
         };
         if !samples.is_empty() {
-            let time_ms = self
-                .timeline
-                .map_timestamp(TagKind::Audio, arrival.timestamp_ms, now);
-            self.push_frame(Media::Audio(format.clone(), samples), time_ms, now);
+            let time_ms =
+                self.timeline
+                    .map_timestamp(TrackKind::Audio, arrival.frame.timestamp_ms, now);
+            self.push_media(Media::Audio(format.clone(), samples), time_ms, now);
         } else if self.interleaver.get_lagging_kind().is_none() {
             self.fragmenter.set_audio_format(format);
         }
         Ok(true)
     }
 
-    fn push_frame(&mut self, media: Media, time_ms: u64, received_at: Instant) {
-        self.interleaver.push_frame(Frame {
+    fn push_media(&mut self, media: Media, time_ms: u64, received_at: Instant) {
+        self.interleaver.push_frame(TimedMedia {
             media,
             time_ms,
             received_at,
@@ -563,13 +594,6 @@ pub(crate) fn encode_default_init(
     Ok(encode_formats(Some(&video), Some(&audio)))
 }
 
-fn get_kind_name(kind: TagKind) -> &'static str {
-    match kind {
-        TagKind::Audio => "audio",
-        TagKind::Video => "video",
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -584,19 +608,24 @@ mod tests {
         let mut file = Bytes::from(output.stdout).slice(13..);
         let mut tags = Vec::from_iter(std::iter::from_fn(|| Tag::take_from(&mut file)));
         let get_arrival_ms =
-            |tag: &Tag| tag.timestamp_ms + 3000 * u32::from(tag.kind == TagKind::Audio);
+            |tag: &Tag| tag.timestamp_ms + 3000 * u32::from(tag.kind == TrackKind::Audio);
         tags.sort_by_key(get_arrival_ms);
         let (mut transmuxer, start) = (Transmuxer::new(Duration::from_millis(200)), Instant::now());
         transmuxer.configure_renditions(&[32], DEFAULT_RENDITION_TIMEOUT);
         // The transcoder returns each picture once it has been given seven more.
-        let video = tags.iter().filter(|tag| tag.kind == TagKind::Video);
+        let video = tags.iter().filter(|tag| tag.kind == TrackKind::Video);
         let mut outputs = std::iter::repeat_n(None, 6).chain(video.map(Some));
         for tag in tags.iter().filter(|tag| get_arrival_ms(tag) < 9000) {
             let now = start + Duration::from_millis(get_arrival_ms(tag).into());
             transmuxer.push_tag(tag.clone(), now).unwrap();
             while transmuxer.poll_source_picture().is_some() {
-                if let Some(output) = outputs.next().flatten() {
-                    transmuxer.push_transcoded(32, Ok((output.clone(), Overrides::default())), now);
+                for frame in outputs
+                    .next()
+                    .flatten()
+                    .into_iter()
+                    .flat_map(|tag| parse_tag(tag).unwrap())
+                {
+                    transmuxer.push_transcoded(32, Ok((frame, Overrides::default())), now);
                 }
             }
         }

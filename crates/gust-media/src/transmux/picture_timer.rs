@@ -1,7 +1,7 @@
 //! Times the pictures of a video message. Only the first has a timestamp. The others follow it at the
 //! frame rate, and are presented in the order that the bitstream states.
 
-use super::flv::Content;
+use super::frame::Content;
 use super::picture::{Picture, PictureKind, TimedPicture};
 use super::timing::{DEFAULT_FRAME_DURATION_MS, MAX_FRAME_DURATION_MS};
 use crate::h264::OrderCountType;
@@ -26,7 +26,7 @@ impl PictureTimer {
         content: Content,
     ) -> Vec<TimedPicture> {
         let (
-            Content::Frame {
+            Content::Coded {
                 composition_offset_ms: offset_ms,
                 ..
             },

@@ -20,7 +20,7 @@ use crate::mp4::{Run, Sample, encode_fragment};
 /// A cut is published without a track that is this late.
 pub const DEFAULT_RENDITION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A transcoder may take this many timeouts to start, and to finish.
-pub(crate) const PROCESS_TIMEOUT_FACTOR: u32 = 3;
+pub const PROCESS_TIMEOUT_FACTOR: u32 = 3;
 /// It must then make up one second of that delay in this many.
 const CATCH_UP_DIVISOR: u64 = 8;
 /// A transcoder holds this many pictures of a source with B-frames, however fast it is.
@@ -44,6 +44,16 @@ const MAX_WAITING_CUTS: usize = 64;
 const MAX_PENDING_SIZE: usize = 64 << 20;
 /// The main track and the audio take two renditions.
 pub(super) const MAX_SECONDARY_COUNT: usize = MAX_RENDITION_COUNT - 2;
+/// The rate of 360p, and the exponent with which it grows with the height: 720p gets 2.4 Mbit/s.
+const REFERENCE_RATE: (f64, f64) = (700_000.0, 1.8);
+/// Below this rate the frequent keyframes leave so few bits that changed blocks keep their old content.
+const MIN_RATE: u32 = 200_000;
+
+/// Returns the bit rate of the transcode with `height`.
+pub fn compute_target_rate(height: u16) -> u32 {
+    let rate = REFERENCE_RATE.0 * (f64::from(height) / 360.0).powf(REFERENCE_RATE.1);
+    (rate as u32).max(MIN_RATE)
+}
 
 /// One fragment of each rendition, ready to be signed.
 #[derive(Debug, Clone)]
@@ -67,7 +77,7 @@ pub struct MediaChunk {
 /// Where a further video track comes from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum TrackSource {
-    /// The Enhanced RTMP track ID.
+    /// The encoder's track ID.
     Encoder(u8),
     /// The height of the picture.
     Transcoder(u16),

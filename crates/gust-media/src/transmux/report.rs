@@ -1,5 +1,7 @@
 //! What the streamer is told about an encoder's stream.
 
+use super::frame::TrackKind;
+
 /// Why an encoder's stream cannot be carried.
 #[derive(Debug, thiserror::Error)]
 pub enum TransmuxError {
@@ -18,8 +20,8 @@ pub enum TransmuxError {
     /// A video message has more than this many frames.
     #[error("a video message holds over {0} frames; send one frame in each message")]
     TooManyPictures(usize),
-    /// A tag is shorter than its fields. The transmuxer skips it with a warning.
-    #[error("truncated FLV tag: {0}")]
+    /// A frame is shorter than its fields. The transmuxer skips it with a warning.
+    #[error("truncated frame: {0}")]
     Truncated(#[from] bytes::TryGetError),
     /// A metadata packet is not AMF0. The transmuxer skips it with a warning.
     #[error("a metadata packet is not valid AMF0")]
@@ -27,6 +29,18 @@ pub enum TransmuxError {
     /// A decoder configuration cannot be represented in MP4.
     #[error("invalid decoder configuration: {0}")]
     Mp4(#[from] mp4_atom::Error),
+}
+
+impl TransmuxError {
+    /// Returns the warning with which a frame of `kind` is skipped, or this error if it ends the stream.
+    pub fn into_warning(self, kind: TrackKind) -> Result<TransmuxWarning, Self> {
+        match self {
+            Self::Truncated(_) | Self::MalformedMetadata => {
+                Ok(TransmuxWarning::MalformedFrame(kind.get_name()))
+            }
+            error => Err(error),
+        }
+    }
 }
 
 /// A property of a stream that is carried, but that viewers will notice.
@@ -78,7 +92,11 @@ pub enum TransmuxWarning {
     )]
     LaggingTrack(&'static str),
     #[error("the encoder sent a malformed {0} message, which was skipped")]
-    MalformedTag(&'static str),
+    MalformedFrame(&'static str),
+    #[error(
+        "some {0} was lost on its way from the encoder, which viewers notice as a short freeze or silence"
+    )]
+    LostData(&'static str),
     #[error(
         "{0} is late or has stopped, so viewers do without it for now; if it is transcoded, the machine may be too slow"
     )]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use super::flv::TagKind;
+use super::frame::TrackKind;
 
 /// A step that exceeds the time that has passed by more than this is a reset of the clock.
 const MAX_FORWARD_STEP_MS: i64 = 3_000;
@@ -42,11 +42,13 @@ pub(super) struct Timeline {
     /// The highest time of any track.
     progress_ms: i64,
     has_different_bases: bool,
+    /// The container states that the tracks have one base, so a later start is no sign of another.
+    has_shared_clock: bool,
     /// When messages resumed after seconds without any.
     resumed_at: Option<Instant>,
 }
 
-/// The last tag of a track.
+/// The last frame of a track.
 #[derive(Debug, Clone, Copy)]
 struct TrackTime {
     offset: u32,
@@ -57,6 +59,10 @@ struct TrackTime {
 }
 
 impl Timeline {
+    pub fn declare_shared_clock(&mut self) {
+        self.has_shared_clock = true;
+    }
+
     pub fn has_different_bases(&self) -> bool {
         self.has_different_bases
     }
@@ -73,7 +79,7 @@ impl Timeline {
 
     /// Returns the time of a further video track, which follows the clock of the main one.
     pub fn follow_video(&self, timestamp_ms: u32) -> Option<u64> {
-        let last = self.tracks[TagKind::Video as usize]?;
+        let last = self.tracks[TrackKind::Video as usize]?;
         let get_step = |offset: u32| {
             i64::from(
                 timestamp_ms
@@ -91,7 +97,7 @@ impl Timeline {
 
     /// Returns whether a message ends a pause that has not passed yet. ffmpeg, when it paces a file with
     /// one track, sends that message at the start of the pause.
-    pub fn is_early(&self, kind: TagKind, timestamp_ms: u32, now: Instant) -> bool {
+    pub fn is_early(&self, kind: TrackKind, timestamp_ms: u32, now: Instant) -> bool {
         self.tracks[kind as usize].is_some_and(|last| {
             let time_ms = timestamp_ms.wrapping_add(last.offset);
             let step_ms = i64::from(time_ms.wrapping_sub(last.time_ms as u32) as i32);
@@ -100,12 +106,12 @@ impl Timeline {
         })
     }
 
-    fn is_only_track(&self, kind: TagKind) -> bool {
+    fn is_only_track(&self, kind: TrackKind) -> bool {
         let other = self.tracks[1 - kind as usize];
         other.is_none_or(|other| other.time_ms + MAX_INTERLEAVING_MS < self.progress_ms)
     }
 
-    pub fn map_timestamp(&mut self, kind: TagKind, timestamp_ms: u32, now: Instant) -> u64 {
+    pub fn map_timestamp(&mut self, kind: TrackKind, timestamp_ms: u32, now: Instant) -> u64 {
         let last_arrival = self
             .tracks
             .iter()
@@ -116,10 +122,14 @@ impl Timeline {
             self.resumed_at = Some(now);
         }
         let own = self.tracks[kind as usize];
+        let max_start_skew_ms = match self.has_shared_clock {
+            true => MAX_INTERLEAVING_MS,
+            false => MAX_SKEW_MS,
+        };
         let (earliest_ms, expected_ms, latest_ms) = match own.or(self.tracks[1 - kind as usize]) {
             None => {
-                // The other track may start earlier than the first tag.
-                self.start_ms = i64::from(timestamp_ms).min(MAX_SKEW_MS);
+                // The other track may start earlier than the first frame.
+                self.start_ms = i64::from(timestamp_ms).min(max_start_skew_ms);
                 (self.start_ms, self.start_ms, self.start_ms)
             }
             Some(last) => {
@@ -128,9 +138,9 @@ impl Timeline {
                 let current_ms = last.time_ms + elapsed_ms;
                 match own {
                     None => (
-                        self.start_ms - MAX_SKEW_MS,
+                        self.start_ms - max_start_skew_ms,
                         current_ms,
-                        current_ms + MAX_SKEW_MS,
+                        current_ms + max_start_skew_ms,
                     ),
                     Some(_) => {
                         let expected_ms = if elapsed_ms > MAX_SKEW_MS {
@@ -373,7 +383,7 @@ mod tests {
     fn timeline_continues_across_wraparound_and_clock_resets() {
         let (mut timeline, now) = (Timeline::default(), Instant::now());
         let times = [u32::MAX - 9, 10, 900_000, 900_020, 5_000_000, 900_060]
-            .map(|ms| timeline.map_timestamp(TagKind::Video, ms, now));
+            .map(|ms| timeline.map_timestamp(TrackKind::Video, ms, now));
         assert_eq!(times, [1000, 1020, 1040, 1060, 1080, 1100]);
     }
 
@@ -382,7 +392,7 @@ mod tests {
         let (mut timeline, now) = (Timeline::default(), Instant::now());
         for time_ms in (0..60 * 86_400_000_u64).step_by(2_000) {
             assert_eq!(
-                timeline.map_timestamp(TagKind::Video, time_ms as u32, now),
+                timeline.map_timestamp(TrackKind::Video, time_ms as u32, now),
                 time_ms
             );
         }

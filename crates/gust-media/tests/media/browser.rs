@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use gust_media::transmux::{MediaChunk, Tag, TagKind, Transmuxer};
+use gust_media::transmux::{MediaChunk, Tag, TrackKind, Transmuxer};
 use gust_media::{FragmentAssembler, PlayedPart, PlayerAdapter};
 
 use crate::support::*;
@@ -124,7 +124,7 @@ fn a_still_picture_is_repeated_exactly_while_audio_continues() {
 fn a_track_that_is_sent_3_s_late_plays_beside_the_other() {
     let clip = encode_clip("-t 16");
     let expected = decode_frames(&clip);
-    for kind in [TagKind::Audio, TagKind::Video] {
+    for kind in [TrackKind::Audio, TrackKind::Video] {
         let get_arrival_ms = |tag: &Tag| tag.timestamp_ms + 3000 * u32::from(tag.kind == kind);
         let mut tags = read_tags(&clip);
         tags.sort_by_key(get_arrival_ms);

@@ -1,14 +1,14 @@
 //! HEVC, AV1 and Opus. ffmpeg 5 cannot write them to FLV, so the tags are built from its packets.
 
 use gust_media::InitSegment;
-use gust_media::transmux::{MediaChunk, Tag, TagKind};
+use gust_media::transmux::{MediaChunk, Tag, TrackKind};
 
 use crate::support::*;
 
 /// Encodes one second of `source`. Returns an MP4 file and its Enhanced RTMP tags.
 pub fn encode_enhanced(
     source: &str,
-    kind: TagKind,
+    kind: TrackKind,
     four_cc: &[u8],
     record_kind: &[u8],
 ) -> (Vec<u8>, Vec<Tag>) {
@@ -19,8 +19,8 @@ pub fn encode_enhanced(
     .stdout;
     let find_body = |kind: &[u8]| find_box(&file, kind).unwrap();
     let (config, interval_ms) = match kind {
-        TagKind::Video => (find_body(record_kind), 40),
-        TagKind::Audio => (&b"OpusHead\x01\x01\0\0\x80\xbb\0\0\0\0\0"[..], 20),
+        TrackKind::Video => (find_body(record_kind), 40),
+        TrackKind::Audio => (&b"OpusHead\x01\x01\0\0\x80\xbb\0\0\0\0\0"[..], 20),
     };
     let create_tag = |first_byte: u8, timestamp_ms, data: &[u8]| Tag {
         kind,
@@ -33,7 +33,7 @@ pub fn encode_enhanced(
     for (index, line) in (0..).zip(listing.lines().filter(|line| !line.starts_with('#'))) {
         let size: usize = line.split(',').nth(4).unwrap().trim().parse().unwrap();
         let first_byte = match (kind, index) {
-            (TagKind::Audio, _) => 0x91,
+            (TrackKind::Audio, _) => 0x91,
             (_, 0) => 0x93,
             _ => 0xa3,
         };
@@ -51,12 +51,12 @@ pub fn encode_hevc(source: &str, parameters: &str) -> (Vec<u8>, Vec<Tag>) {
     let arguments = format!(
         "{source} -c:v libx265 -tag:v hvc1 -x265-params bframes=0:log-level=none:{parameters}"
     );
-    encode_enhanced(&arguments, TagKind::Video, b"hvc1", b"hvcC")
+    encode_enhanced(&arguments, TrackKind::Video, b"hvc1", b"hvcC")
 }
 
 pub fn encode_av1(source: &str) -> (Vec<u8>, Vec<Tag>) {
     let arguments = format!("{source} -c:v libaom-av1 -usage realtime -cpu-used 8");
-    encode_enhanced(&arguments, TagKind::Video, b"av01", b"av1C")
+    encode_enhanced(&arguments, TrackKind::Video, b"av01", b"av1C")
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn enhanced_codecs_are_carried_with_a_warning() {
     for (source, kind, four_cc, record_kind, codec_name, warning) in [
         (
             "testsrc2=s=162x94 -c:v libx265 -tag:v hvc1 -x265-params bframes=0:log-level=none",
-            TagKind::Video,
+            TrackKind::Video,
             b"hvc1",
             b"hvcC",
             "hvc1.1.6.L30.90",
@@ -72,7 +72,7 @@ fn enhanced_codecs_are_carried_with_a_warning() {
         ),
         (
             "testsrc2=s=162x94 -c:v libaom-av1 -usage realtime -cpu-used 8",
-            TagKind::Video,
+            TrackKind::Video,
             b"av01",
             b"av1C",
             "av01.0.00M.08",
@@ -80,7 +80,7 @@ fn enhanced_codecs_are_carried_with_a_warning() {
         ),
         (
             "sine=r=48000 -c:a libopus",
-            TagKind::Audio,
+            TrackKind::Audio,
             b"Opus",
             b"dOps",
             "opus",
@@ -98,7 +98,7 @@ fn enhanced_codecs_are_carried_with_a_warning() {
         assert_eq!(frames.video.len() + frames.audio.len(), frame_count);
         assert_eq!(
             init.data.windows(4).any(|window| window == [0, 162, 0, 94]),
-            kind == TagKind::Video
+            kind == TrackKind::Video
         );
     }
 }
@@ -107,7 +107,7 @@ fn enhanced_codecs_are_carried_with_a_warning() {
 pub fn transmux_opus_change(is_surround: bool) -> Vec<MediaChunk> {
     let (_, tags) = encode_enhanced(
         "sine=r=48000 -c:a libopus",
-        TagKind::Audio,
+        TrackKind::Audio,
         b"Opus",
         b"dOps",
     );

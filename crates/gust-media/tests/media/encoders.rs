@@ -4,8 +4,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use gust_media::transmux::TagKind::{Audio, Video};
-use gust_media::transmux::{Tag, TagKind, TransmuxWarning, Transmuxer};
+use gust_media::transmux::TrackKind::{Audio, Video};
+use gust_media::transmux::{Tag, TrackKind, TransmuxWarning, Transmuxer};
 use gust_media::{OutputAssembler, PlayedPart};
 
 use crate::support::*;
@@ -36,11 +36,11 @@ fn assert_carried(options: &str, edit_tags: impl FnOnce(Vec<Tag>) -> Vec<Tag>) -
     warnings
 }
 
-fn is_frame(tag: &Tag, kind: TagKind) -> bool {
+fn is_frame(tag: &Tag, kind: TrackKind) -> bool {
     tag.kind == kind && tag.body[1] == 1
 }
 
-fn is_config(tag: &Tag, kind: TagKind) -> bool {
+fn is_config(tag: &Tag, kind: TrackKind) -> bool {
     tag.kind == kind && tag.body[1] == 0
 }
 
@@ -85,7 +85,11 @@ fn create_frame(tag: &Tag, units: &[Vec<u8>]) -> Tag {
     replace_body(tag, &[&tag.body[..5], &join_units(units, 4)])
 }
 
-fn map_frames(tags: Vec<Tag>, kind: TagKind, mut convert: impl FnMut(Tag) -> Vec<Tag>) -> Vec<Tag> {
+fn map_frames(
+    tags: Vec<Tag>,
+    kind: TrackKind,
+    mut convert: impl FnMut(Tag) -> Vec<Tag>,
+) -> Vec<Tag> {
     let convert_tag = |tag: Tag| {
         if is_frame(&tag, kind) {
             convert(tag)
@@ -97,7 +101,7 @@ fn map_frames(tags: Vec<Tag>, kind: TagKind, mut convert: impl FnMut(Tag) -> Vec
 }
 
 /// Removes the sequence header of `kind`, and returns it.
-fn remove_config(tags: &mut Vec<Tag>, kind: TagKind) -> Tag {
+fn remove_config(tags: &mut Vec<Tag>, kind: TrackKind) -> Tag {
     tags.remove(tags.iter().position(|tag| is_config(tag, kind)).unwrap())
 }
 
@@ -594,7 +598,7 @@ fn audio_needs_no_timestamps() {
 }
 
 /// Joins each `frame_count` consecutive frames of `kind` into the message of the first.
-fn join_frames(tags: Vec<Tag>, kind: TagKind, frame_count: usize) -> Vec<Tag> {
+fn join_frames(tags: Vec<Tag>, kind: TrackKind, frame_count: usize) -> Vec<Tag> {
     let header_size = if kind == Video { 5 } else { 2 };
     let frames = tags.iter().filter(|tag| is_frame(tag, kind));
     let frames = Vec::from_iter(frames.map(|tag| tag.body.slice(header_size..)));

@@ -4,12 +4,12 @@ use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
 use gust_media::OutputAssembler;
-use gust_media::transmux::{Tag, TagKind, Transmuxer};
+use gust_media::transmux::{Tag, TrackKind, Transmuxer};
 
 use crate::browser::adapt_parts;
 use crate::codecs::{encode_av1, encode_enhanced, encode_hevc};
 use crate::renditions::play_renditions;
-use crate::rtmp::Server;
+use crate::server::Server;
 use crate::support::*;
 
 /// The first byte and the FourCC of a tag.
@@ -48,7 +48,7 @@ fn encode_opus(layout: &str, channel_count: usize) -> (Vec<u8>, Vec<Tag>) {
         tones.join("|"),
         u8::from(channel_count > 2)
     );
-    let (file, mut tags) = encode_enhanced(&source, TagKind::Audio, b"Opus", b"dOps");
+    let (file, mut tags) = encode_enhanced(&source, TrackKind::Audio, b"Opus", b"dOps");
     tags[0].body.truncate(HEADER_SIZE);
     (file, tags)
 }
@@ -264,7 +264,7 @@ fn encode_numbers(names: &str, numbers: &[f64]) -> Vec<u8> {
 /// Returns a metadata packet with `header`, whose `colorInfo` is `value`.
 fn create_metadata(header: &[u8], value: &[u8]) -> Tag {
     Tag {
-        kind: TagKind::Video,
+        kind: TrackKind::Video,
         timestamp_ms: 0,
         body: [
             header,

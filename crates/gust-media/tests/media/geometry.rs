@@ -10,7 +10,7 @@ use gust_media::{OutputAssembler, PlayedPart};
 use crate::clips::{export_clip, get_channel, sign_chunks};
 use crate::codecs::{encode_av1, encode_hevc};
 use crate::renditions::list_names;
-use crate::rtmp::Server;
+use crate::server::Server;
 use crate::support::*;
 
 const FRAME_SHAPE: &str = "frame=width,height,sample_aspect_ratio";

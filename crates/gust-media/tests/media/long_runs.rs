@@ -4,11 +4,11 @@ use std::io::Cursor;
 use std::time::Duration;
 
 use gust_media::clip::verify_clip;
-use gust_media::transmux::{Tag, TagKind};
+use gust_media::transmux::{Tag, TrackKind};
 
 use crate::clips::{export_clip, get_channel, sign_chunks};
 use crate::renditions::{create_two_tracks, play_renditions};
-use crate::rtmp::Server;
+use crate::server::Server;
 use crate::support::*;
 
 /// The longest pause that is taken for one without waiting for it.
@@ -17,7 +17,7 @@ const MAX_STEP_MS: usize = 59_000;
 /// Returns the default clip from `start_ms` on, after sparse audio from time 0.
 fn delay_clip(start_ms: u64) -> Vec<Tag> {
     let tags = read_tags(&encode_clip("-bf 0"));
-    let mut audio = tags.iter().filter(|tag| tag.kind == TagKind::Audio);
+    let mut audio = tags.iter().filter(|tag| tag.kind == TrackKind::Audio);
     let (header, frame) = (audio.next().unwrap(), audio.next().unwrap());
     let times_ms = (0..start_ms - 2000)
         .step_by(MAX_STEP_MS)

@@ -11,6 +11,8 @@ mod long_runs;
 mod outputs;
 mod playback;
 mod renditions;
-mod rtmp;
+#[allow(dead_code, reason = "the tests of gust-ingest use the rest")]
+#[path = "../../../gust-ingest/tests/ingest/server.rs"]
+mod server;
 mod support;
 mod transmux;

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::os::fd::OwnedFd;
 
 use gust_media::OutputWriter;
-use gust_media::transmux::{MediaChunk, TagKind};
+use gust_media::transmux::{MediaChunk, TrackKind};
 
 use crate::support::*;
 
@@ -110,9 +110,9 @@ fn known_issue_changed_audio_format_adds_adts_headers_to_a_pipe() {
 #[test]
 fn a_pipe_carries_a_track_that_starts_late() {
     for (kind, options) in [
-        (TagKind::Audio, "-ar 48000 -ac 2"),
-        (TagKind::Audio, ""),
-        (TagKind::Video, ""),
+        (TrackKind::Audio, "-ar 48000 -ac 2"),
+        (TrackKind::Audio, ""),
+        (TrackKind::Video, ""),
     ] {
         let mut tags = read_tags(&encode_clip(&format!("-t 10 {options}")));
         let header = tags.iter_mut().find(|tag| tag.kind == kind).unwrap();
@@ -123,7 +123,7 @@ fn a_pipe_carries_a_track_that_starts_late() {
         let file = write_file(&split_into_parts(&chunks)).0;
         let [piped, saved] =
             [write_pipe(&chunks), file].map(|output| decode_timed_frames("-i -", &output));
-        let index = usize::from(kind == TagKind::Audio);
+        let index = usize::from(kind == TrackKind::Audio);
         assert_eq!(piped[1 - index], saved[1 - index]);
         let (filler, late) = piped[index].split_at(piped[index].len() - saved[index].len());
         assert!(
@@ -133,7 +133,7 @@ fn a_pipe_carries_a_track_that_starts_late() {
         assert!(
             late.len() > 80 && (late.last().unwrap().0 - saved[index].last().unwrap().0).abs() < 30
         );
-        if kind == TagKind::Video {
+        if kind == TrackKind::Video {
             assert_eq!(late, saved[index]);
         }
     }

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use gust_log::Manifest;
 use gust_media::PlayedPart;
-use gust_media::transmux::{MediaChunk, Tag, TagKind, TransmuxWarning, Transmuxer};
+use gust_media::transmux::{MediaChunk, Tag, TrackKind, TransmuxWarning, Transmuxer};
 
-use crate::rtmp::{STREAM_KEY, Server};
+use crate::server::{STREAM_KEY, Server};
 use crate::support::*;
 
 /// Returns the tags of the default clip, with the video of each of `options` as a further track.
@@ -16,7 +16,7 @@ pub fn create_multitrack(options: &[&str]) -> Vec<Tag> {
         tags.extend(
             read_tags(&encode_clip(options))
                 .into_iter()
-                .filter(|tag| tag.kind == TagKind::Video)
+                .filter(|tag| tag.kind == TrackKind::Video)
                 .map(|tag| {
                     let header = [
                         0x86 | (tag.body[0] & 0x70),
@@ -172,7 +172,7 @@ async fn ffmpeg_adds_renditions_with_frequent_keyframes() {
 #[test]
 fn audio_that_starts_between_keyframes_leaves_every_rendition_whole() {
     let mut tags = create_multitrack(&["-s 80x46"]);
-    let is_audio = |tag: &Tag| tag.kind == TagKind::Audio;
+    let is_audio = |tag: &Tag| tag.kind == TrackKind::Audio;
     tags.iter_mut()
         .find(|tag| is_audio(tag))
         .unwrap()
@@ -186,7 +186,7 @@ fn audio_that_starts_between_keyframes_leaves_every_rendition_whole() {
 #[test]
 fn a_track_keeps_every_frame_while_the_main_track_pauses() {
     let mut tags = create_multitrack(&["-s 80x46"]);
-    let is_main = |tag: &Tag| tag.kind == TagKind::Video && tag.body[0] & 0x80 == 0;
+    let is_main = |tag: &Tag| tag.kind == TrackKind::Video && tag.body[0] & 0x80 == 0;
     tags.retain(|tag| !(is_main(tag) && (1000..3000).contains(&tag.timestamp_ms)));
     let frames = decode_frames(&play_renditions(&transmux_tags(tags), |_| "46p"));
     assert!(
@@ -248,7 +248,7 @@ fn a_track_at_half_of_real_speed_is_left_out() {
     };
     let mut tags = Vec::from_iter((0..5).flat_map(repeat_clip));
     let get_arrival_ms = |tag: &Tag| {
-        tag.timestamp_ms << u32::from(tag.kind == TagKind::Video && tag.body[0] >= 0x80)
+        tag.timestamp_ms << u32::from(tag.kind == TrackKind::Video && tag.body[0] >= 0x80)
     };
     tags.sort_by_key(get_arrival_ms);
     let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
@@ -287,7 +287,7 @@ fn a_track_that_stops_just_after_a_keyframe_is_marked_as_omitted() {
 /// Transmuxes `tags` in real time. Those of the further track in each of `pauses_ms` arrive at its end.
 pub fn transmux_with_pauses(mut tags: Vec<Tag>, pauses_ms: &[(u32, u32)]) -> Vec<MediaChunk> {
     let get_arrival_ms = |tag: &Tag| {
-        let is_secondary = tag.kind == TagKind::Video && tag.body[0] >= 0x80;
+        let is_secondary = tag.kind == TrackKind::Video && tag.body[0] >= 0x80;
         (pauses_ms.iter())
             .find(|&&(start, end)| is_secondary && (start..end).contains(&tag.timestamp_ms))
             .map_or(tag.timestamp_ms, |&(_, end)| end)

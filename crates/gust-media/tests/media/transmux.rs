@@ -1,6 +1,6 @@
 use std::time::{Duration, Instant};
 
-use gust_media::transmux::{Tag, TagKind, Transmuxer};
+use gust_media::transmux::{Tag, TrackKind, Transmuxer};
 
 use crate::support::*;
 
@@ -70,7 +70,7 @@ fn an_extra_audio_track_is_ignored() {
         tags.insert(
             50,
             Tag {
-                kind: TagKind::Audio,
+                kind: TrackKind::Audio,
                 timestamp_ms: 700,
                 body,
             },

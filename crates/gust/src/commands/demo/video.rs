@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::Command;
 
-use crate::commands::publish::rtmp::generate_stream_key;
+use crate::commands::publish::stream_key::generate_stream_key;
 use crate::listener::reserve_port;
 use crate::process::create_child_command;
 

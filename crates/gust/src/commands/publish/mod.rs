@@ -1,21 +1,21 @@
 //! `gust publish`: signs a stream and delivers it to the channel's relays.
 
 mod capture_time;
+mod encoder;
+mod input;
 mod link;
 mod record;
 mod report;
-pub mod rtmp;
 mod source;
+pub mod stream_key;
 
 use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use clap::{ArgGroup, Args, value_parser};
-use gust_log::{ChannelId, ChannelProfile};
-use gust_media::rtmp::IngestConfig;
-use gust_media::transmux::DEFAULT_RENDITION_TIMEOUT;
+use clap::{Args, value_parser};
+use gust_log::ChannelProfile;
 use gust_net::DriverOptions;
 use gust_net::client::{OpenError, Publication};
 use gust_publisher::{
@@ -23,6 +23,7 @@ use gust_publisher::{
 };
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use self::input::InputOptions;
 use self::link::LinkPrinter;
 use self::record::Recorder;
 use self::report::Reporter;
@@ -46,42 +47,19 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("source").required(true))]
 pub struct PublishArgs {
     #[command(flatten)]
     network: NetworkOption,
     #[command(flatten)]
     credentials: CredentialOptions,
-    /// Accept an encoder such as OBS at rtmp://ADDRESS/live/KEY [default: 127.0.0.1:1935]
-    #[arg(long, group = "source", value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:1935")]
-    rtmp: Option<String>,
-    /// Stream key of --rtmp [default: a random key, saved in the state directory]
-    #[arg(long, env = "GUST_STREAM_KEY", hide_env_values = true, value_name = "KEY", value_parser = rtmp::parse_stream_key)]
-    stream_key: Option<String>,
-    /// Add these lower qualities of the --rtmp stream with a local ffmpeg, such as 720p,360p
-    #[arg(long, conflicts_with_all = ["input", "synthetic"], value_name = "HEIGHTS", value_delimiter = ',', value_parser = rtmp::parse_rendition)]
-    renditions: Vec<u16>,
-    /// Publish the bytes of this file unchanged; - is standard input
-    #[arg(long, group = "source", value_name = "FILE")]
-    input: Option<PathBuf>,
-    /// Publish random bytes
-    #[arg(long, group = "source")]
-    synthetic: bool,
-    /// Bits per second of --synthetic, such as 800k or 2.5M
-    #[arg(long, default_value = "2M", conflicts_with_all = ["input", "rtmp"], value_parser = source::parse_bitrate)]
-    bitrate: u64,
-    /// Length of the --synthetic stream [default: until interrupted]
-    #[arg(long, conflicts_with_all = ["input", "rtmp"], value_parser = humantime::parse_duration)]
-    duration: Option<Duration>,
+    #[command(flatten)]
+    input: InputOptions,
     /// Name that viewers see beside the channel ID, up to 64 characters
     #[arg(long, env = "GUST_NAME")]
     name: Option<String>,
     /// Title of this broadcast, up to 140 characters
     #[arg(long)]
     title: Option<String>,
-    /// Media per signed part, from 20ms to 1s. Shorter parts lower the delay and cost relays more
-    #[arg(long, default_value = "200ms", value_name = "DURATION", value_parser = parse_part_duration)]
-    part_duration: Duration,
     /// Lifetime of the session keys that are issued automatically with --identity
     #[arg(long, default_value = "10m", conflicts_with = "session_key", value_name = "DURATION", value_parser = parse_key_lifetime)]
     key_lifetime: Duration,
@@ -120,8 +98,8 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
         .state_directory
         .clone()
         .map_or_else(get_state_home, Ok)?;
-    if let [Some(input), Some(events)] = [&args.input, &args.events]
-        .map(|path| path.as_ref()?.metadata().ok().filter(Metadata::is_file))
+    if let [Some(input), Some(events)] = [args.input.get_path(), args.events.as_deref()]
+        .map(|path| path?.metadata().ok().filter(Metadata::is_file))
     {
         ensure!(
             !is_same_file(&input, &events),
@@ -132,7 +110,9 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     // Both steps can wait: for the writer of a named pipe, and for another encoder.
     let open_both = async {
         anyhow::Ok((
-            open_source(&args, &state_directory, config.credentials.channel()).await?,
+            args.input
+                .open_source(&state_directory, config.credentials.channel())
+                .await?,
             open_publication(&config, &state_directory).await?,
         ))
     };
@@ -182,34 +162,6 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     result
         .and(recorder.map_or(Ok(()), Recorder::finish))
         .and(reporter.close_events())
-}
-
-async fn open_source(
-    args: &PublishArgs,
-    state_directory: &Path,
-    channel: ChannelId,
-) -> anyhow::Result<Source> {
-    if let Some(address) = &args.rtmp {
-        let stream_key = match &args.stream_key {
-            Some(stream_key) => stream_key.clone(),
-            None => rtmp::load_stream_key(state_directory, channel)?,
-        };
-        let config = IngestConfig {
-            stream_key,
-            fragment_duration: args.part_duration,
-            transcoded_heights: rtmp::check_renditions(&args.renditions).await?,
-            rendition_timeout: DEFAULT_RENDITION_TIMEOUT,
-        };
-        return rtmp::start_rtmp(address, config).await;
-    }
-    match &args.input {
-        Some(path) => source::open_input(path, args.part_duration).await,
-        None => Ok(source::start_synthetic(
-            args.bitrate,
-            args.part_duration,
-            args.duration,
-        )),
-    }
 }
 
 /// Waits for an encoder that uses the same state directory, as the publisher does for a remote one.
@@ -292,13 +244,4 @@ fn explain_error(error: PublishError, publication: &Publication) -> anyhow::Erro
         }
         _ => error.into(),
     }
-}
-
-fn parse_part_duration(text: &str) -> anyhow::Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
-    ensure!(
-        (20..=1000).contains(&duration.as_millis()),
-        "a part lasts between 20ms and 1s"
-    );
-    Ok(duration)
 }

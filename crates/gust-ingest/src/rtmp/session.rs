@@ -4,6 +4,7 @@
 //! never decoded, so an encoder's private extensions cannot fail a stream.
 
 use bytes::{Buf, Bytes, BytesMut};
+use gust_media::transmux::{Tag, TrackKind};
 use rtmp_rs::amf::AmfValue;
 use rtmp_rs::media::{AudioFourCc, VideoFourCc};
 use rtmp_rs::protocol::chunk::{ChunkEncoder, RtmpChunk};
@@ -11,10 +12,9 @@ use rtmp_rs::protocol::constants as rtmp;
 use rtmp_rs::protocol::handshake::{Handshake, HandshakeRole};
 use rtmp_rs::protocol::message::{Command, ConnectResponseBuilder, RtmpMessage, UserControlEvent};
 use rtmp_rs::protocol::{CapsEx, EnhancedCapabilities, FourCcCapability};
-use subtle::ConstantTimeEq;
 
 use super::chunk::{ChunkDecoder, MAX_CHUNK_STREAM_COUNT};
-use crate::transmux::{Tag, TagKind};
+use crate::source::is_stream_key;
 
 /// Input accepted before the stream key: a 3 KiB handshake and a few short commands.
 const MAX_UNAUTHENTICATED_SIZE: u64 = 64 << 10;
@@ -172,8 +172,8 @@ impl Session {
             return Ok(None);
         };
         let kind = match message.message_type {
-            rtmp::MSG_AUDIO => TagKind::Audio,
-            rtmp::MSG_VIDEO => TagKind::Video,
+            rtmp::MSG_AUDIO => TrackKind::Audio,
+            rtmp::MSG_VIDEO => TrackKind::Video,
             rtmp::MSG_COMMAND_AMF0 => return self.handle_command(&message.payload),
             // A format selector byte precedes the AMF0 values.
             rtmp::MSG_COMMAND_AMF3 => {
@@ -255,7 +255,7 @@ impl Session {
     fn authenticate_publisher(&mut self, stream_name: &[u8]) -> Result<SessionEvent, SessionError> {
         let key =
             get_last_path_segment(stream_name).or_else(|| get_last_path_segment(&self.application));
-        if !bool::from(key.unwrap_or_default().ct_eq(self.stream_key.as_bytes())) {
+        if !is_stream_key(key.unwrap_or_default(), &self.stream_key) {
             return Err(SessionError::WrongStreamKey);
         }
         self.is_publishing = true;

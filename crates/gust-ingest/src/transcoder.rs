@@ -7,12 +7,13 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use gust_media::transmux::{
+    Appearance, Frame, Overrides, SourcePicture, Tag, compute_target_rate, parse_tag,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-
-use crate::transmux::{Appearance, Overrides, SourcePicture, Tag};
 
 /// Pictures that wait for one process: 17 s at 60 frames per second. Past it, pictures are skipped.
 const INPUT_QUEUE_CAPACITY: usize = 1024;
@@ -23,13 +24,11 @@ const MAX_PROCESS_PICTURE_COUNT: usize = 1 << 18;
 const PROBE_PICTURE_COUNT: usize = 4;
 /// A viewer can switch to a rendition after at most this many fragments.
 const FRAGMENTS_PER_KEYFRAME: f64 = 2.0;
-/// The rate of 360p, and the exponent with which it grows with the height: 720p gets 2.4 Mbit/s.
-const REFERENCE_RATE: (f64, f64) = (700_000.0, 1.8);
-/// Below this rate the frequent keyframes leave so few bits that changed blocks keep their old content.
-const MIN_RATE: u32 = 200_000;
 /// A replaced process is killed if it has not finished its input by then.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(60);
 const FLV_HEADER_SIZE: usize = 13;
+#[cfg(windows)]
+const CREATE_NEW_PROCESS_GROUP: u32 = 0x200;
 
 /// Fails unless `ffmpeg` is on the `PATH` and can encode H.264.
 pub async fn check_ffmpeg() -> io::Result<()> {
@@ -44,14 +43,8 @@ pub async fn check_ffmpeg() -> io::Result<()> {
     }
 }
 
-/// Returns the bit rate of the transcode with `height`.
-pub(crate) fn compute_target_rate(height: u16) -> u32 {
-    let rate = REFERENCE_RATE.0 * (f64::from(height) / 360.0).powf(REFERENCE_RATE.1);
-    (rate as u32).max(MIN_RATE)
-}
-
-/// A tag of the rendition with this height and what it inherits from the source, or why its process failed.
-pub(super) type TranscoderOutput = (u16, Result<(Tag, Overrides), String>);
+/// A frame of the rendition with this height and what it inherits from the source, or why its process failed.
+pub(super) type TranscoderOutput = (u16, Result<(Frame, Overrides), String>);
 
 pub(super) struct Transcoders {
     fragment_duration: Duration,
@@ -178,8 +171,6 @@ impl Drop for AbortOnDrop {
     }
 }
 
-/// The transcode has square pixels, and is displayed with `height`. It keeps the orientation of `source`, since a
-/// file or pipe that switches between the two has one rotation.
 fn spawn_ffmpeg(
     source: &Appearance,
     height: u16,
@@ -187,10 +178,7 @@ fn spawn_ffmpeg(
     keyframe_interval: f64,
 ) -> io::Result<Child> {
     let rate = compute_target_rate(height);
-    let (source_width, source_height) = source.geometry.get_display_size();
-    let half_width = f64::from(source_width) * f64::from(height) / f64::from(source_height) / 2.0;
-    let width = 2 * half_width.round().clamp(1.0, f64::from(u16::MAX / 2)) as u16;
-    let (width, height) = source.geometry.orientation.rotate_size((width, height));
+    let (width, height) = source.compute_transcode_size(height);
     // The options up to `-thread_type` each remove a delay. The timestamps pass through unchanged.
     let arguments = format!(
         "-v error -probesize 32 -analyzeduration 1 -fpsprobesize 0 -thread_type slice -copyts -noautorotate -f mp4 -i - \
@@ -200,13 +188,17 @@ fn spawn_ffmpeg(
          -flush_packets 1 -flvflags no_duration_filesize -f flv -",
         rate / 2
     );
-    Command::new("ffmpeg")
+    let mut command = Command::new("ffmpeg");
+    // Ctrl-C ends the broadcast, and the process then finishes its input.
+    #[cfg(unix)]
+    command.process_group(0);
+    #[cfg(windows)]
+    command.creation_flags(CREATE_NEW_PROCESS_GROUP);
+    command
         .args(arguments.split_whitespace())
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
-        // Ctrl-C ends the broadcast, and the process then finishes its input.
-        .process_group(0)
         .kill_on_drop(true)
         .spawn()
 }
@@ -241,10 +233,10 @@ async fn run_process(
             }
             let mut bytes = buffer.freeze();
             while let Some(tag) = Tag::take_from(&mut bytes) {
-                outputs
-                    .send((height, Ok((tag, overrides))))
-                    .await
-                    .map_err(io::Error::other)?;
+                for frame in parse_tag(&tag).map_err(io::Error::other)? {
+                    let output = (height, Ok((frame, overrides)));
+                    outputs.send(output).await.map_err(io::Error::other)?;
+                }
             }
             buffer = bytes.into();
         }
@@ -279,7 +271,7 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
-    use crate::transmux::{DEFAULT_RENDITION_TIMEOUT, Transmuxer};
+    use gust_media::transmux::{Content, DEFAULT_RENDITION_TIMEOUT, Transmuxer};
 
     #[tokio::test]
     async fn a_process_that_has_read_many_pictures_is_replaced_without_a_loss() {
@@ -308,9 +300,11 @@ mod tests {
         transcoders.close_inputs();
         let (mut header_count, mut times_ms) = (0, Vec::new());
         while let Some((_, output)) = transcoders.receive_output().await {
-            let (tag, _) = output.unwrap();
-            header_count += u32::from(tag.body[1] == 0);
-            times_ms.extend((tag.body[1] == 1).then_some(tag.timestamp_ms));
+            let (frame, _) = output.unwrap();
+            header_count += u32::from(frame.content == Content::Config);
+            times_ms.extend(
+                matches!(frame.content, Content::Coded { .. }).then_some(frame.timestamp_ms),
+            );
         }
         assert_eq!((header_count, times_ms.len()), (2, 75));
         assert!(times_ms.is_sorted_by(|first, second| *second == first + 40));

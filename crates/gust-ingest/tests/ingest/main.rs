@@ -1,0 +1,8 @@
+//! Sends streams with real clients, and decodes the resulting chunks with ffmpeg.
+
+mod rtmp;
+#[allow(dead_code, reason = "the tests of gust-media use the rest")]
+mod server;
+#[allow(dead_code, reason = "the tests of gust-media use the rest")]
+#[path = "../../../gust-media/tests/media/support.rs"]
+mod support;
