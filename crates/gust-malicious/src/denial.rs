@@ -71,6 +71,7 @@ pub(super) fn hide_broadcasts(message: &mut BroadcastMessage) {
             answer,
             records,
             control_records,
+            ..
         } => {
             answer.refusal = None;
             records.clear();

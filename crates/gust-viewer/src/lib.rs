@@ -4,6 +4,7 @@ mod config;
 mod event;
 pub mod fetch;
 mod omission;
+mod record_query;
 mod viewer;
 
 pub use config::{Playback, RenditionChoice, StartAt, ViewerConfig};
@@ -12,4 +13,5 @@ pub use event::{
     ViewerWarning,
 };
 pub use omission::OmissionTracker;
+pub use record_query::{RecordQuery, create_record_round};
 pub use viewer::{ChannelState, ChannelStatus, StatusQuery, Viewer};

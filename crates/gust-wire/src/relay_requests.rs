@@ -28,6 +28,8 @@ struct Session {
     peer: Option<RelayId>,
     /// The roster entry from the verified `Welcome`.
     relay: Option<Advertisement>,
+    /// The caller uses the connection for more, and closes it.
+    is_shared: bool,
 }
 
 impl RelayRequests {
@@ -38,8 +40,17 @@ impl RelayRequests {
         contacts: impl IntoIterator<Item = Contact>,
         retry_delay: Duration,
     ) -> Self {
-        let contacts =
-            (contacts.into_iter()).filter(|contact| contact.transport() == Transport::Tls);
+        Self::with_transport(authorities, contacts, retry_delay, Transport::Tls)
+    }
+
+    /// Like [`Self::new`], for the `contacts` that use `transport`. A WebSocket authenticates no key.
+    pub fn with_transport(
+        authorities: Arc<[PublicKey]>,
+        contacts: impl IntoIterator<Item = Contact>,
+        retry_delay: Duration,
+        transport: Transport,
+    ) -> Self {
+        let contacts = (contacts.into_iter()).filter(|contact| contact.transport() == transport);
         Self {
             queue: ContactQueue::new(contacts, SEARCH_STEP_DURATION),
             authorities,
@@ -76,7 +87,31 @@ impl RelayRequests {
             connection,
             peer: None,
             relay: None,
+            is_shared: false,
         });
+    }
+
+    /// Opens the request at `index` on the caller's own `connection` to the verified `relay`. It stays open afterwards.
+    pub fn adopt_connection(
+        &mut self,
+        now: Instant,
+        index: usize,
+        connection: ConnectionId,
+        relay: Advertisement,
+    ) {
+        self.queue.record_dial(now, index, connection);
+        self.sessions.push(Session {
+            connection,
+            peer: Some(relay.id()),
+            relay: Some(relay),
+            is_shared: true,
+        });
+    }
+
+    /// Returns whether the request at `index` is open on an adopted connection.
+    pub fn is_shared(&self, index: usize) -> bool {
+        let connection = self.queue[index].connection();
+        (self.sessions.iter()).any(|entry| entry.is_shared && Some(entry.connection) == connection)
     }
 
     /// Returns a message from a certified relay, with the relay's index and roster entry. `Welcome` is
@@ -97,7 +132,8 @@ impl RelayRequests {
             }
             Input::Message { message, .. } => {
                 if let Message::Session(SessionMessage::Welcome(welcome)) = &message {
-                    let result = welcome.verify(&self.authorities, session.peer);
+                    let peer = session.peer.or(self.queue[index].contact().id);
+                    let result = welcome.verify(&self.authorities, peer);
                     session.relay = result.ok().map(|()| welcome.advertisement.clone());
                 }
                 if let Some(relay) = &session.relay {
@@ -147,7 +183,9 @@ impl RelayRequests {
         let Some(connection) = self.queue[index].connection() else {
             return false;
         };
-        outbox.close(connection);
+        if !self.is_shared(index) {
+            outbox.close(connection);
+        }
         self.sessions.retain(|entry| entry.connection != connection);
         true
     }

@@ -1,21 +1,17 @@
 //! Reads a channel's broadcast records with a quorum.
 
 use std::io;
-use std::time::Duration;
 
 use gust_log::{ChannelId, Show};
 use gust_platform::generate_short_seed;
-use gust_viewer::ViewerConfig;
+use gust_viewer::{RecordQuery, ViewerConfig};
 use gust_wire::{
-    Command, Input, Instant, Network, Node, Now, Outbox, QuorumError, RegistrarRefusal,
-    RegistrarRound,
+    Command, ConnectionId, Input, Instant, Node, Now, Outbox, QuorumError, RegistrarRefusal,
 };
 
+use super::DeliveryError;
+use super::submit::explain_unreachable;
 use crate::{Driver, DriverOptions};
-
-/// A round that busy or starting relays refused is repeated until this much time has passed.
-const RETRY_DURATION: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A channel's retained shows.
 #[derive(Clone, Debug)]
@@ -35,7 +31,7 @@ pub enum ShowsError {
     #[error("the network does not admit this channel")]
     NotAdmitted,
     #[error(transparent)]
-    Unreachable(super::DeliveryError),
+    Unreachable(DeliveryError),
 }
 
 /// Returns the shows of `channel` whose records the relays retain.
@@ -43,90 +39,56 @@ pub async fn query_shows(
     config: &ViewerConfig,
     channel: ChannelId,
 ) -> Result<ShowListing, ShowsError> {
-    let mut rng = fastrand::Rng::with_seed(generate_short_seed()?);
-    let network = Network {
-        id: Some(config.network_id),
-        authorities: config.authorities.clone(),
-        ..Network::default()
-    };
+    let rng = fastrand::Rng::with_seed(generate_short_seed()?);
     let options = DriverOptions::default();
-    let started_at = options.clock.now().instant;
-    loop {
-        let introducers =
-            (config.known_peers).order_contacts(&config.bootstrap, config.transport, &mut rng);
-        let mut round =
-            RegistrarRound::new(options.clock.now().instant, channel, &network, introducers);
-        if config.is_pinned {
-            round = round.with_only_introducers();
+    let node = ShowQuery {
+        query: RecordQuery::new(options.clock.now().instant, config, channel, rng),
+        outbox: Outbox::default(),
+    };
+    let mut driver = Driver::new(node, options);
+    let confirmation = loop {
+        match driver.node().query.result() {
+            Some(result) => break result,
+            None => driver.step().await,
         }
-        let query = ShowQuery {
-            round,
-            result: None,
-            outbox: Outbox::default(),
-        };
-        let mut driver = Driver::new(query, options.clone());
-        let confirmation = loop {
-            match driver.node().result {
-                Some(result) => break result,
-                None => driver.step().await,
-            }
-        };
-        let round = &driver.node().round;
-        match confirmation {
-            Err(QuorumError::Refused(RegistrarRefusal::NotAdmitted)) => {
-                return Err(ShowsError::NotAdmitted);
-            }
-            Err(QuorumError::Refused(_)) if driver.now().instant - started_at < RETRY_DURATION => {
-                gust_transport::sleep(RETRY_DELAY.mul_f64(0.5 + rng.f64())).await
-            }
-            Err(QuorumError::Refused(RegistrarRefusal::Overloaded))
-                if round.count_answers() == 0 =>
-            {
-                return Err(ShowsError::Unreachable(super::DeliveryError::Busy));
-            }
-            Err(_) if round.count_answers() == 0 => {
-                return Err(ShowsError::Unreachable(super::submit::explain_unreachable(
-                    &driver,
-                )));
-            }
-            _ => {
-                let shows = round.records().list_shows(round.control().floor());
-                // One relay can claim to be the only registrar.
-                let confirmation = if config.is_pinned {
-                    Err(QuorumError::Unreachable)
-                } else {
-                    confirmation
-                };
-                return Ok(ShowListing {
-                    shows,
-                    confirmation,
-                });
-            }
+    };
+    let round = driver.node().query.round();
+    match (confirmation, round.count_answers()) {
+        (Err(QuorumError::Refused(RegistrarRefusal::NotAdmitted)), _) => {
+            Err(ShowsError::NotAdmitted)
         }
+        (Err(QuorumError::Refused(RegistrarRefusal::Overloaded)), 0) => {
+            Err(ShowsError::Unreachable(DeliveryError::Busy))
+        }
+        (_, 0) => Err(ShowsError::Unreachable(explain_unreachable(&driver))),
+        _ => Ok(ShowListing {
+            shows: round.records().list_shows(round.control().floor()),
+            confirmation,
+        }),
     }
 }
 
 struct ShowQuery {
-    round: RegistrarRound,
-    result: Option<Result<(), QuorumError>>,
+    query: RecordQuery,
     outbox: Outbox,
 }
 
 impl Node for ShowQuery {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.round
-            .handle_input(now.instant, input, &mut self.outbox);
+        (self.query).handle_input(now.instant, input, &mut self.outbox);
         self.handle_timeout(now);
     }
 
+    fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, _byte_count: usize) {
+        self.query.handle_partial_frame(now.instant, connection);
+    }
+
     fn handle_timeout(&mut self, now: Now) {
-        if self.result.is_none() {
-            self.result = self.round.advance_round(now.instant, &mut self.outbox);
-        }
+        self.query.advance_query(now.instant, &mut self.outbox);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.result.is_none().then(|| self.round.poll_timeout())
+        self.query.poll_timeout()
     }
 
     fn poll_command(&mut self) -> Option<Command> {

@@ -168,14 +168,15 @@ impl TestNetwork {
                     refusal: None,
                 };
                 match request {
-                    gust_wire::BroadcastMessage::Register { .. } => {
-                        gust_wire::BroadcastMessage::Registered(answer)
+                    gust_wire::BroadcastMessage::GetRecords(request) => {
+                        gust_wire::BroadcastMessage::Records {
+                            request_id: request.request_id,
+                            answer,
+                            records: Vec::new(),
+                            control_records: Vec::new(),
+                        }
                     }
-                    _ => gust_wire::BroadcastMessage::Records {
-                        answer,
-                        records: Vec::new(),
-                        control_records: Vec::new(),
-                    },
+                    _ => gust_wire::BroadcastMessage::Registered(answer),
                 }
                 .into()
             }

@@ -10,11 +10,12 @@ mod link;
 mod table;
 
 use gust_log::{
-    ChannelId, REGISTRAR_COUNT, Rejection, SignedBroadcastRecord, VerifiedBroadcastRecord,
+    ChannelId, MAX_CHANNEL_RECORD_COUNT, REGISTRAR_COUNT, Rejection, SignedBroadcastRecord,
+    VerifiedBroadcastRecord,
 };
 use gust_wire::{
     BroadcastMessage, ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Now, Outbox, Priority,
-    RegistrarAnswer, RegistrarRefusal,
+    RecordRequest, RegistrarAnswer, RegistrarRefusal,
 };
 
 pub use self::disk::{BroadcastWrite, StoredBroadcasts};
@@ -118,8 +119,8 @@ impl Broadcasts {
                 }
                 records.map(drop)
             }
-            BroadcastMessage::GetRecords(channel) => {
-                self.send_records(environment, connection, channel);
+            BroadcastMessage::GetRecords(request) => {
+                self.send_records(environment, connection, request);
                 Ok(())
             }
             message => {
@@ -170,11 +171,14 @@ impl Broadcasts {
         &self,
         environment: &mut Environment<'_>,
         connection: ConnectionId,
-        channel: ChannelId,
+        mut request: RecordRequest,
     ) {
+        let channel = request.channel;
         let is_admitted = environment.control.is_admitted(channel);
-        let held = self.iter_records(channel).filter(|_| is_admitted);
-        let records: Vec<_> = held.map(VerifiedBroadcastRecord::to_signed).collect();
+        request.known_ids.truncate(MAX_CHANNEL_RECORD_COUNT);
+        let held = (self.ledger.table().iter_channel(channel))
+            .filter(|(id, _)| is_admitted && !request.known_ids.contains(id));
+        let records: Vec<_> = held.map(|(_, record)| record.to_signed()).collect();
         let priority = if records.len() > MAX_SHORT_ANSWER_COUNT {
             Priority::Bulk
         } else {
@@ -183,8 +187,11 @@ impl Broadcasts {
         let refusal = (!is_admitted).then_some(RegistrarRefusal::NotAdmitted);
         let mut control_records = environment.control.channel_records(channel);
         control_records.retain(|record| record.channel() == Some(channel));
+        let mut answer = self.create_answer(environment, channel, refusal);
+        answer.registrars.retain(|_| request.needs_registrars);
         let message = BroadcastMessage::Records {
-            answer: self.create_answer(environment, channel, refusal),
+            request_id: request.request_id,
+            answer,
             records,
             control_records,
         };

@@ -5,6 +5,7 @@ mod indexes;
 mod publishing;
 mod reading;
 mod relays;
+mod rounds;
 
 use std::time::Duration;
 

@@ -26,7 +26,11 @@ fn get_exported_key() -> SessionKey {
 }
 
 fn read_refusal(network: &mut TestNetwork, index: usize) -> Option<RegistrarRefusal> {
-    match send_request(network, index, BroadcastMessage::GetRecords(get_channel())) {
+    match send_request(
+        network,
+        index,
+        BroadcastMessage::GetRecords(get_channel().into()),
+    ) {
         BroadcastMessage::Records { answer, .. } => answer.refusal,
         other => panic!("{other:?}"),
     }
@@ -283,7 +287,11 @@ fn a_record_from_the_future_or_of_a_denied_channel_is_refused() {
         register_record(&mut network, 0, &timely),
         Some(RegistrarRefusal::NotAdmitted)
     );
-    let answer = send_request(&mut network, 0, BroadcastMessage::GetRecords(get_channel()));
+    let answer = send_request(
+        &mut network,
+        0,
+        BroadcastMessage::GetRecords(get_channel().into()),
+    );
     assert!(matches!(answer, BroadcastMessage::Records { records, .. } if records.is_empty()));
 }
 
@@ -354,7 +362,11 @@ fn a_stolen_key_at_the_limits_displaces_no_record_of_the_identity_key() {
         register_record(&mut network, 0, &records[0]),
         Some(RegistrarRefusal::Overloaded)
     );
-    let answer = send_request(&mut network, 1, BroadcastMessage::GetRecords(get_channel()));
+    let answer = send_request(
+        &mut network,
+        1,
+        BroadcastMessage::GetRecords(get_channel().into()),
+    );
     assert!((220_000..MAX_FRAME_LENGTH - 16_384).contains(&measure_frame(&answer.into())));
 }
 

@@ -22,9 +22,10 @@ define_messages! {
         /// If it confirms, the relay durably holds each of the records, or a version that supersedes it.
         Registered(RegistrarAnswer) = 1,
         /// Requests a channel's records.
-        GetRecords(ChannelId) = 2,
+        GetRecords(RecordRequest) = 2,
         /// Answers `GetRecords`, with the channel's floor and proof. Unless it confirms, there may be more.
         Records {
+            request_id: u32,
             answer: RegistrarAnswer,
             records: Vec<SignedBroadcastRecord>,
             control_records: Vec<ControlRecord>,
@@ -43,6 +44,30 @@ define_messages! {
         Want(Vec<RecordId>) = 7,
         /// Answers `Want` with those that the sender still has.
         Delivery(Vec<SignedBroadcastRecord>) = 8,
+    }
+}
+
+/// A client's request for the records of a channel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordRequest {
+    pub channel: ChannelId,
+    /// The answer repeats it.
+    pub request_id: u32,
+    /// Records that the answer omits. Only the first [`gust_log::MAX_CHANNEL_RECORD_COUNT`] count.
+    pub known_ids: Vec<RecordId>,
+    /// Otherwise the answer lists no registrars.
+    pub needs_registrars: bool,
+}
+
+impl From<ChannelId> for RecordRequest {
+    /// Requests every record and the registrars.
+    fn from(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            request_id: 0,
+            known_ids: Vec::new(),
+            needs_registrars: true,
+        }
     }
 }
 
