@@ -162,6 +162,8 @@ impl VerifiedBroadcastRecord {
             (
                 segment_count,
                 record.state,
+                // A restored backup signs later, and knows less.
+                !record.progress.has_pending(),
                 record.signed_at_ms,
                 record.hash(),
             )

@@ -203,6 +203,17 @@ impl Statement {
         matches!(self, Self::Index(_))
     }
 
+    /// Returns whether this is a vouch, or an index with hashes that the identity key signed.
+    pub fn is_vouch(&self) -> bool {
+        match self {
+            Self::Seal(_) => false,
+            Self::Vouch(_) => true,
+            Self::Index(index) => {
+                index.delegation.is_for_statements() && !index.last_hashes.is_empty()
+            }
+        }
+    }
+
     /// Returns whether both are indexes, and this one makes `other` redundant for every range that names `other`.
     pub fn covers(&self, other: &Self) -> bool {
         let (Self::Index(index), Self::Index(other_index)) = (self, other) else {
@@ -237,6 +248,15 @@ impl Statement {
             Self::Index(index) => (index.first_sequence, index.last_hashes.len().max(1)),
         };
         first_sequence..=first_sequence.saturating_add(count as u64 - 1)
+    }
+
+    /// Returns the hash of the highest part of each of [`Self::sequences`]. An index may have none.
+    pub fn last_hashes(&self) -> &[Hash] {
+        match self {
+            Self::Seal(seal) => std::slice::from_ref(&seal.last.hash),
+            Self::Vouch(vouch) => &vouch.last_hashes,
+            Self::Index(index) => &index.last_hashes,
+        }
     }
 
     /// Returns whether this is a vouch or index whose signer `floor` revokes, so that it states nothing.
@@ -346,8 +366,7 @@ impl StatementSet {
     /// Returns the vouch of the highest precedence for the segment that ends at `last`, unless `floor` revokes it.
     pub fn find_vouch(&self, last: Link, floor: u64) -> Option<&Statement> {
         self.iter_naming(last)
-            .filter(|statement| matches!(statement, Statement::Vouch(_)))
-            .filter(|statement| !statement.is_void(floor))
+            .filter(|statement| statement.is_vouch() && !statement.is_void(floor))
             .max_by_key(|statement| statement.precedence())
     }
 

@@ -21,8 +21,8 @@ pub enum PublisherEvent {
     PushHomeChanged(RelayId),
     /// A relay's first valid receipt for a segment arrived.
     Receipt(Receipt),
-    /// Relays in three certified domains hold a segment, and its vouch if the publisher has the identity
-    /// key. It follows the deciding `Receipt`.
+    /// Relays in three certified domains hold a segment, an index with its hash and a record that
+    /// names them. It follows the deciding `Receipt`.
     Saved {
         /// The segment's highest part.
         last: Link,

@@ -1,8 +1,6 @@
 //! The state that every part of a relay shares.
 
-use gust_log::{
-    Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader, Statement,
-};
+use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader};
 use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox, SilentRelays};
 
 use crate::Budgets;
@@ -165,13 +163,16 @@ impl Context {
                 self.control.records().floor(channel),
             );
             // The last fragment of a killed publisher has no vouch, but the video before it does.
-            (self.archive.statements(channel)?)
-                .iter_range(0..=head.position.sequence)
-                .any(|statement| {
-                    matches!(statement, Statement::Vouch(_)) && !statement.is_void(floor)
-                })
+            (self.archive)
+                .has_vouch(channel, head.position.sequence, floor)
                 .then(|| head.clone())
         })
+    }
+
+    /// Returns whether `connection` has proved an unrevoked key of `channel`, of which the relay stores video.
+    pub fn is_holder_for(&self, connection: ConnectionId, channel: ChannelId) -> bool {
+        let serial = (self.publisher_keys).get_serial(&self.control, connection, channel);
+        serial.is_some() && self.archive.get_oldest_sequence(channel).is_some()
     }
 
     /// Returns whether both the network and the operator admit `channel`.

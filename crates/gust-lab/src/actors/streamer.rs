@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gust_check::{Author, ChannelRank, MILLISECOND, Record, RelayIndex, SECOND, Time};
-use gust_log::{Delegation, Part, Statement};
+use gust_log::{Delegation, Part};
 use gust_publisher::{Credentials, MemoryDisk, Publisher, PublisherConfig, PublisherEvent};
 use gust_wire::{Command, ConnectionId, Input, Node, Now, measure_frame};
 
@@ -153,8 +153,13 @@ impl Streamer {
                     });
                 }
             }
-            PublisherEvent::Stated(Statement::Vouch(vouch)) if self.observer.is_some() => {
-                let headers = vouch.last_hashes.iter().copied().map(digest_hash).collect();
+            PublisherEvent::Stated(vouch) if vouch.is_vouch() && self.observer.is_some() => {
+                let headers = vouch
+                    .last_hashes()
+                    .iter()
+                    .copied()
+                    .map(digest_hash)
+                    .collect();
                 recorder.record(
                     time,
                     Record::Vouch {

@@ -179,6 +179,19 @@ impl Publisher {
         Ok(())
     }
 
+    /// Returns the clock of the running or ended broadcast, or else the relays' time.
+    pub(super) fn find_clock(&self) -> Option<BroadcastClock> {
+        match self.phase {
+            Phase::Live(Broadcast { clock, .. })
+            | Phase::Saving {
+                clock: Some(clock), ..
+            } => Some(clock),
+            _ => {
+                (self.discovery.clock_check).find_consensus(self.discovery.directory.domain_count())
+            }
+        }
+    }
+
     /// Warns once when the input stops being live, and again only after it has recovered.
     fn report_input_age(&mut self, age_ms: u64) {
         let limit_ms = MAX_LIVE_AGE_MS >> u32::from(self.is_input_delayed);
@@ -281,6 +294,7 @@ impl Publisher {
             .expect("the segmenter and the key ring enforce the header's rules");
         self.spool.add_part(now, &part, &mut self.output);
         let header = &part.header;
+        self.registration.add_part(now, header);
         let relays = self
             .discovery
             .directory

@@ -7,6 +7,7 @@ mod confirmation;
 mod contacts;
 mod copy_target;
 mod head_answers;
+mod holder_records;
 mod homes;
 mod output;
 mod probe;
@@ -347,16 +348,8 @@ impl Publisher {
     }
 
     fn advance_registration(&mut self, now: Instant) {
-        if let Phase::Live(Broadcast { clock, .. })
-        | Phase::Saving {
-            clock: Some(clock), ..
-        } = self.phase
-        {
-            self.registration.set_clock(clock);
-        }
-        let homes = self.homes.iter_holders(now).map(|home| &home.relay);
         let order = self.discovery.directory.order();
-        (self.registration).advance_rounds(now, homes, order, &mut self.output);
+        (self.registration).advance_rounds(now, &self.homes, order, &mut self.output);
         if !self.registration.is_stored(&self.state) {
             self.write_state();
         }
@@ -369,6 +362,11 @@ impl Publisher {
 
     fn handle_tick(&mut self, now: Instant) {
         self.homes.set_phase(self.get_phase());
+        if let Some(clock) = self.find_clock() {
+            self.registration.set_clock(clock);
+            self.spool.set_time(clock.to_unix_ms(now));
+        }
+        self.count_waiting_receipts(now, None);
         if let Phase::Saving { ended_at, .. } = self.phase {
             // A segment that cannot be saved must not hold up the shards of the others.
             if self.spool.unsaved_count() == 0

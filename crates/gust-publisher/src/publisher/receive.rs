@@ -6,8 +6,9 @@ use gust_log::{
     ControlRecord, FreshnessStatement, Hash, Rejection, Signed, SignedHeader, StorageReceipt,
 };
 use gust_wire::{
-    ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
-    LiveMessage, Message, Now, ReferralReason, SHARD_COUNT, SessionMessage, ShardMessage,
+    ArchiveMessage, BroadcastMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage,
+    Input, Instant, LiveMessage, Message, Now, ReferralReason, SHARD_COUNT, SessionMessage,
+    ShardMessage,
 };
 
 use super::broadcast::Broadcast;
@@ -178,12 +179,12 @@ impl Publisher {
             }
             Message::Archive(ArchiveMessage::StatementStored { hash, .. }) => {
                 let domain_count = self.discovery.directory.domain_count();
-                let receipt =
-                    self.spool
-                        .handle_statement_stored(home, hash, domain_count, &mut self.output);
-                receipt.map_or(Ok(()), |receipt| {
-                    self.count_receipt(now.instant, connection, receipt)
-                })?
+                (self.spool).handle_statement_stored(home, hash, domain_count, &mut self.output);
+                self.count_waiting_receipts(now.instant, Some(connection));
+            }
+            Message::Broadcast(BroadcastMessage::Kept(hash)) => {
+                self.registration.handle_kept(connection, hash);
+                self.count_waiting_receipts(now.instant, Some(connection));
             }
             Message::Archive(ArchiveMessage::Listing(listing)) => {
                 self.spool
@@ -215,6 +216,21 @@ impl Publisher {
         Ok(())
     }
 
+    /// Counts the receipts of `only_connection`, or of all, whose relays now hold the required statements.
+    pub(super) fn count_waiting_receipts(
+        &mut self,
+        now: Instant,
+        only_connection: Option<ConnectionId>,
+    ) {
+        for (connection, receipt) in self.spool.list_waiting_receipts() {
+            if only_connection.is_none_or(|only| only == connection)
+                && self.count_receipt(now, connection, receipt).is_err()
+            {
+                self.fail_home(now, connection, LinkFailure::InvalidMessage);
+            }
+        }
+    }
+
     fn count_receipt(
         &mut self,
         now: Instant,
@@ -227,9 +243,9 @@ impl Publisher {
         let relay_count = self.discovery.directory.order().len();
         let is_spread = self.uses_wide_storage && relay_count >= SHARD_COUNT;
         let relay = home.relay.id();
-        let Some(receipt) = self
-            .spool
-            .require_vouch(now, home, receipt, &mut self.output)
+        let has_record = |broadcast| self.registration.require_record(broadcast, home);
+        let Some(receipt) =
+            (self.spool).require_statements(now, home, receipt, has_record, &mut self.output)
         else {
             return Ok(());
         };

@@ -1,15 +1,20 @@
-//! Registers the records of a publisher's broadcasts. Streaming and saving never wait for it.
+//! Registers the records of a publisher's broadcasts. Streaming and saving never wait for a quorum.
 
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{Advertisement, BroadcastRecord, ChannelId, SaveState, SignedBroadcastRecord};
+use gust_log::{
+    Advertisement, BroadcastId, BroadcastRecord, ChannelId, Hash, SaveState, SignedBroadcastRecord,
+    SignedHeader,
+};
 use gust_wire::{
-    Backoff, ConnectionId, Contact, Input, Instant, Network, QuorumError, RegistrarRound,
+    Backoff, ConnectionId, Contact, Input, Instant, MAX_REGISTERED_RECORD_COUNT, Network,
+    QuorumError, RegistrarRound,
 };
 
+use super::homes::{Home, Homes};
 use super::output::Output;
-use super::show_log::ShowLog;
+use super::show_log::{ShowLog, UPDATE_INTERVAL};
 use crate::clock::BroadcastClock;
 use crate::{PublisherConfig, PublisherEvent, PublisherState, PublisherWarning, StoredState};
 
@@ -30,7 +35,7 @@ pub(super) struct Registration {
     channel: ChannelId,
     network: Network,
     log: ShowLog,
-    /// The clock of the newest broadcast. Nothing is stated before the first.
+    /// The clock of the newest broadcast, or the relays' time. Nothing is stated without one.
     clock: Option<BroadcastClock>,
     /// The round in progress, and the records that it registers. Without any, it reads.
     round: Option<(RegistrarRound, Vec<SignedBroadcastRecord>)>,
@@ -87,15 +92,22 @@ impl Registration {
         self.clock = Some(clock);
     }
 
+    pub fn add_part(&mut self, now: Instant, header: &SignedHeader) {
+        self.log.add_part(now, header);
+    }
+
+    /// Returns whether `home` keeps a record of `broadcast` that names it. If not, it is sent one.
+    pub fn require_record(&mut self, broadcast: BroadcastId, home: &Home) -> bool {
+        (self.log).require_record(broadcast, home.connection, home.relay.id())
+    }
+
+    pub fn handle_kept(&mut self, connection: ConnectionId, hash: Hash) {
+        self.log.handle_kept(connection, hash);
+    }
+
     /// Takes from the publisher's own `event` what its records state.
     fn observe_event(&mut self, now: Instant, event: &PublisherEvent) {
         match event {
-            PublisherEvent::Published(part) => self.log.add_part(now, &part.header),
-            PublisherEvent::Receipt(receipt) => (self.log).add_receipt(
-                now,
-                receipt.record.last.position.sequence,
-                receipt.record.relay,
-            ),
             PublisherEvent::Saved { last, .. } => {
                 (self.log).resolve_segment(now, last.position.sequence, SaveState::Saved)
             }
@@ -116,11 +128,11 @@ impl Registration {
         }
     }
 
-    /// Signs and sends what is due. `homes` are the responsive ones, and `known_relays` verified roster entries.
-    pub fn advance_rounds<'a>(
+    /// Signs and sends what is due. `known_relays` are verified roster entries.
+    pub fn advance_rounds(
         &mut self,
         now: Instant,
-        homes: impl Iterator<Item = &'a Advertisement> + Clone,
+        homes: &Homes,
         known_relays: &[Advertisement],
         output: &mut Output,
     ) {
@@ -131,9 +143,12 @@ impl Registration {
         let Some(clock) = self.clock else {
             return;
         };
-        let home_ids = Vec::from_iter(homes.clone().map(|relay| relay.id()));
+        let holders = homes.iter_holders(now).map(|home| &home.relay);
+        let home_ids = Vec::from_iter(holders.clone().map(|relay| relay.id()));
+        let is_open = |connection| homes.get_holder(connection).is_some();
+        let outbox = &mut output.outbox;
         // A new version waits neither for an older one's round nor for its retry, since the relays in reach need it too.
-        if (self.log).sign_versions(now, clock.to_unix_ms(now), &home_ids) {
+        if (self.log).sign_versions(now, clock.to_unix_ms(now), &home_ids, is_open, outbox) {
             self.close_connections(now, output);
             (self.signed_at, self.next_round_at) = (now, now);
         }
@@ -152,7 +167,7 @@ impl Registration {
             self.network.bootstrap.iter().cloned(),
             BOOTSTRAP_INTRODUCER_COUNT,
         );
-        let introducers = homes
+        let introducers = holders
             .map(|relay| Contact::from_relay(relay))
             .chain(bootstrap);
         let mut round = RegistrarRound::new(now, self.channel, &self.network, introducers)
@@ -211,13 +226,17 @@ impl Registration {
         };
         match result {
             Ok(()) => {
-                (self.failure, self.next_round_at) = (None, now);
+                self.failure = None;
                 self.backoff.reset();
                 if records.is_empty() {
                     self.log
                         .merge_recovered(now, round.records(), round.control().floor());
                 }
                 self.log.mark_registered(&records);
+                // The holders flood a version that only names them. A round for each would add to the load of a failover.
+                let has_more =
+                    self.log.has_recovered() || records.len() == MAX_REGISTERED_RECORD_COUNT;
+                self.next_round_at = now + UPDATE_INTERVAL * u32::from(!has_more);
                 for record in records.into_iter().rev() {
                     output.emit_event(PublisherEvent::Registered(record));
                 }

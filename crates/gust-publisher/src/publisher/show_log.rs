@@ -4,18 +4,19 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastId, BroadcastRecord, BroadcastSet, BroadcastState, MAX_HOLDER_COUNT,
+    BroadcastId, BroadcastRecord, BroadcastSet, BroadcastState, Hash, MAX_HOLDER_COUNT,
     MAX_INDEX_RUN_COUNT, MAX_RECORD_RUN_COUNT, NetworkId, Progress, RECORD_RENEWAL_INTERVAL,
     RelayId, SaveState, SessionKey, SignedBroadcastRecord, SignedHeader, VerifiedBroadcastRecord,
 };
-use gust_wire::{Instant, MAX_REGISTERED_RECORD_COUNT};
+use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
 
+use super::holder_records::HolderRecords;
 use crate::StoredState;
 
 /// A change waits this long for those that follow it, such as the other homes after the first, or the last receipts after the end.
 const COALESCING_DELAY: Duration = Duration::from_secs(1);
-/// Shortest time between versions that only name other holders. Relays admit no more.
-const HOLDER_CHANGE_INTERVAL: Duration = Duration::from_secs(10);
+/// Shortest time between versions that only state abandoned segments. Relays admit no more.
+pub(super) const UPDATE_INTERVAL: Duration = Duration::from_secs(10);
 /// Most broadcasts that await their registration. Older ones are dropped, and stay unregistered or open.
 const MAX_ENTRY_COUNT: usize = 64;
 
@@ -26,8 +27,6 @@ pub(super) struct ShowLog {
     network: NetworkId,
     title: String,
     entries: VecDeque<Entry>,
-    /// The broadcasts that an earlier run left, until relays have said what they hold of them.
-    recovered: Vec<Entry>,
     /// The broadcast of the last part that an earlier run signed.
     recovered_broadcast: Option<BroadcastId>,
     /// No earlier run of this state directory has signed a higher sequence.
@@ -46,49 +45,59 @@ struct Entry {
     running_sequence: Option<u64>,
     /// The segments that this run will save or abandon.
     awaited: BTreeSet<u64>,
-    /// The relays that gave a receipt since the last version, and are not among its holders.
-    new_holders: Vec<RelayId>,
-    /// When the next version is signed.
-    due_at: Instant,
-    /// When the last version was signed.
-    signed_at: Instant,
-    /// The last version, until it is registered.
+    holder_records: HolderRecords,
+    /// When the next version is signed, unless a holder needs one earlier.
+    due_at: Option<Instant>,
+    /// The last version, and when it was signed.
+    latest: Option<(SignedBroadcastRecord, Instant)>,
+    /// The version that awaits its registration.
     unregistered: Option<SignedBroadcastRecord>,
+    /// An earlier run left it, and relays have yet to say what they hold of it.
+    is_recovered: bool,
     /// The last version was signed after the last change.
     is_settled: bool,
 }
 
 impl ShowLog {
     pub fn new(key: SessionKey, network: NetworkId, title: &str, stored: &StoredState) -> Self {
-        let spooled = stored
-            .segments
-            .iter()
-            .map(|segment| segment.last.position.sequence);
-        let spooled: BTreeSet<u64> = spooled
-            .chain(stored.unreadable_sequences.iter().copied())
-            .collect();
         let mut contents = stored.state.unsettled_broadcasts.clone();
         contents.retain(|content| content.network == network);
+        // A kill right after a broadcast's first part can precede the write of the state.
+        for broadcast in
+            BTreeSet::from_iter(stored.segments.iter().map(|segment| segment.broadcast))
+        {
+            if Some(broadcast) > stored.state.broadcast {
+                contents.push(create_record(
+                    &key,
+                    network,
+                    broadcast,
+                    stored.state.broadcast,
+                ));
+            }
+        }
         let recover_entry = |content: BroadcastRecord| {
             let mut sequences = content.broadcast.compute_sequences(&content.progress);
             if content.state == BroadcastState::Open
-                && stored.state.broadcast == Some(content.broadcast)
+                && stored.state.broadcast <= Some(content.broadcast)
             {
-                sequences.end = sequences
-                    .end
-                    .max(stored.state.high_water_sequence.saturating_add(1));
+                sequences.end = u64::MAX;
             }
+            let spooled = (stored.segments.iter())
+                .filter(|segment| segment.broadcast == content.broadcast)
+                .map(|segment| segment.last.position.sequence);
+            let unreadable = (stored.unreadable_sequences.iter().copied())
+                .filter(|sequence| sequences.contains(sequence));
             Entry {
-                awaited: spooled.range(sequences).copied().collect(),
-                ..Entry::new(content, Instant::default())
+                awaited: spooled.chain(unreadable).collect(),
+                is_recovered: true,
+                ..Entry::new(content, None)
             }
         };
         Self {
             key,
             network,
             title: title.into(),
-            entries: VecDeque::new(),
-            recovered: contents.into_iter().map(recover_entry).collect(),
+            entries: contents.into_iter().map(recover_entry).collect(),
             recovered_broadcast: stored.state.broadcast,
             recovered_high_water: stored.state.high_water_sequence,
             inherited_sequence: None,
@@ -97,14 +106,14 @@ impl ShowLog {
         }
     }
 
-    /// Returns whether an earlier run's broadcasts wait for [`Self::merge_recovered`].
+    /// Returns whether an earlier run's broadcasts wait for [`Self::merge_recovered`], which needs this run's start.
     pub fn has_recovered(&self) -> bool {
-        !self.recovered.is_empty()
+        self.show.is_some() && self.entries.iter().any(|entry| entry.is_recovered)
     }
 
     /// Returns whether every version that is due is registered.
     pub fn is_registered(&self, now: Instant) -> bool {
-        (self.entries.iter()).all(|entry| entry.unregistered.is_none() && now < entry.due_at)
+        (self.entries.iter()).all(|entry| entry.unregistered.is_none() && !entry.is_due(now))
     }
 
     /// Returns whether `stored` has the broadcasts of [`Self::list_unsettled`] with their states, whatever their progress.
@@ -125,14 +134,7 @@ impl ShowLog {
     }
 
     fn iter_unsettled(&self) -> impl Iterator<Item = &BroadcastRecord> {
-        let dropped_count =
-            (self.recovered.len() + self.entries.len()).saturating_sub(MAX_ENTRY_COUNT);
-        (self
-            .recovered
-            .iter()
-            .chain(&self.entries)
-            .skip(dropped_count))
-        .map(|entry| &entry.content)
+        self.entries.iter().map(|entry| &entry.content)
     }
 
     pub fn add_part(&mut self, now: Instant, header: &SignedHeader) {
@@ -153,26 +155,35 @@ impl ShowLog {
         }
     }
 
-    pub fn add_receipt(&mut self, now: Instant, sequence: u64, relay: RelayId) {
-        let mut entries = self.recovered.iter_mut().chain(&mut self.entries);
-        if let Some(entry) = entries.find(|entry| entry.awaited.contains(&sequence))
-            && !entry.content.holders.contains(&relay)
-            && !entry.new_holders.contains(&relay)
-        {
-            entry.new_holders.push(relay);
-            entry.schedule_version(
-                (now + COALESCING_DELAY).max(entry.signed_at + HOLDER_CHANGE_INTERVAL),
-            );
+    /// See [`HolderRecords::require_record`]. Spare copies of a complete broadcast require none, nor does
+    /// one about which this key can sign nothing.
+    pub fn require_record(
+        &mut self,
+        broadcast: BroadcastId,
+        connection: ConnectionId,
+        relay: RelayId,
+    ) -> bool {
+        (self.entries.iter_mut())
+            .find(|entry| entry.content.broadcast == broadcast && !entry.is_complete())
+            .is_none_or(|entry| entry.holder_records.require_record(connection, relay))
+    }
+
+    pub fn handle_kept(&mut self, connection: ConnectionId, hash: Hash) {
+        for entry in &mut self.entries {
+            entry.holder_records.handle_kept(connection, hash);
         }
     }
 
     /// Records that `sequence` is saved or abandoned.
     pub fn resolve_segment(&mut self, now: Instant, sequence: u64, state: SaveState) {
-        for entry in self.recovered.iter_mut().chain(&mut self.entries) {
+        for entry in &mut self.entries {
             if entry.awaited.remove(&sequence) {
                 entry.raise_state(sequence, state);
                 if entry.is_complete() {
                     entry.schedule_version(now);
+                } else if state == SaveState::Abandoned {
+                    let earliest = entry.compute_next_time(UPDATE_INTERVAL);
+                    entry.schedule_version(earliest.max(now + COALESCING_DELAY));
                 }
             }
         }
@@ -180,22 +191,22 @@ impl ShowLog {
 
     /// Notes that this run signs no more parts and waits for no more receipts. Returns whether that needs a new version.
     pub fn stop_show(&mut self, now: Instant) -> bool {
-        for entry in &mut self.entries {
+        let mut has_unsettled = false;
+        for entry in self.entries.iter_mut().filter(|entry| !entry.is_recovered) {
             entry.close(now, BroadcastState::Aborted);
             if !entry.is_settled {
                 entry.schedule_version(now);
+                has_unsettled = true;
             }
         }
-        self.entries.iter().any(|entry| !entry.is_settled)
+        has_unsettled
     }
 
     /// Takes over an earlier run's broadcasts, given a read quorum's `records`. One is closed unless they or the homes
     /// show that another copy of the state directory has continued it, as after the restoration of a backup.
     pub fn merge_recovered(&mut self, now: Instant, records: &BroadcastSet, floor: u64) {
-        let mut recovered = std::mem::take(&mut self.recovered);
-        let own_ids = recovered
-            .iter()
-            .map(|entry| (entry.content.show, entry.content.broadcast));
+        let own_ids =
+            (self.entries.iter()).map(|entry| (entry.content.show, entry.content.broadcast));
         let held_ids = records
             .iter_broadcasts(floor)
             .map(|held| (held.record.show, held.id()));
@@ -203,7 +214,10 @@ impl ShowLog {
         let has_successor = |content: &BroadcastRecord| {
             (known_ids.iter()).any(|&(show, id)| show == content.show && id > content.broadcast)
         };
-        recovered.retain_mut(|entry| {
+        self.entries.retain_mut(|entry| {
+            if !std::mem::take(&mut entry.is_recovered) {
+                return true;
+            }
             let id = entry.content.broadcast;
             if let Some(held) = records
                 .merge_broadcast(id, floor)
@@ -238,32 +252,44 @@ impl ShowLog {
                 }
                 _ => {}
             }
-            entry.due_at = now;
+            entry.schedule_version(now);
             true
         });
-        for entry in recovered.into_iter().rev() {
-            self.entries.push_front(entry);
-        }
     }
 
-    /// Signs the versions that are due, and returns whether there were any. `homes` receive the segments now.
-    pub fn sign_versions(&mut self, now: Instant, unix_ms: u64, homes: &[RelayId]) -> bool {
-        let mut has_signed = false;
+    /// Signs the versions that are due, and sends them to the holders that wait for one on a connection that `is_open`.
+    /// `homes` receive the segments now. Returns whether a new version does more than name other holders.
+    pub fn sign_versions(
+        &mut self,
+        now: Instant,
+        unix_ms: u64,
+        homes: &[RelayId],
+        is_open: impl Fn(ConnectionId) -> bool,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let mut has_urgent = false;
         self.entries.retain_mut(|entry| {
-            if now < entry.due_at {
+            entry.holder_records.retain_connections(&is_open);
+            entry.send_requests(now, outbox);
+            let is_due = entry.is_due(now);
+            let has_new_holder = entry.holder_records.iter_unnamed().next().is_some();
+            if !is_due && (!has_new_holder || now < entry.compute_next_time(COALESCING_DELAY)) {
                 return true;
             }
-            has_signed = true;
-            let record = self
-                .key
-                .sign_record(entry.create_version(now, unix_ms, homes, &self.key));
+            has_urgent |= is_due || entry.latest.is_none();
+            let record = (self.key).sign_record(entry.create_version(unix_ms, homes, &self.key));
             // An exported key cannot speak for later sequences than its own, or long after its expiry.
-            entry.unregistered = VerifiedBroadcastRecord::verify(record, self.network)
-                .ok()
-                .map(|record| record.to_signed());
-            entry.unregistered.is_some()
+            if VerifiedBroadcastRecord::verify(record.clone(), self.network).is_err() {
+                return false;
+            }
+            entry.is_settled = entry.is_complete() && !entry.is_recovered;
+            entry.unregistered = Some(record.clone());
+            entry.due_at = Some(now + RECORD_RENEWAL_INTERVAL);
+            entry.latest = Some((record, now));
+            entry.send_requests(now, outbox);
+            true
         });
-        has_signed
+        has_urgent
     }
 
     /// Returns the newest versions that await their registration.
@@ -295,38 +321,28 @@ impl ShowLog {
         let broadcast = header.broadcast;
         let previous = self.newest_broadcast.replace(broadcast);
         let content = BroadcastRecord {
-            channel: header.channel,
-            delegation_hash: self.key.delegation.hash(),
-            delegated_sequence: self.key.delegation.first_sequence,
-            network: self.network,
-            broadcast,
             show: *self.show.get_or_insert(broadcast),
-            previous: previous
-                .filter(|previous| previous.first_sequence < broadcast.first_sequence),
-            signed_at_ms: 0,
-            state: BroadcastState::Open,
-            progress: Progress::default(),
-            holders: Vec::new(),
-            former_holders: Vec::new(),
             title: self.title.clone(),
+            ..create_record(&self.key, self.network, broadcast, previous)
         };
         self.entries
-            .push_back(Entry::new(content, now + COALESCING_DELAY));
+            .push_back(Entry::new(content, Some(now + COALESCING_DELAY)));
         self.entries
             .drain(..self.entries.len().saturating_sub(MAX_ENTRY_COUNT));
     }
 }
 
 impl Entry {
-    fn new(content: BroadcastRecord, due_at: Instant) -> Self {
+    fn new(content: BroadcastRecord, due_at: Option<Instant>) -> Self {
         Self {
             content,
             running_sequence: None,
             awaited: BTreeSet::new(),
-            new_holders: Vec::new(),
+            holder_records: HolderRecords::default(),
             due_at,
-            signed_at: Instant::default(),
+            latest: None,
             unregistered: None,
+            is_recovered: false,
             is_settled: false,
         }
     }
@@ -337,7 +353,22 @@ impl Entry {
     }
 
     fn schedule_version(&mut self, due_at: Instant) {
-        self.due_at = self.due_at.min(due_at);
+        self.due_at = Some(self.due_at.map_or(due_at, |other| other.min(due_at)));
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        self.due_at.is_some_and(|due_at| now >= due_at)
+    }
+
+    /// Returns when `interval` has passed since the last version.
+    fn compute_next_time(&self, interval: Duration) -> Instant {
+        (self.latest.as_ref()).map_or(Instant::default(), |(_, signed_at)| *signed_at + interval)
+    }
+
+    fn send_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+        if let Some((record, _)) = &self.latest {
+            self.holder_records.send_requests(now, record, outbox);
+        }
     }
 
     fn raise_state(&mut self, sequence: u64, state: SaveState) {
@@ -357,13 +388,10 @@ impl Entry {
 
     fn create_version(
         &mut self,
-        now: Instant,
         unix_ms: u64,
         homes: &[RelayId],
         key: &SessionKey,
     ) -> BroadcastRecord {
-        (self.signed_at, self.due_at) = (now, now + RECORD_RENEWAL_INTERVAL);
-        self.is_settled = self.is_complete();
         let content = &mut self.content;
         let last_sequence = content.broadcast.compute_sequences(&content.progress).max();
         let min_time_ms = last_sequence
@@ -375,7 +403,7 @@ impl Entry {
         (content.delegation_hash, content.delegated_sequence) =
             (key.delegation.hash(), key.delegation.first_sequence);
 
-        let mut holders = std::mem::take(&mut self.new_holders);
+        let mut holders = Vec::from_iter(self.holder_records.iter_unnamed());
         // A broadcast that has ended keeps the holders that it had.
         let current = if self.running_sequence.is_some() || content.holders.is_empty() {
             homes
@@ -393,5 +421,29 @@ impl Entry {
             progress: content.progress.limit_runs(MAX_RECORD_RUN_COUNT),
             ..content.clone()
         }
+    }
+}
+
+/// Returns the first record of a show that starts with `broadcast`.
+fn create_record(
+    key: &SessionKey,
+    network: NetworkId,
+    broadcast: BroadcastId,
+    previous: Option<BroadcastId>,
+) -> BroadcastRecord {
+    BroadcastRecord {
+        channel: key.delegation.channel,
+        delegation_hash: key.delegation.hash(),
+        delegated_sequence: key.delegation.first_sequence,
+        network,
+        broadcast,
+        show: broadcast,
+        previous: previous.filter(|previous| previous.first_sequence < broadcast.first_sequence),
+        signed_at_ms: 0,
+        state: BroadcastState::Open,
+        progress: Progress::default(),
+        holders: Vec::new(),
+        former_holders: Vec::new(),
+        title: String::new(),
     }
 }

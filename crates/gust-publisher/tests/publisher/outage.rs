@@ -191,30 +191,25 @@ fn a_publisher_that_ran_late_suspects_no_home() {
 }
 
 #[test]
-fn an_idle_publisher_sends_each_home_one_vouch_and_one_other_message_a_second() {
+fn an_idle_publisher_sends_each_home_one_index_and_one_other_message_a_second() {
     let mut encoder = Encoder::start();
     encoder.run_for(Duration::from_secs(20));
     encoder.network.sent_messages.clear();
     (encoder.network.received_count, encoder.network.dials) = (0, Vec::new());
     encoder.run_for(Duration::from_secs(60));
     let network = &encoder.network;
-    let is_vouch =
+    let is_statement =
         |message: &&Message| matches!(message, Message::Archive(ArchiveMessage::Statement(_)));
-    let vouch_count = network.sent_messages.iter().filter(is_vouch).count();
-    let is_index = |message: &&Message| matches!(message, Message::Archive(ArchiveMessage::Statement(statement)) if statement.is_index());
-    let index_count = network.sent_messages.iter().filter(is_index).count();
-    assert!(index_count <= HOME_COUNT, "{index_count}");
+    let statement_count = network.sent_messages.iter().filter(is_statement).count();
+    // One for each segment, and one for a batch.
+    assert!(statement_count <= 61 * HOME_COUNT, "{statement_count}");
     assert!(
-        vouch_count - index_count <= 60 * HOME_COUNT,
-        "{vouch_count}"
-    );
-    assert!(
-        network.sent_messages.len() - vouch_count <= 60 * (HOME_COUNT + 1),
+        network.sent_messages.len() - statement_count <= 60 * (HOME_COUNT + 1),
         "{}",
         network.sent_messages.len()
     );
     assert!(
-        network.received_count - vouch_count <= 60 * (2 * HOME_COUNT + 1),
+        network.received_count - statement_count <= 60 * (2 * HOME_COUNT + 1),
         "{}",
         network.received_count
     );

@@ -161,6 +161,9 @@ impl TestNetwork {
                 unix_ms: self.now.unix_ms,
             }
             .into(),
+            Message::Broadcast(BroadcastMessage::Keep(record)) => {
+                BroadcastMessage::Kept(record.hash()).into()
+            }
             Message::Broadcast(request) => {
                 let registrars = self.relays.iter().take(gust_log::REGISTRAR_COUNT);
                 let answer = gust_wire::RegistrarAnswer {

@@ -320,14 +320,14 @@ impl Catalog {
     /// A newer key's vouch lifts the limit on variants, which a thief can reach first.
     fn accepts_variant(&self, channel: ChannelId, id: SegmentId, is_repair: bool) -> bool {
         let iter_variants = || self.iter_variants(channel, id.sequence);
-        let find_vouch = || {
-            self.statements
-                .get(channel)?
-                .find_vouch(id.link(), id.serial.checked_add(1)?)
+        let has_vouch = || {
+            let (sequences, floor) = (id.sequence..=id.sequence, id.serial.saturating_add(1));
+            (self.statements.iter_range(channel, sequences, floor))
+                .any(|statement| statement.is_vouch() && statement.names_segment(id.link()))
         };
         iter_variants().any(|held| held == id)
             || has_variant_capacity(id, is_repair, iter_variants())
-            || find_vouch().is_some() && iter_variants().count() < MAX_VOUCHED_VARIANTS
+            || has_vouch() && iter_variants().count() < MAX_VOUCHED_VARIANTS
     }
 
     /// Stores a verified chain of parts from part 0, unless it is already stored.

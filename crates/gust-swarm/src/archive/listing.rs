@@ -6,11 +6,12 @@ use std::ops::RangeInclusive;
 use gust_log::ChannelId;
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, LISTING_WATCH_DURATION, Listing, MAX_LISTING_LENGTH,
-    MAX_LISTING_POINTERS, MAX_LISTING_STATEMENT_BYTES, SegmentId,
+    MAX_LISTING_POINTERS, MAX_LISTING_STATEMENT_BYTES, MIN_LISTING_PAGE_LENGTH, SegmentId,
 };
 
 use super::environment::Environment;
 use super::rebuild_status::RebuildStatus;
+use super::statements::measure_statement;
 
 /// The frame space that a listing saves with each segment below [`MAX_LISTING_LENGTH`].
 const SEGMENT_ID_BYTES: usize = 48;
@@ -142,9 +143,23 @@ fn create_listing(
         .collect();
     ids.sort();
     ids.dedup();
-    for variants in ids.chunk_by(|left, right| left.sequence == right.sequence) {
+    let floor = control.records().floor(channel);
+    let (mut statement_bytes, mut unmeasured_sequence) = (0, first_sequence);
+    let sequence_variants = ids.chunk_by(|left, right| left.sequence == right.sequence);
+    for (sequence_count, variants) in sequence_variants.enumerate() {
         let sequence = variants[0].sequence;
-        listing.is_truncated = listing.segments.len() + variants.len() > MAX_LISTING_LENGTH;
+        let statements =
+            (catalog.statements()).iter_range(channel, unmeasured_sequence..=sequence, floor);
+        statement_bytes += statements
+            .filter(|statement| {
+                sequence_count == 0 || *statement.sequences().start() >= unmeasured_sequence
+            })
+            .map(measure_statement)
+            .sum::<usize>();
+        let segment_count = listing.segments.len() + variants.len();
+        listing.is_truncated = segment_count > MAX_LISTING_LENGTH
+            || sequence_count >= MIN_LISTING_PAGE_LENGTH
+                && statement_bytes > compute_statement_limit(segment_count);
         if !listing.is_truncated {
             listing.segments.extend(variants);
             if catalog.index().get_variants(channel, sequence).is_empty() {
@@ -152,23 +167,29 @@ fn create_listing(
             }
         }
         if listing.is_truncated || sequence > last_sequence {
-            last_sequence = sequence;
+            last_sequence = match listing.is_truncated {
+                true => unmeasured_sequence.saturating_sub(1),
+                false => sequence,
+            };
             break;
         }
+        unmeasured_sequence = sequence + 1;
     }
     if is_repair {
         let listed = entries.iter().take(listing.segments.len());
         listing.save_ages_seconds =
             Vec::from_iter(listed.map(|entry| entry.measure_age(now).as_secs()));
     }
-    let max_bytes = MAX_LISTING_STATEMENT_BYTES
-        + SEGMENT_ID_BYTES * (MAX_LISTING_LENGTH - listing.segments.len());
-    let floor = control.records().floor(channel);
     listing.statements = catalog.statements().select_listed(
         channel,
         first_sequence..=last_sequence,
         floor,
-        max_bytes,
+        compute_statement_limit(listing.segments.len()),
     );
     listing
+}
+
+/// Returns the most bytes of statements in a listing of `segment_count` segments.
+fn compute_statement_limit(segment_count: usize) -> usize {
+    MAX_LISTING_STATEMENT_BYTES + SEGMENT_ID_BYTES * (MAX_LISTING_LENGTH - segment_count)
 }

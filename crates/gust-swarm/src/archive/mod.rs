@@ -35,7 +35,9 @@ mod targets;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::{ChannelId, Rejection, RelayId, SignedHeader, StatementSet, VerifiedPart};
+use gust_log::{
+    ChannelId, Rejection, RelayId, SignedHeader, Statement, StatementSet, VerifiedPart,
+};
 use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now, SHARD_COUNT};
 use rustc_hash::FxHashMap;
 
@@ -182,6 +184,13 @@ impl Archive {
     /// Returns the durable seals and vouches of `channel`.
     pub fn statements(&self, channel: ChannelId) -> Option<&StatementSet> {
         self.catalog.statements().get(channel)
+    }
+
+    /// Returns whether a key that `floor` does not revoke vouches for a segment of `channel` up to `last_sequence`.
+    pub fn has_vouch(&self, channel: ChannelId, last_sequence: u64, floor: u64) -> bool {
+        (self.catalog.statements())
+            .iter_range(channel, 0..=last_sequence, floor)
+            .any(Statement::is_vouch)
     }
 
     /// Returns the counters and gauges.

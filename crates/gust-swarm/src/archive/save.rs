@@ -278,7 +278,8 @@ fn is_authorized(environment: &Environment, last: &SignedHeader) -> bool {
     );
     last.serial() >= floor
         || stored.chain(statements.iter_pending()).any(|statement| {
-            matches!(statement, Statement::Vouch(vouch) if vouch.channel == channel)
+            !matches!(statement, Statement::Seal(_))
+                && statement.channel() == channel
                 && !statement.is_void(floor)
                 && statement.names_segment(link)
         })

@@ -107,8 +107,7 @@ impl Statements {
             .filter(move |statement| !statement.is_void(floor))
     }
 
-    /// Returns as many statements about `sequences` as fit in `max_bytes`, those of the newest keys first,
-    /// and a key's indexes last.
+    /// Returns as many statements about `sequences` as fit in `max_bytes`, those of the newest keys first.
     pub fn select_listed(
         &self,
         channel: ChannelId,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gust_log::{ChannelId, VerifiedBroadcastRecord};
+use gust_log::{ChannelId, Hash, VerifiedBroadcastRecord};
 use gust_wire::{ConnectionId, Instant, RecordId, RegistrarRefusal};
 
 use super::expiry::ClockReadings;
@@ -42,7 +42,15 @@ pub(super) struct WriteQueue {
 #[derive(Debug, Default)]
 struct Batch {
     write: BroadcastWrite,
-    waiters: Vec<(ConnectionId, ChannelId)>,
+    waiters: Vec<(ConnectionId, Waiter)>,
+}
+
+/// A request that is answered once a write is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Waiter {
+    Register(ChannelId),
+    /// With the hash of the record.
+    Keep(Hash),
 }
 
 impl StoredBroadcasts {
@@ -73,12 +81,12 @@ impl WriteQueue {
     pub fn push_waiter(
         &mut self,
         connection: ConnectionId,
-        channel: ChannelId,
+        waiter: Waiter,
     ) -> Result<(), RegistrarRefusal> {
         if self.pending.waiters.len() >= MAX_WAITER_COUNT {
             return Err(RegistrarRefusal::Overloaded);
         }
-        self.pending.waiters.push((connection, channel));
+        self.pending.waiters.push((connection, waiter));
         Ok(())
     }
 
@@ -99,7 +107,7 @@ impl WriteQueue {
     }
 
     /// Returns the registrations that waited for the write in flight. Its changes are repeated if it failed.
-    pub fn complete_write(&mut self, is_durable: bool) -> Vec<(ConnectionId, ChannelId)> {
+    pub fn complete_write(&mut self, is_durable: bool) -> Vec<(ConnectionId, Waiter)> {
         let Batch { write, waiters } = self.in_flight.take().unwrap_or_default();
         if !is_durable {
             let pending = &mut self.pending.write;
@@ -124,7 +132,8 @@ mod tests {
         let content = create_broadcast_record(&key, NetworkId([0; 32]), 1, 0, BroadcastState::Open);
         let record = VerifiedBroadcastRecord::from_own_storage(key.sign_record(content));
         let [kept, deleted] = [1, 2].map(|byte| RecordId([byte; 12]));
-        let [first, second] = [1, 3].map(|number| (ConnectionId(number), record.channel));
+        let [first, second] =
+            [1, 3].map(|number| (ConnectionId(number), Waiter::Register(record.channel)));
         let (mut queue, now) = (WriteQueue::default(), Instant::default());
         queue.push_record(kept, Some(record.clone()));
         queue.push_record(deleted, Some(record.clone()));

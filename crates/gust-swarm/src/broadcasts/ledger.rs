@@ -113,6 +113,24 @@ impl Ledger {
         if arrival == Arrival::Current && self.table.iter_channel(channel).next().is_some() {
             self.charge_version(now.instant, &record)?;
         }
+        Ok(Some(self.replace_record(replaced, record)))
+    }
+
+    /// Stores a record that [`Self::insert_record`] refused as `Overloaded`. A channel that is full of higher records
+    /// keeps those, since a reader then takes no broadcast of it to be absent.
+    pub fn insert_beyond_limits(&mut self, record: VerifiedBroadcastRecord) {
+        match self.table.find_placement(&record) {
+            Placement::Held | Placement::Excluded => {}
+            Placement::Replaces(id) => _ = self.replace_record(Some(id), record),
+            Placement::Added => _ = self.replace_record(None, record),
+        }
+    }
+
+    fn replace_record(
+        &mut self,
+        replaced: Option<RecordId>,
+        record: VerifiedBroadcastRecord,
+    ) -> Insertion {
         if let Some(id) = replaced {
             self.table.remove(id);
             self.writes.push_record(id, None);
@@ -120,7 +138,7 @@ impl Ledger {
         let id = RecordId::from_record(&record);
         self.table.insert(id, record.clone());
         self.writes.push_record(id, Some(record));
-        Ok(Some(Insertion { id, replaced }))
+        Insertion { id, replaced }
     }
 
     /// Ages the records. However long the relay was paused, that counts as one interval.

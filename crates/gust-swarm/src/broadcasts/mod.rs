@@ -18,6 +18,7 @@ use gust_wire::{
     RecordRequest, RegistrarAnswer, RegistrarRefusal,
 };
 
+use self::disk::Waiter;
 pub use self::disk::{BroadcastWrite, StoredBroadcasts};
 use self::exchange::Exchange;
 pub use self::expiry::ClockReadings;
@@ -98,6 +99,25 @@ impl Broadcasts {
         Ok(())
     }
 
+    /// Stores the `record` of video that the relay holds, and floods it if the limits admit it.
+    pub fn keep_record(
+        &mut self,
+        environment: &Environment<'_>,
+        connection: ConnectionId,
+        record: SignedBroadcastRecord,
+    ) -> Result<(), Rejection> {
+        let record = VerifiedBroadcastRecord::verify(record, environment.control.network_id())?;
+        let waiter = Waiter::Keep(record.hash());
+        match self.submit_record(environment, record.clone()) {
+            Ok(()) => {}
+            Err(RegistrarRefusal::Overloaded) => self.ledger.insert_beyond_limits(record),
+            Err(_) => return Ok(()),
+        }
+        // The publisher repeats a request that gets no answer.
+        let _ = self.ledger.writes_mut().push_waiter(connection, waiter);
+        Ok(())
+    }
+
     pub fn handle_message(
         &mut self,
         environment: &mut Environment<'_>,
@@ -141,11 +161,15 @@ impl Broadcasts {
     /// Answers the registrations that waited for the write in flight.
     pub fn complete_write(&mut self, environment: &mut Environment<'_>, is_durable: bool) {
         let refusal = (!is_durable).then_some(RegistrarRefusal::StorageFailed);
-        for (connection, channel) in self.ledger.writes_mut().complete_write(is_durable) {
-            let answer = self.create_answer(environment, channel, refusal);
-            environment
-                .outbox
-                .send_control(connection, BroadcastMessage::Registered(answer));
+        for (connection, waiter) in self.ledger.writes_mut().complete_write(is_durable) {
+            let message = match waiter {
+                Waiter::Register(channel) => {
+                    BroadcastMessage::Registered(self.create_answer(environment, channel, refusal))
+                }
+                Waiter::Keep(hash) if is_durable => BroadcastMessage::Kept(hash),
+                Waiter::Keep(_) => continue,
+            };
+            environment.outbox.send_control(connection, message);
         }
     }
 
@@ -164,7 +188,9 @@ impl Broadcasts {
         Vec::from_iter(results)
             .into_iter()
             .collect::<Result<(), _>>()?;
-        self.ledger.writes_mut().push_waiter(connection, channel)
+        self.ledger
+            .writes_mut()
+            .push_waiter(connection, Waiter::Register(channel))
     }
 
     fn send_records(

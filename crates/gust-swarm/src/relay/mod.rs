@@ -400,6 +400,14 @@ impl Relay {
 
     fn handle_broadcast_message(&mut self, connection: ConnectionId, message: BroadcastMessage) {
         let context = &mut self.context;
+        if let BroadcastMessage::Keep(record) = message {
+            if context.is_holder_for(connection, record.channel) {
+                let environment = context.borrow_for_broadcasts();
+                let result = (self.broadcasts).keep_record(&environment, connection, record);
+                context.record_result(connection, result);
+            }
+            return;
+        }
         let is_request = matches!(
             message,
             BroadcastMessage::Register { .. } | BroadcastMessage::GetRecords(_)

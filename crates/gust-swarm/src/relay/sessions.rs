@@ -206,7 +206,7 @@ fn compute_cost(message: &Message) -> u64 {
         Message::Broadcast(BroadcastMessage::Register { .. } | BroadcastMessage::GetRecords(_)) => {
             REGISTRAR_REQUEST_COST
         }
-        Message::Broadcast(BroadcastMessage::Offer(_)) => REQUEST_COST,
+        Message::Broadcast(BroadcastMessage::Offer(_) | BroadcastMessage::Keep(_)) => REQUEST_COST,
         // A neighbour has one such request outstanding, which waits for the relay's budget.
         Message::Broadcast(_) => 0,
         // The control plane and the archive apply their own limits, and say when they refuse.

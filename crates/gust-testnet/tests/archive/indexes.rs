@@ -199,3 +199,33 @@ fn index_lasts_as_long_as_its_segments_and_then_expires() {
     assert_eq!(list_statements(&mut network, 0), []);
     assert_eq!(network.get_store(0).recover_index().statements, []);
 }
+
+#[test]
+fn listing_ends_where_the_indexes_stop_fitting_and_omits_none() {
+    let (mut network, key) = (ArchiveNetwork::start(1), get_identity_key());
+    let (first_sequence, last_sequence) = (FIRST, FIRST + 599);
+    network.run_for_seconds(600);
+    let parts = sign_stream(1, first_sequence..=last_sequence, 0);
+    for chunk in parts.chunks(parts.len() / 12) {
+        network.store_parts(&[0], chunk);
+    }
+    let last_parts = parts.iter().filter(|part| part.header.flags.is_last);
+    let indexes = Vec::from_iter(last_parts.map(|part| {
+        Statement::Index(key.sign_record(SegmentIndex {
+            first_sequence: part.header.position.sequence,
+            progress: Progress::from_run(600, SaveState::Pending),
+            ..create_segment_index(&key, FIRST, vec![part.header.hash()])
+        }))
+    }));
+    assert_eq!(store_statements(&mut network, 0, &indexes), 600);
+    let page = request_listing(&mut network, 0, first_sequence..=last_sequence);
+    let length = page.segments.len();
+    assert!(page.is_truncated && length >= gust_wire::MIN_LISTING_PAGE_LENGTH);
+    assert_eq!(page.statements, indexes[..length]);
+    let rest = request_listing(
+        &mut network,
+        0,
+        first_sequence + length as u64..=last_sequence,
+    );
+    assert!(!rest.is_truncated && rest.statements == indexes[length..]);
+}

@@ -6,8 +6,7 @@ use std::rc::Rc;
 
 use gust_log::fixtures::create_session_key;
 use gust_log::{
-    BroadcastId, HOME_COUNT, Hash, Link, Position, Progress, SaveState, Statement,
-    VerifiedSegmentIndex,
+    BroadcastId, HOME_COUNT, Hash, Progress, SaveState, Statement, VerifiedSegmentIndex,
 };
 use gust_publisher::{Credentials, PublisherConfig, PublisherEvent};
 use gust_testnet::{Client, Host, START_SECONDS, Spool, Streamer};
@@ -235,7 +234,7 @@ fn holders_with_further_statements_stop_listing_the_homes() {
 
 #[test]
 fn abandoned_ranges_outlast_the_homes_and_the_publisher() {
-    for (credentials, max_unstated_count) in list_credentials().into_iter().zip([65, 2]) {
+    for credentials in list_credentials() {
         let mut network = start_network(12);
         let order = network.get_storage_order(0, get_channel());
         let config = configure_publisher(&network, credentials);
@@ -263,22 +262,14 @@ fn abandoned_ranges_outlast_the_homes_and_the_publisher() {
         let states = BTreeSet::from_iter(facts.states.values().copied());
         assert!(states.contains(&SaveState::Abandoned) && states.contains(&SaveState::Saved));
         let unstated_count = published.states.len() - facts.states.len();
-        assert!(unstated_count <= max_unstated_count, "{unstated_count}");
+        assert!(unstated_count <= 2, "{unstated_count}");
         for (position, (key, &state)) in facts.states.iter().rev().enumerate() {
             // Only a later index would have stated the last save.
             let is_last_save = position == 0 && state == SaveState::Pending;
             assert!(state == published.states[key] || is_last_save, "{key:?}");
         }
-        // The identity key's last hashes are only in vouches.
-        let statements = list_statements(&mut network, order[HOME_COUNT]);
         for (key, &hash) in &published.hashes {
-            let last = Link {
-                position: Position::new(key.1, 0),
-                hash,
-            };
-            let is_named = statements
-                .iter()
-                .any(|statement| statement.names_segment(last));
+            let is_named = facts.hashes.get(key) == Some(&hash);
             assert!(
                 is_named || published.states[key] == SaveState::Pending,
                 "{key:?}"
@@ -288,37 +279,139 @@ fn abandoned_ranges_outlast_the_homes_and_the_publisher() {
 }
 
 #[test]
-fn exported_key_states_each_hash_with_its_receipt_and_counts_the_segment_as_pending() {
-    let mut network = start_network(6);
-    let [_, credentials] = list_credentials();
-    let config = configure_publisher(&network, credentials);
+fn each_hash_is_stated_with_its_receipt_and_counts_the_segment_as_pending() {
+    for credentials in list_credentials() {
+        let mut network = start_network(6);
+        let config = configure_publisher(&network, credentials);
+        let publisher = network.start_publisher_with(config, Spool::default());
+        network.run_for_seconds(10);
+        let count_saved =
+            |network: &TestNetwork| network.get_client(publisher).list_saved_sequences().len();
+        let saved_count = count_saved(&network) + 1;
+        network.wait_until(2 * SECOND, |network| count_saved(network) == saved_count);
+        network.run_for(SECOND / 2);
+        network.cut_power(publisher);
+        let mut expected = collect_published(&network, &[publisher]);
+        expected
+            .states
+            .retain(|_, state| *state == SaveState::Saved);
+        expected
+            .hashes
+            .retain(|key, _| expected.states.contains_key(key));
+        expected
+            .states
+            .last_entry()
+            .unwrap()
+            .insert(SaveState::Pending);
+        for home in network
+            .get_storage_order(0, get_channel())
+            .into_iter()
+            .take(HOME_COUNT)
+        {
+            assert_eq!(read_facts(&mut network, home), expected);
+        }
+    }
+}
+
+/// Returns the relays whose receipts made the first segment saved.
+fn find_first_savers(network: &TestNetwork, publisher: Client<Streamer>) -> Option<Vec<usize>> {
+    let mut events = network.get_client(publisher).get_events().iter();
+    events.find_map(|(_, event)| match event {
+        PublisherEvent::Saved { receipts, .. } => (receipts
+            .iter()
+            .map(|receipt| network.find_relay(receipt.record.relay)))
+        .collect(),
+        _ => None,
+    })
+}
+
+#[test]
+fn first_save_is_stated_durably_although_the_flood_admits_no_record() {
+    for (credentials, is_flood_limited) in (list_credentials().into_iter())
+        .flat_map(|credentials| [(credentials.clone(), false), (credentials, true)])
+    {
+        let mut network = start_network(30);
+        let key = credentials.to_statement_key();
+        let order = network.get_storage_order(0, get_channel());
+        let config = configure_publisher(&network, credentials);
+        let publisher = network.start_publisher_with(config, Spool::default());
+        let probes = Vec::from_iter(
+            order[..HOME_COUNT]
+                .iter()
+                .map(|&home| network.connect_probe(home)),
+        );
+        // Each of these requests spends eight versions of the channel's budget.
+        for batch in (0..10_u64).filter(|_| is_flood_limited) {
+            let sign_next = |index| {
+                sign_record(
+                    &network,
+                    &key,
+                    500 - 8 * batch - index,
+                    BroadcastState::Open,
+                )
+            };
+            let (channel, records) = (get_channel(), Vec::from_iter((0..8).map(sign_next)));
+            for &probe in &probes {
+                let records = records.clone();
+                network.send_message(probe, BroadcastMessage::Register { channel, records });
+            }
+        }
+        network.wait_until(10 * SECOND, |network| {
+            find_first_savers(network, publisher).is_some()
+        });
+        network.cut_power(publisher);
+        let savers = find_first_savers(&network, publisher).unwrap();
+        savers.iter().for_each(|&relay| network.cut_power(relay));
+        let published = collect_published(&network, &[publisher]);
+        let (&position, hash) = published.hashes.first_key_value().unwrap();
+        for relay in savers {
+            network.start_relay(relay);
+            let id = network.get_contact(relay).id;
+            let is_named = |record: &SignedBroadcastRecord| {
+                record.broadcast == position.0
+                    && record.holders.iter().any(|holder| Some(*holder) == id)
+            };
+            assert!(list_records(&network, relay).iter().any(is_named));
+            assert_eq!(
+                read_facts(&mut network, relay).hashes.get(&position),
+                Some(hash)
+            );
+        }
+    }
+}
+
+#[test]
+fn abandoned_segments_are_stated_within_seconds() {
+    let mut network = start_network(12);
+    let order = network.get_storage_order(0, get_channel());
+    let [credentials, _] = list_credentials();
+    let config = PublisherConfig {
+        max_spool_bytes: 20_000,
+        ..configure_publisher(&network, credentials)
+    };
     let publisher = network.start_publisher_with(config, Spool::default());
     network.run_for_seconds(10);
-    let count_saved =
-        |network: &TestNetwork| network.get_client(publisher).list_saved_sequences().len();
-    let saved_count = count_saved(&network) + 1;
-    network.wait_until(2 * SECOND, |network| count_saved(network) == saved_count);
-    network.run_for(SECOND / 2);
+    network.partition_hosts([Host::from(publisher), order[0].into(), order[1].into()]);
+    let find_abandoned = |network: &TestNetwork| {
+        let mut events = network.get_client(publisher).get_events().iter();
+        events.find_map(|(_, event)| match event {
+            PublisherEvent::Abandoned { sequence, .. } => Some(*sequence),
+            _ => None,
+        })
+    };
+    network.wait_until(60 * SECOND, |network| find_abandoned(network).is_some());
+    let sequence = find_abandoned(&network).unwrap();
+    network.run_for_seconds(3);
     network.cut_power(publisher);
-    let mut expected = collect_published(&network, &[publisher]);
-    expected
-        .states
-        .retain(|_, state| *state == SaveState::Saved);
-    expected
-        .hashes
-        .retain(|key, _| expected.states.contains_key(key));
-    expected
-        .states
-        .last_entry()
-        .unwrap()
-        .insert(SaveState::Pending);
-    for home in network
-        .get_storage_order(0, get_channel())
-        .into_iter()
-        .take(HOME_COUNT)
-    {
-        assert_eq!(read_facts(&mut network, home), expected);
-    }
+    network.heal_partitions();
+    let is_abandoned = |broadcast: BroadcastId, progress: &Progress| {
+        progress.get_state(sequence - broadcast.first_sequence) == Some(SaveState::Abandoned)
+    };
+    let indexes = list_indexes(&mut network, order[0]);
+    assert!(
+        indexes.iter().any(|index| index.first_sequence <= sequence
+            && is_abandoned(index.broadcast, &index.progress))
+    );
 }
 
 #[test]
@@ -359,14 +452,7 @@ fn restarted_publisher_indexes_the_backlog_of_its_earlier_run() {
         assert!(expected.states.len() > 100);
         let facts = read_facts(&mut network, home);
         assert_eq!(facts.states, expected.states);
-        // Those that the first run saved may have only its vouches.
-        let saved_sequences = network.get_client(second).list_saved_sequences();
-        assert!(saved_sequences.len() > 80);
-        for (key, hash) in
-            (expected.hashes.iter()).filter(|(key, _)| saved_sequences.contains(&key.1))
-        {
-            assert_eq!(facts.hashes.get(key), Some(hash));
-        }
+        assert_eq!(facts.hashes, expected.hashes);
     }
 }
 

@@ -46,7 +46,7 @@ impl Judge<'_> {
     pub fn find_voucher(&self, sequence: u64) -> Option<u64> {
         self.statements
             .iter_range(sequence..=sequence)
-            .filter(|statement| matches!(statement, Statement::Vouch(_)))
+            .filter(|statement| statement.is_vouch())
             .map(Statement::serial)
             .filter(|&serial| !self.control.is_revoked(serial))
             .max()

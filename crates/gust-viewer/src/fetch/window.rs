@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use gust_log::{ConflictProof, MAX_SEQUENCE, RelayId, SignedHeader, Statement};
+use gust_log::{ConflictProof, MAX_SEQUENCE, RelayId, SignedHeader};
 use gust_wire::{Instant, Outbox, SegmentId};
 
 use super::branches::BranchSet;
@@ -306,9 +306,7 @@ impl Window {
         let mut vouched = search
             .statements()
             .iter_range(self.get_remaining())
-            .filter(|statement| {
-                matches!(statement, Statement::Vouch(_)) && !statement.is_void(floor)
-            })
+            .filter(|statement| statement.is_vouch() && !statement.is_void(floor))
             .map(|vouch| *vouch.sequences().start()..vouch.sequences().end() + 1);
         let vouched = vouched.next().map(|first| {
             vouched.fold(first, |run, next| match next.start <= run.end {

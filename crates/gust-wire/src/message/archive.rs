@@ -11,6 +11,8 @@ use crate::SegmentId;
 
 /// Most segments in one [`Listing`], which then takes about 55 KB.
 pub const MAX_LISTING_LENGTH: usize = 1024;
+/// Fewest sequences in a truncated [`Listing`]. One key's indexes about that many always fit.
+pub const MIN_LISTING_PAGE_LENGTH: usize = 128;
 /// Most pointers in one [`Listing`].
 pub const MAX_LISTING_POINTERS: usize = 16;
 /// Most bytes of statements in a [`Listing`] of [`MAX_LISTING_LENGTH`] segments.
@@ -108,7 +110,7 @@ pub struct Listing {
     pub statements: Vec<Statement>,
     /// The highest held sequence below the range.
     pub previous_sequence: Option<u64>,
-    /// The range holds more segments, all with higher sequences than those listed.
+    /// The range holds more segments, all with higher sequences than those listed. They or their statements do not fit.
     pub is_truncated: bool,
     /// Other relays that recently announced segments in the range, and then the first ranks under a
     /// replaced authority that have yet to join the new one.

@@ -1,6 +1,6 @@
 //! Broadcast records: registration and reading by clients, and their exchange between neighbours.
 
-use gust_log::{ChannelId, ControlRecord, RelayId, SignedBroadcastRecord};
+use gust_log::{ChannelId, ControlRecord, Hash, RelayId, SignedBroadcastRecord};
 use serde::{Deserialize, Serialize};
 
 /// Most records in one `Register`.
@@ -44,6 +44,10 @@ define_messages! {
         Want(Vec<RecordId>) = 7,
         /// Answers `Want` with those that the sender still has.
         Delivery(Vec<SignedBroadcastRecord>) = 8,
+        /// From a publisher to a holder of its video, which stores the record even beyond the limits of the flood.
+        Keep(SignedBroadcastRecord) = 9,
+        /// The record with this hash, or a version that supersedes it, is durable. A refusal has no answer.
+        Kept(Hash) = 10,
     }
 }
 

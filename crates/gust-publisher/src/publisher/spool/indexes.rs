@@ -1,16 +1,17 @@
-//! Segment indexes: signing them from the publisher's own parts, and sending them to the holders.
+//! Segment indexes, which are signed from the publisher's own parts.
 //!
-//! An index is sent once to each holder, and nothing waits for its acknowledgement. A later index
-//! repeats its hashes and progress, and repair copies it between relays.
+//! A receipt counts only with a partial index that has its segment's hash. Nothing waits for the others:
+//! a later index repeats their progress, and repair copies them between relays.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use gust_log::{
     BroadcastId, Hash, MAX_INDEX_HASH_COUNT, MAX_INDEX_RUN_COUNT, MAX_RECORD_RUN_COUNT, Progress,
     SaveState, SegmentIndex, SessionKey, SignedHeader, Statement,
 };
-use gust_wire::{ArchiveMessage, ConnectionId};
+use gust_wire::Instant;
 
 use crate::publisher::output::Output;
 use crate::{PublisherConfig, PublisherEvent, SpooledSegment, StoredState};
@@ -21,6 +22,10 @@ const BATCH_LENGTH: u64 = MAX_INDEX_HASH_COUNT as u64;
 const RETAINED_SEQUENCE_COUNT: u64 = 7200;
 /// Batches of 36 hours, 4 MiB. Beyond that the oldest is dropped, and its segments get no index.
 const MAX_BATCH_COUNT: usize = 2048;
+/// Shortest time between indexes that state only progress.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Most of those in one batch, so that they leave the holders room for the partial indexes.
+const MAX_PROGRESS_INDEX_COUNT: u32 = 16;
 
 #[derive(Debug)]
 pub(in crate::publisher) struct IndexLog {
@@ -33,6 +38,9 @@ pub(in crate::publisher) struct IndexLog {
     progress: BTreeMap<BroadcastId, Progress>,
     /// The broadcast that may get more segments.
     running_broadcast: Option<BroadcastId>,
+    next_progress_at: Instant,
+    /// The exported key has expired, so relays refuse its indexes.
+    is_key_expired: bool,
 }
 
 /// Consecutive segments of one broadcast.
@@ -42,9 +50,12 @@ struct Batch {
     first_sequence: u64,
     /// Empty for one abandoned segment whose end is unknown.
     last_hashes: Vec<Hash>,
-    /// The indexes that have accompanied its segments, in ascending order, each with its recipients.
-    /// `None` once the index of the whole batch has replaced them.
-    partial_indexes: Option<Vec<(Statement, Vec<ConnectionId>)>>,
+    /// The indexes that accompany its segments, in ascending order. `None` once the index of the whole batch has
+    /// replaced them.
+    partial_indexes: Option<Vec<Statement>>,
+    /// The lowest sequence whose state readers should learn before the batch is complete.
+    changed_sequence: Option<u64>,
+    progress_index_count: u32,
 }
 
 impl IndexLog {
@@ -58,6 +69,8 @@ impl IndexLog {
                 .map(|record| (record.broadcast, record.progress.clone()))
                 .collect(),
             running_broadcast: None,
+            next_progress_at: Instant::default(),
+            is_key_expired: false,
         }
     }
 
@@ -67,6 +80,16 @@ impl IndexLog {
 
     pub fn set_floor(&mut self, floor: u64) {
         self.floor = floor;
+    }
+
+    pub fn set_time(&mut self, unix_ms: u64) {
+        let delegation = &self.key.delegation;
+        self.is_key_expired = !delegation.is_for_statements() && delegation.is_expired(unix_ms);
+    }
+
+    /// Returns whether relays take indexes of this key. If not, a receipt must count without one.
+    pub fn is_key_valid(&self) -> bool {
+        !self.is_key_expired && self.key.delegation.serial >= self.floor
     }
 
     /// Notes that this run signs no more parts.
@@ -98,48 +121,48 @@ impl IndexLog {
         self.raise_state(content, state);
     }
 
-    /// Sends an index with the hash of `sequence` on `connection`, unless one has been sent there.
-    /// The identity key sends none, since its vouch has that hash and a second write would delay the save.
+    /// Makes [`Self::sign_progress`] state what has become of `sequence`.
+    pub fn mark_changed(&mut self, sequence: u64) {
+        if let Some(batch) = self.find_batch_mut(sequence) {
+            let changed = batch.changed_sequence.get_or_insert(sequence);
+            *changed = sequence.min(*changed);
+        }
+    }
+
+    /// Returns the index with the hash of `sequence`, which is signed on first use.
     ///
     /// All holders get the same index, so that their inventories match. It has every known hash of the batch
     /// that no earlier one has, so a backlog does not double the statements that relays must admit.
-    pub fn send_partial_index(
-        &mut self,
-        sequence: u64,
-        connection: ConnectionId,
-        output: &mut Output,
-    ) {
-        let has_vouch = self.key.delegation.is_for_statements();
-        let Some(batch) = self.find_batch(sequence).filter(|_| !has_vouch) else {
-            return;
-        };
-        let Some(partial_indexes) = &batch.partial_indexes else {
-            return;
-        };
-        let first_unsigned = (partial_indexes.last()).map_or(batch.first_sequence, |(index, _)| {
-            index.sequences().end() + 1
-        });
+    pub fn sign_partial_index(&mut self, sequence: u64, output: &mut Output) -> Option<Statement> {
+        let batch = self.find_batch(sequence)?;
+        let partial_indexes = batch.partial_indexes.as_ref()?;
+        let has_hash = |index: &&Statement| index.sequences().contains(&sequence);
+        if let Some(index) = partial_indexes.iter().rfind(has_hash) {
+            return Some(index.clone());
+        }
+        let first_unsigned = (partial_indexes.last())
+            .map_or(batch.first_sequence, |index| index.sequences().end() + 1);
         let unsigned = first_unsigned..batch.hashed_sequences().end;
-        let new_index = (unsigned.contains(&sequence))
-            .then(|| self.sign_index(batch, unsigned, MAX_RECORD_RUN_COUNT))
-            .flatten();
-        if let Some(index) = &new_index {
-            output.emit_event(PublisherEvent::Stated(index.clone()));
+        let index = self.sign_index(batch, unsigned, MAX_RECORD_RUN_COUNT)?;
+        (self.find_batch_mut(sequence)?.partial_indexes.as_mut()?).push(index.clone());
+        output.emit_event(PublisherEvent::Stated(index.clone()));
+        Some(index)
+    }
+
+    /// Signs an index without hashes at the lowest sequence of [`Self::mark_changed`], if one is due.
+    pub fn sign_progress(&mut self, now: Instant) -> Option<Statement> {
+        let mut batches = self.batches.values_mut().filter(|batch| {
+            batch.partial_indexes.is_some() && batch.progress_index_count < MAX_PROGRESS_INDEX_COUNT
+        });
+        if now < self.next_progress_at {
+            return None;
         }
-        let first_sequence = batch.first_sequence;
-        let batch = self.batches.get_mut(&first_sequence);
-        let Some(partial_indexes) = batch.and_then(|batch| batch.partial_indexes.as_mut()) else {
-            return;
-        };
-        partial_indexes.extend(new_index.map(|index| (index, Vec::new())));
-        if let Some((index, recipients)) =
-            (partial_indexes.iter_mut()).rfind(|(index, _)| index.sequences().contains(&sequence))
-            && !recipients.contains(&connection)
-            && !index.is_void(self.floor)
-        {
-            recipients.push(connection);
-            (output.outbox).send_control(connection, ArchiveMessage::Statement(index.clone()));
-        }
+        let (sequence, batch) =
+            batches.find_map(|batch| Some((batch.changed_sequence.take()?, batch)))?;
+        batch.progress_index_count += 1;
+        self.next_progress_at = now + PROGRESS_INTERVAL;
+        let batch = self.find_batch(sequence)?;
+        self.sign_index(batch, sequence..sequence, MAX_RECORD_RUN_COUNT)
     }
 
     /// Signs the oldest batch that gets no more segments and for whose sequences `has_unsaved` is false.
@@ -187,7 +210,7 @@ impl IndexLog {
         let last_sequence = batch.broadcast.compute_sequences(progress).max()?;
         let [start, end] =
             [sequences.start, sequences.end].map(|bound| (bound - batch.first_sequence) as usize);
-        let is_valid = delegation.serial >= self.floor
+        let is_valid = self.is_key_valid()
             && (delegation.is_for_statements() || last_sequence <= delegation.last_sequence);
         is_valid.then(|| {
             Statement::Index(self.key.sign_record(SegmentIndex {
@@ -207,6 +230,11 @@ impl IndexLog {
         (batch.hashed_sequences().contains(&sequence)).then_some(batch)
     }
 
+    fn find_batch_mut(&mut self, sequence: u64) -> Option<&mut Batch> {
+        let first_sequence = self.find_batch(sequence)?.first_sequence;
+        self.batches.get_mut(&first_sequence)
+    }
+
     fn insert_batch(&mut self, content: &SpooledSegment, last_hashes: Vec<Hash>) {
         let first_sequence = content.last.position.sequence;
         let expired = ..first_sequence.saturating_sub(RETAINED_SEQUENCE_COUNT);
@@ -220,6 +248,8 @@ impl IndexLog {
             first_sequence,
             last_hashes,
             partial_indexes: Some(Vec::new()),
+            changed_sequence: None,
+            progress_index_count: 0,
         };
         self.batches.insert(first_sequence, batch);
         if let Some(oldest) = self.batches.values().map(|batch| batch.broadcast).min() {

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    ChannelId, HOME_COUNT, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, SaveState, Signed, Statement,
-    StorageReceipt, count_domains,
+    BroadcastId, ChannelId, HOME_COUNT, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, SaveState,
+    Signed, Statement, StorageReceipt, count_domains,
 };
-use gust_wire::{ArchiveMessage, Instant, Priority};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
 
 pub(super) use self::indexes::IndexLog;
 use self::offers::Offers;
@@ -251,40 +251,48 @@ impl Spool {
             segment.due_at = Some(now + RECEIPT_TIMEOUT);
             self.statements.add_segment(&segment.content, output);
             self.indexes.add_segment(&segment.content);
-            segment.sign_vouch(&self.statements, output);
         }
     }
 
-    /// Records that `home` holds a statement, and returns its receipt that waited for that. The network
-    /// has `domain_count` domains.
+    /// Records that `home` holds a statement. The network has `domain_count` domains.
     pub fn handle_statement_stored(
         &mut self,
         home: &Home,
         hash: Hash,
         domain_count: usize,
         output: &mut Output,
-    ) -> Option<Signed<StorageReceipt>> {
+    ) {
         self.statements
             .handle_stored(home, hash, domain_count, output);
-        let has_vouch =
-            |segment: &&mut Segment| segment.vouch.as_ref().map(Statement::hash) == Some(hash);
-        let (segment, relay) = (
-            self.segments.values_mut().rfind(has_vouch)?,
-            home.relay.id(),
-        );
-        if !segment.vouch_holders.contains(&relay) {
-            segment.vouch_holders.push(relay);
+        for segment in self.segments.values_mut() {
+            if segment.index.as_ref().map(Statement::hash) == Some(hash)
+                && !segment.index_holders.contains(&home.connection)
+            {
+                segment.index_holders.push(home.connection);
+            }
         }
-        segment.unvouched_receipts.remove(&home.connection)
     }
 
-    /// Returns `record`, unless it has to wait until `home` holds the segment's vouch. A live segment's
-    /// vouch follows the receipt, so that it never names a segment that no relay has.
-    pub fn require_vouch(
+    /// Returns the receipts that wait for a statement, each with its connection.
+    pub fn list_waiting_receipts(&self) -> Vec<(ConnectionId, Signed<StorageReceipt>)> {
+        (self.segments.values())
+            .flat_map(|segment| segment.waiting_receipts.clone())
+            .collect()
+    }
+
+    /// Sets the time on the broadcast's clock.
+    pub fn set_time(&mut self, unix_ms: u64) {
+        self.indexes.set_time(unix_ms);
+    }
+
+    /// Returns `record`, unless it has to wait until `home` holds the segment's index, or until `has_record` is true
+    /// for its broadcast. A live segment's index follows the receipt, so that it names no segment that no relay has.
+    pub fn require_statements(
         &mut self,
         now: Instant,
         home: &Home,
         record: Signed<StorageReceipt>,
+        has_record: impl FnOnce(BroadcastId) -> bool,
         output: &mut Output,
     ) -> Option<Signed<StorageReceipt>> {
         let segment = self.segments.get_mut(&record.last.position.sequence);
@@ -294,19 +302,14 @@ impl Spool {
             return Some(record);
         };
         segment.receipt_times.entry(record.relay).or_insert(now);
-        (self.indexes).send_partial_index(record.last.position.sequence, home.connection, output);
-        let vouch = segment.sign_vouch(&self.statements, output);
-        let Some(vouch) = vouch.filter(|_| !segment.vouch_holders.contains(&record.relay)) else {
+        let was_waiting = segment.waiting_receipts.remove(&home.connection).is_some();
+        let index = segment.find_missing_index(home.connection, &mut self.indexes, output);
+        if has_record(segment.content.broadcast) && index.is_none() {
             return Some(record);
-        };
-        if segment
-            .unvouched_receipts
-            .insert(home.connection, record)
-            .is_none()
-        {
-            output
-                .outbox
-                .send_control(home.connection, ArchiveMessage::Statement(vouch));
+        }
+        segment.waiting_receipts.insert(home.connection, record);
+        if let Some(index) = index.filter(|_| !was_waiting) {
+            (output.outbox).send_control(home.connection, ArchiveMessage::Statement(index));
         }
         None
     }
@@ -352,6 +355,9 @@ impl Spool {
             (segment.is_saved, self.progress_at) = (true, now);
             self.highest_saved = self.highest_saved.max(Some(sequence));
             (self.indexes).resolve_segment(&segment.content, SaveState::Saved);
+            if segment.is_overdue {
+                self.indexes.mark_changed(sequence);
+            }
             output.emit_event(PublisherEvent::Saved {
                 last: segment.content.last,
                 receipts: segment.receipts.clone(),
@@ -464,13 +470,13 @@ impl Spool {
         if parts.last().map(|part| part.header.link()) != Some(last) {
             return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
         }
-        // Its acknowledgement then precedes the receipt.
-        segment.sign_vouch(&self.statements, output);
         let mut statements =
             (self.statements).sign_preamble(&segment.content, segment.is_torn, self.floor);
         // No other statement names a torn segment, which is uploaded only once.
         if segment.is_torn {
-            (output.events).extend(statements.iter().cloned().map(PublisherEvent::Stated));
+            for statement in &statements {
+                output.emit_event(PublisherEvent::Stated(statement.clone()));
+            }
         }
         if let Some(previous) = parts[0].header.previous
             && self.resumed_sequences.contains(&sequence)
@@ -480,9 +486,10 @@ impl Spool {
             statements.push(resumption);
         }
         for connection in self.offers.take_recipients(sequence) {
-            (self.indexes).send_partial_index(sequence, connection, output);
-            // A relay whose receipt waits lacks only the vouch.
-            let needs_parts = !segment.unvouched_receipts.contains_key(&connection);
+            // Its acknowledgement then precedes the receipt.
+            let index = segment.find_missing_index(connection, &mut self.indexes, output);
+            // A relay whose receipt waits lacks only a statement.
+            let needs_parts = !segment.waiting_receipts.contains_key(&connection);
             let stores = parts
                 .iter()
                 .filter(|_| needs_parts)
@@ -493,6 +500,7 @@ impl Spool {
             for message in statements
                 .iter()
                 .cloned()
+                .chain(index)
                 .map(ArchiveMessage::Statement)
                 .chain(stores)
             {
@@ -551,24 +559,20 @@ impl Spool {
     /// Sends the last indexes before an exit.
     pub fn flush_indexes(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
         self.indexes.end_broadcast();
-        self.send_batch_indexes(now, MAX_FLUSHED_INDEX_COUNT, homes, output);
+        self.send_indexes(now, MAX_FLUSHED_INDEX_COUNT, homes, output);
     }
 
-    /// Sends up to `max_count` indexes of batches whose segments are all saved or abandoned.
-    fn send_batch_indexes(
-        &mut self,
-        now: Instant,
-        max_count: usize,
-        homes: &Homes,
-        output: &mut Output,
-    ) {
+    /// Sends up to `max_count` indexes of batches whose segments are all saved or abandoned, or else of progress.
+    fn send_indexes(&mut self, now: Instant, max_count: usize, homes: &Homes, output: &mut Output) {
         let holders = homes.iter_holders(now);
         if holders.clone().next().is_none() {
             return;
         }
         let has_unsaved =
             |sequences| (self.segments.range(sequences)).any(|(_, segment)| !segment.is_saved);
-        let indexes = std::iter::from_fn(|| self.indexes.sign_next_batch(has_unsaved));
+        let indexes = std::iter::from_fn(|| {
+            (self.indexes.sign_next_batch(has_unsaved)).or_else(|| self.indexes.sign_progress(now))
+        });
         for index in indexes.take(max_count) {
             for home in holders.clone() {
                 let message = ArchiveMessage::Statement(index.clone());
@@ -588,7 +592,7 @@ impl Spool {
     ) {
         self.statements
             .send_statements(now, self.floor, homes, output);
-        self.send_batch_indexes(now, 1, homes, output);
+        self.send_indexes(now, 1, homes, output);
         // While every home refuses, live segments show at no cost whether a new one stores.
         for home in homes.iter_accepted_holders_mut() {
             if self.refusal_count >= HOME_COUNT as u32 && home.is_joining(now) {
@@ -703,8 +707,11 @@ impl Spool {
                 continue;
             }
             segment.is_overdue = true;
+            if segment.index.is_none() {
+                self.indexes.mark_changed(sequence);
+            }
             let waiting = segment
-                .unvouched_receipts
+                .waiting_receipts
                 .keys()
                 .filter_map(|&connection| homes.get_holder(connection));
             let waiting_count = waiting
@@ -713,7 +720,7 @@ impl Spool {
             for home in homes.iter_accepted_holders_mut() {
                 // Homes that withheld the segment must not get the others replaced.
                 if segment.trusted_count + waiting_count >= 2
-                    && !segment.unvouched_receipts.contains_key(&home.connection)
+                    && !segment.waiting_receipts.contains_key(&home.connection)
                     && !segment.is_revoked(self.floor)
                     && home.is_responsive(now)
                     && segment
@@ -731,8 +738,8 @@ impl Spool {
         self.offers.adjust_window(true);
         if let Some(segment) = self.segments.get_mut(&sequence) {
             segment.failure_count += 1;
-            // A relay refuses a vouch by not answering.
-            self.refusal_count += u32::from(!segment.unvouched_receipts.is_empty());
+            // A relay refuses a statement by not answering.
+            self.refusal_count += u32::from(!segment.waiting_receipts.is_empty());
         }
     }
 
@@ -750,6 +757,7 @@ impl Spool {
                 .insert(next.map_or(sequence + 1, |(&next, _)| next));
             self.lost_count += 1;
             (self.indexes).resolve_segment(&segment.content, SaveState::Abandoned);
+            self.indexes.mark_changed(sequence);
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }
         self.remove_segment(sequence, output);

@@ -9,10 +9,10 @@ use gust_log::{
 };
 use gust_wire::{ConnectionId, Instant};
 
-use super::statements::StatementQueue;
+use super::IndexLog;
 use crate::publisher::homes::Home;
 use crate::publisher::output::Output;
-use crate::{PublisherEvent, Receipt, SpooledSegment};
+use crate::{Receipt, SpooledSegment};
 
 /// A relay keeps a segment for two hours and this long after its receipt. An older receipt cannot
 /// make a segment saved.
@@ -37,11 +37,11 @@ pub(super) struct Segment {
     pub receipts: Vec<Receipt>,
     /// The relays of those receipts that were not [`Home::is_searched`].
     pub unsearched_holders: Vec<RelayId>,
-    /// The vouch that a relay must hold for its receipt to count, once it is signed.
-    pub vouch: Option<Statement>,
-    pub vouch_holders: Vec<RelayId>,
-    /// Receipts of the relays that have yet to acknowledge `vouch`.
-    pub unvouched_receipts: BTreeMap<ConnectionId, Signed<StorageReceipt>>,
+    /// The index that a relay must hold for its receipt to count, once it is signed.
+    pub index: Option<Statement>,
+    pub index_holders: Vec<ConnectionId>,
+    /// Receipts of the relays that have yet to acknowledge `index` or the broadcast's record.
+    pub waiting_receipts: BTreeMap<ConnectionId, Signed<StorageReceipt>>,
     /// When the receipts of both kinds arrived.
     pub receipt_times: BTreeMap<RelayId, Instant>,
     /// Receipts from relays that were not suspected.
@@ -70,9 +70,9 @@ impl Segment {
             needs_shards: false,
             receipts: Vec::new(),
             unsearched_holders: Vec::new(),
-            vouch: None,
-            vouch_holders: Vec::new(),
-            unvouched_receipts: BTreeMap::new(),
+            index: None,
+            index_holders: Vec::new(),
+            waiting_receipts: BTreeMap::new(),
             receipt_times: BTreeMap::new(),
             trusted_count: 0,
             failure_count: 0,
@@ -81,19 +81,18 @@ impl Segment {
         }
     }
 
-    /// Returns the required vouch, which is signed and reported on first use.
-    pub fn sign_vouch(
+    /// Returns the index that the relay on `connection` has yet to acknowledge.
+    pub fn find_missing_index(
         &mut self,
-        statements: &StatementQueue,
+        connection: ConnectionId,
+        indexes: &mut IndexLog,
         output: &mut Output,
     ) -> Option<Statement> {
-        if self.vouch.is_none() && !self.is_torn {
-            self.vouch = statements.sign_required_vouch(self.content.last);
-            output
-                .events
-                .extend(self.vouch.clone().map(PublisherEvent::Stated));
+        if self.index.is_none() {
+            self.index = indexes.sign_partial_index(self.content.last.position.sequence, output);
         }
-        self.vouch.clone()
+        let is_missing = indexes.is_key_valid() && !self.index_holders.contains(&connection);
+        self.index.clone().filter(|_| is_missing)
     }
 
     /// Returns the domain of each receipt that counts toward the save.
@@ -124,9 +123,8 @@ impl Segment {
         for (relay, _) in self.receipt_times.extract_if(.., is_expired) {
             self.receipts
                 .retain(|receipt| receipt.record.relay != relay);
-            self.unvouched_receipts
+            self.waiting_receipts
                 .retain(|_, record| record.relay != relay);
-            self.vouch_holders.retain(|&holder| holder != relay);
             self.trusted_count = self.trusted_count.saturating_sub(1);
         }
     }

@@ -1,7 +1,6 @@
 //! Seals and vouches: signing them from the publisher's own record, and storing them on the homes.
 //!
-//! The identity key vouches for each segment, and a receipt counts only with that vouch, so a
-//! revocation from any machine spares what is saved. This queue stores the statements that no receipt
+//! This queue stores the statements that no receipt
 //! covers: seals, and vouches for an earlier run or a revoked key.
 
 use std::collections::VecDeque;
@@ -100,11 +99,6 @@ impl StatementQueue {
         content.has_last_part || content.key_serial <= self.key.delegation.serial
     }
 
-    /// Returns the vouch without which a receipt for the segment that ends at `last` does not count.
-    pub fn sign_required_vouch(&self, last: Link) -> Option<Statement> {
-        Statement::sign_vouches(&self.key, self.has_identity.then_some(last).as_slice()).pop()
-    }
-
     /// Records a whole segment that this publisher signed, and seals it if it lacks a last part.
     pub fn add_segment(&mut self, content: &SpooledSegment, output: &mut Output) {
         let segment = SignedSegment {
@@ -148,7 +142,7 @@ impl StatementQueue {
         self.is_vouch_requested = true;
     }
 
-    /// Records that `sequence` has left the spool. Its acknowledging relays hold the required vouch.
+    /// Records that `sequence` has left the spool. Its acknowledging relays hold an index with its hash.
     pub fn remove_segment(&mut self, sequence: u64, output: &mut Output) {
         let get_sequence = |segment: &SignedSegment| segment.last.position.sequence;
         if self.has_identity
@@ -168,7 +162,7 @@ impl StatementQueue {
     ) -> Vec<Statement> {
         let seal = (!content.has_last_part && !is_torn)
             .then(|| Statement::sign_seal(&self.key, content.last));
-        let needs_vouch = content.key_serial < floor || self.has_identity && !is_torn;
+        let needs_vouch = content.key_serial < floor && (is_torn || !self.has_identity);
         let vouches =
             Statement::sign_vouches(&self.key, needs_vouch.then_some(content.last).as_slice());
         seal.into_iter().chain(vouches).collect()

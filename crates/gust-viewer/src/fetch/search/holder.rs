@@ -344,14 +344,15 @@ impl Holder {
         let claim_count: usize = sequences
             .map(|ids| ids.len().min(MAX_CLAIMS_PER_SEQUENCE))
             .sum();
-        let last_listed = if listing.is_truncated && claim_count >= MAX_LISTING_LENGTH / 2 {
-            last_claimed.map_or(last_sequence, |sequence| sequence.min(last_sequence))
-        } else if last_sequence - first_sequence == PAGE_LENGTH - 1 && !has_statements {
-            let next_claimed = last_claimed.filter(|&sequence| sequence > last_sequence);
-            next_claimed.map_or(MAX_SEQUENCE, |sequence| MAX_SEQUENCE.min(sequence - 1))
-        } else {
-            last_sequence
-        };
+        let last_listed =
+            if listing.is_truncated && claim_count >= gust_wire::MIN_LISTING_PAGE_LENGTH {
+                last_claimed.map_or(last_sequence, |sequence| sequence.min(last_sequence))
+            } else if last_sequence - first_sequence == PAGE_LENGTH - 1 && !has_statements {
+                let next_claimed = last_claimed.filter(|&sequence| sequence > last_sequence);
+                next_claimed.map_or(MAX_SEQUENCE, |sequence| MAX_SEQUENCE.min(sequence - 1))
+            } else {
+                last_sequence
+            };
         if (first_sequence..=last_listed).contains(&self.first_unlisted_sequence) {
             self.first_unlisted_sequence = last_listed + 1;
         }

@@ -468,7 +468,8 @@ impl Search {
                     listing.segments.retain(|id| !coded.contains(&id.sequence));
                 }
                 // A fetch decides by seals and vouches.
-                listing.statements.retain(|statement| !statement.is_index());
+                (listing.statements)
+                    .retain(|statement| !statement.is_index() || statement.is_vouch());
                 let statements = listing.statements.clone();
                 let is_requested = holder.handle_listing(now, *listing);
                 if !holder.expired_coded.is_empty() {

@@ -96,8 +96,7 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
                 }
                 writer.write_part(&part)?;
             }
-            // The recording format has no entry for an index.
-            PublisherEvent::Stated(statement) if statement.is_index() => {}
+            PublisherEvent::Stated(statement) if statement.is_index() && !statement.is_vouch() => {}
             // This recording has the abandoned segments, so nothing in it may permit a cut.
             PublisherEvent::Stated(statement)
                 if statement.is_resumption_at(*statement.sequences().start()) => {}

@@ -86,9 +86,7 @@ impl Reporter {
                 "key",
                 json!({"serial": delegation.serial, "first_sequence": delegation.first_sequence, "last_sequence": delegation.last_sequence}),
             ),
-            PublisherEvent::Stated(
-                gust_log::Statement::Seal(_) | gust_log::Statement::Index(_),
-            ) => return,
+            PublisherEvent::Stated(statement) if !statement.is_vouch() => return,
             PublisherEvent::Stated(vouch) => (
                 "vouch",
                 json!({"serial": vouch.serial(), "first_sequence": vouch.sequences().start(), "last_sequence": vouch.sequences().end()}),
