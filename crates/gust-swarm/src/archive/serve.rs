@@ -18,6 +18,8 @@ const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const TARGET_DELAY: Duration = Duration::from_secs(1);
 /// A reader that acknowledges no segment for this long is disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time that each byte of its oldest segment adds to that, so that a link needs 8 kbit/s.
+const BYTE_DURATION: Duration = Duration::from_millis(1);
 /// The same for the readers in the last quarter of the shared limit, while others wait for it.
 const CONTENDED_READER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bytes of one fetch that go before rewinds: its share of ten segments of 6 Mbit/s on five holders.
@@ -242,13 +244,11 @@ impl Readers {
     pub fn handle_tick(&mut self, environment: &mut Environment) {
         let now = environment.now.instant;
         self.connections.retain(|&connection, reader| {
+            let length = reader.transfers.front().map_or(0, |oldest| oldest.length);
+            let deadline = reader.progressed_at + READER_TIMEOUT + BYTE_DURATION * length as u32;
             if reader.transfers.is_empty() {
                 reader.progressed_at = reader.progressed_at.max(now - TARGET_DELAY);
-            } else if now
-                >= environment
-                    .budgets
-                    .extend_deadline(reader.progressed_at + READER_TIMEOUT)
-            {
+            } else if now >= environment.budgets.extend_deadline(deadline) {
                 self.unacknowledged_bytes -= reader.measure_transfers();
                 environment
                     .events

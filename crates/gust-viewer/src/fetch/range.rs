@@ -14,7 +14,6 @@ use super::download::{BUSY_TIMEOUT, Downloads, Urgency};
 use super::locator::Locator;
 use super::missing::Evidence;
 use super::search::{Holder, POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
-use super::slow_link::SlowLink;
 use super::types::{
     Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
 };
@@ -32,7 +31,6 @@ pub struct RangeFetcher {
     search: Search,
     downloads: Downloads,
     window: Window,
-    slow_link: SlowLink,
     /// Present until the bounds are resolved. Meanwhile the window holds the probed sequence.
     locator: Option<Locator>,
     sequences: RangeInclusive<u64>,
@@ -71,7 +69,6 @@ impl RangeFetcher {
         let mut fetcher = Self {
             downloads: Downloads::new(&config),
             window: Window::new(&sequences),
-            slow_link: SlowLink::default(),
             locator: config.bounds.map(Locator::new),
             sequences,
             earlier_run: None,
@@ -267,7 +264,7 @@ impl RangeFetcher {
     /// Processes input on a connection that the fetcher opened, and ignores any other.
     pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) {
         let now = now.instant;
-        self.slow_link.record_message(input.connection());
+        self.downloads.record_message(input.connection());
         match self.search.handle_input(now, outbox, input) {
             Some((index, ArchiveMessage::Data { request, part })) => {
                 match self.handle_part(now, outbox, index, request, part) {
@@ -293,11 +290,7 @@ impl RangeFetcher {
 
     /// See [`gust_wire::Node::handle_partial_frame`].
     pub fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
-        // A relay that sends slowly must not suspend the timeouts on a fast link.
-        if !self.downloads.has_fast_holder(now.instant) {
-            self.slow_link
-                .record_bytes(now.instant, connection, byte_count);
-        }
+        (self.downloads).record_bytes(now.instant, connection, byte_count);
     }
 
     /// Runs the timers that are due.
@@ -307,10 +300,7 @@ impl RangeFetcher {
             return;
         };
         let is_late = self.excuse_own_delay(now, due_at);
-        let is_link_saturated = self.slow_link.is_saturated(now);
-        if is_link_saturated {
-            self.downloads.extend_timeouts(now);
-        }
+        let is_link_saturated = self.downloads.update_link(now, &mut self.search, outbox);
         if self.is_busy(now) || is_link_saturated {
             self.busy_at = now;
         }
@@ -426,7 +416,7 @@ impl RangeFetcher {
                 .add_record(outbox, ControlRecord::Conflict(proof))?;
         }
         if self.window.count_parts(sequence) > part_count {
-            self.slow_link.record_needed_part();
+            self.downloads.record_needed_part();
             self.released_at = now;
         }
         Ok(is_complete)

@@ -11,12 +11,13 @@ use std::time::Duration;
 use gust_log::{
     ChannelVerifier, HOME_COUNT, Part, Rejection, RenditionSet, VerifiedHeader, VerifiedPart,
 };
-use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, Outbox, SegmentDownload, SegmentId};
 
 pub use self::pipeline::BUSY_TIMEOUT;
 use self::pipeline::Pipeline;
 use self::throughput::Throughput;
 use super::search::{RESPONSE_TIMEOUT, Search};
+use super::slow_link::SlowLink;
 use super::types::{FetchConfig, FetchMode};
 
 /// The time assumed for a part before any is measured. A viewer's link carries a 200 ms part in
@@ -39,6 +40,7 @@ pub struct Downloads {
     pub throughput: Throughput,
     /// Indexed like the holders.
     pipelines: Vec<Pipeline>,
+    slow_link: SlowLink,
     verifier: ChannelVerifier,
     assumed_interval: Duration,
     next_request: u32,
@@ -76,6 +78,7 @@ impl Downloads {
         Self {
             throughput: Throughput::default(),
             pipelines: Vec::new(),
+            slow_link: SlowLink::default(),
             verifier: ChannelVerifier::new(config.channel).with_network(config.network_id),
             assumed_interval: PLAYBACK_PART_INTERVAL
                 * if config.mode == FetchMode::Playback {
@@ -167,10 +170,14 @@ impl Downloads {
         let requires_measurement = pending_count > 0
             && urgency == Urgency::Prefetch
             && search.config().mode == FetchMode::Playback;
+        let leader = (self.slow_link.get_leader())
+            .and_then(|connection| search.find_holder_index(connection))
+            .filter(|&index| search.holders()[index].can_supply(id));
         let mut candidates: Vec<_> = std::iter::zip(&self.pipelines, search.holders())
             .enumerate()
-            .filter(|(_, (pipeline, holder))| {
+            .filter(|&(index, (pipeline, holder))| {
                 holder.can_supply(id)
+                    && leader.is_none_or(|leader| leader == index)
                     && (allows_rebuild || !holder.is_coded(id.sequence))
                     && pipeline.find_request_time(id).is_none()
                     && (!requires_measurement || pipeline.measured_interval().is_some())
@@ -270,6 +277,9 @@ impl Downloads {
         let parts =
             self.pipelines[index].push_part(now, &mut self.verifier, request, part.to_part())?;
         let limit = MAX_WASTED_PARTS.pow(2);
+        if parts.is_some() {
+            self.slow_link.record_segment(now);
+        }
         if is_needed(id) {
             let media_duration = Duration::from_secs(1) / (u32::from(id.last_part) + 1);
             self.throughput
@@ -311,23 +321,49 @@ impl Downloads {
             .for_each(|pipeline| pipeline.restart_timers(now));
     }
 
-    /// Restarts the timeouts for the next parts, but not the measurements of speed.
-    pub fn extend_timeouts(&mut self, now: Instant) {
-        (self.pipelines.iter_mut()).for_each(|pipeline| pipeline.extend_timeout(now));
+    /// See [`gust_wire::Node::handle_partial_frame`].
+    pub fn record_bytes(&mut self, now: Instant, connection: ConnectionId, byte_count: usize) {
+        // A relay that sends slowly must not suspend the timeouts on a fast link.
+        if !self.pipelines.iter().any(|pipeline| pipeline.is_fast(now)) {
+            self.slow_link.record_bytes(now, connection, byte_count);
+        }
     }
 
-    /// The same for the holders at `indexes`.
+    /// Records a whole message on `connection`.
+    pub fn record_message(&mut self, connection: ConnectionId) {
+        self.slow_link.record_message(connection);
+    }
+
+    /// Records a part that no holder had sent before.
+    pub fn record_needed_part(&mut self) {
+        self.slow_link.record_needed_part();
+    }
+
+    /// Leaves a slow link to one holder. Returns whether the link is so slow that no timeout may run.
+    pub fn update_link(&mut self, now: Instant, search: &mut Search, outbox: &mut Outbox) -> bool {
+        if self.slow_link.update_leader(now) {
+            let leader = (self.slow_link.get_leader())
+                .and_then(|connection| search.find_holder_index(connection));
+            for (index, pipeline) in self.pipelines.iter().enumerate() {
+                if !pipeline.is_empty() && leader.is_some_and(|leader| leader != index) {
+                    search.reset_connection(outbox, index);
+                }
+            }
+        }
+        let is_saturated = self.slow_link.is_saturated(now);
+        if is_saturated {
+            (self.pipelines.iter_mut()).for_each(|pipeline| pipeline.extend_timeout(now));
+        }
+        is_saturated
+    }
+
+    /// Restarts the timeouts of the holders at `indexes`, but not the measurements of speed.
     pub fn extend_timeouts_of(&mut self, now: Instant, indexes: &[usize]) {
         for &index in indexes {
             if let Some(pipeline) = self.pipelines.get_mut(index) {
                 pipeline.extend_timeout(now);
             }
         }
-    }
-
-    /// Returns whether a recent segment shows that the client's link is not slow.
-    pub fn has_fast_holder(&self, now: Instant) -> bool {
-        self.pipelines.iter().any(|pipeline| pipeline.is_fast(now))
     }
 
     pub fn is_empty(&self) -> bool {

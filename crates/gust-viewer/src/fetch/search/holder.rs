@@ -501,7 +501,7 @@ impl Holder {
         self.final_listing = self.listing.take();
     }
 
-    fn close_connection(&mut self, outbox: &mut Outbox, state: HolderState) {
+    pub(super) fn close_connection(&mut self, outbox: &mut Outbox, state: HolderState) {
         if let Some(connection) = self.connection.take() {
             outbox.close(connection);
         }

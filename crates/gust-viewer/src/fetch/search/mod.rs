@@ -322,6 +322,19 @@ impl Search {
         self.has_changed = true;
     }
 
+    /// Returns the index of the holder that was dialled on `connection`.
+    pub fn find_holder_index(&self, connection: ConnectionId) -> Option<usize> {
+        (self.holders.iter()).position(|holder| holder.connection == Some(connection))
+    }
+
+    /// Stops the transfers of a holder by closing its connection. Its claims stay valid.
+    pub fn reset_connection(&mut self, outbox: &mut Outbox, index: usize) {
+        let holder = &mut self.holders[index];
+        if holder.listing.is_some() && !self.config.is_pinned {
+            holder.close_connection(outbox, HolderState::Listed);
+        }
+    }
+
     /// Drops a relay until the next search.
     pub fn fail_holder(&mut self, outbox: &mut Outbox, index: usize) {
         if self.holders[index].is_usable() {

@@ -167,6 +167,31 @@ fn fetch_succeeds_on_a_link_of_50_kbit() {
 }
 
 #[test]
+fn slow_link_carries_each_segment_about_once() {
+    for (segment_count, bytes_per_ms) in [(1, 5), (1, 10), (6, 6), (6, 20)] {
+        let (mut relays, parts) = (
+            create_relays(),
+            sign_branch(&[], 1, 5 * segment_count, &[0; 60_000]),
+        );
+        (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(&parts));
+        let config = FetchConfig {
+            retry_duration: Duration::from_secs(15),
+            ..configure_fetch(FIRST..=FIRST + segment_count as u64 - 1)
+        };
+        let mut network = ModelNetwork::new(&relays, config, 0);
+        network.downlink_bytes_per_ms = bytes_per_ms;
+        let min_duration_ms = (parts.len() * 60_000 / bytes_per_ms) as u64;
+        assert!(collect_parts(&network.finish_fetch()) == parts);
+        let ratio = network.time_ms as f64 / min_duration_ms as f64;
+        eprintln!("{ratio}");
+        assert!(
+            ratio < 1.5,
+            "{segment_count} segments at {bytes_per_ms} bytes/ms: {ratio}"
+        );
+    }
+}
+
+#[test]
 fn fetch_succeeds_after_its_link_falls_to_50_kbit() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, &[0; 60_000]));
     (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(&parts));
