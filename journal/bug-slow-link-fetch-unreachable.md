@@ -18,3 +18,14 @@
 - **Its test:** `fetch_succeeds_on_a_link_of_50_kbit`, which was an expected failure, and `tests/regressions/slow-link-fetch-unreachable.py`.
 - **A gap in that fix:** a holder once fast stayed so, and a model tester (core fixes) failed a fetch by slowing its link midway.
   Test: `fetch_succeeds_after_its_link_falls_to_50_kbit`.
+- **Fourth cause:** the script once ran over 600 s at 30 kbit/s. Five holders shared the link for one segment, so each needed 200 s.
+  A relay disconnected a reader after 60 s without an acknowledged segment, and as idle after 30 to 60 s. The fetch then began the segment
+  again. It finished only when TCP happened to favour one connection.
+- **Its fix:** 3 s after the link is found saturated, the fetch keeps the fastest connection and closes the other downloads. It races again
+  if the leader delivers under a third of what all did together, with a race twice as long, and otherwise after 30 s at the end of a segment.
+  A relay allows a reader a further millisecond for each byte of its oldest segment, and does not count it as idle.
+- **Not built:** resuming a segment at a part. From another holder, a broken link would not show which of the two lied. From the same one,
+  it would not help while one part takes longer than the timeout.
+- **Result (real links, one run each):** 61, 97 and 100 s instead of 73, 127 and 206 s at 80, 50 and 50 kbit/s. A segment then crossed the link
+  once for each request, and the rest of the cost was the search for the show's bounds, which downloaded it twice more.
+- **Its tests:** `slow_link_carries_each_segment_about_once` and `reader_keeps_its_connection_for_as_long_as_its_segment_takes_at_8_kbit`.

@@ -242,6 +242,11 @@ impl Archive {
         self.protocols.readers.grant_allowance(byte_count);
     }
 
+    /// Returns whether `connection` awaits a segment.
+    pub fn is_reading(&self, connection: ConnectionId) -> bool {
+        self.protocols.readers.contains_connection(connection)
+    }
+
     /// Takes a part of a channel for which the relay is a home. Parts may come in any order.
     pub fn handle_live_part(&mut self, context: &mut ArchiveContext, part: &VerifiedPart) {
         self.run_step(context, |protocols, environment| {

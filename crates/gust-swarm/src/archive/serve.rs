@@ -120,6 +120,10 @@ impl Readers {
         }
     }
 
+    pub fn contains_connection(&self, connection: ConnectionId) -> bool {
+        self.connections.contains_key(&connection)
+    }
+
     pub fn poll_rebuild_request(&mut self) -> Option<SegmentRequest> {
         self.rebuild_requests.pop_front()
     }

@@ -576,6 +576,7 @@ impl Relay {
         }
         while let Some(connection) = self.sessions.pop_idle(now, |connection| {
             self.live.is_in_use(connection)
+                || self.context.archive.is_reading(connection)
                 || self.context.control.is_overlay_connection(connection)
         }) {
             self.close_connection(connection, LinkFailure::Unreachable);

@@ -412,6 +412,30 @@ fn reader_that_never_acknowledges_gets_one_window() {
 }
 
 #[test]
+fn reader_keeps_its_connection_for_as_long_as_its_segment_takes_at_8_kbit() {
+    let (mut network, parts) = (
+        ArchiveNetwork::start(1),
+        crate::streams::sign_large_stream(1),
+    );
+    network.store_parts(&[0], &parts);
+    let transfer_seconds = network.get_relay(0).archive_stats().stored_bytes / 1000;
+    assert!(transfer_seconds >= 4, "{transfer_seconds}");
+    let reader = network.connect_probe(0);
+    let get = ArchiveMessage::Get {
+        request: 0,
+        channel: parts[4].header.channel,
+        sequence: START,
+        last_hash: parts[4].header.hash(),
+        renditions: gust_log::RenditionSet::ALL,
+    };
+    network.send_message(reader, get);
+    network.run_for_seconds(60 + transfer_seconds - 2);
+    assert!(network.get_client(reader).is_connected());
+    network.run_for_seconds(4);
+    assert!(!network.get_client(reader).is_connected());
+}
+
+#[test]
 fn pinned_playback_spreads_holders_over_five_connections_and_needs_only_one() {
     let mut network = ArchiveNetwork::start(10);
     let (order, sequences) = (network.get_order(), START - 40..=START - 21);

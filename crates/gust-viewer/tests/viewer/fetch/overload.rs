@@ -183,7 +183,6 @@ fn slow_link_carries_each_segment_about_once() {
         let min_duration_ms = (parts.len() * 60_000 / bytes_per_ms) as u64;
         assert!(collect_parts(&network.finish_fetch()) == parts);
         let ratio = network.time_ms as f64 / min_duration_ms as f64;
-        eprintln!("{ratio}");
         assert!(
             ratio < 1.5,
             "{segment_count} segments at {bytes_per_ms} bytes/ms: {ratio}"
