@@ -107,7 +107,15 @@ impl SlowLink {
     }
 
     /// Starts or ends a race, and measures the leader. Returns whether one has just been chosen.
-    pub fn update_leader(&mut self, now: Instant) -> bool {
+    pub fn update_leader(
+        &mut self,
+        now: Instant,
+        is_downloading: impl Fn(ConnectionId) -> bool,
+    ) -> bool {
+        let leader = self.get_leader();
+        self.byte_counts.retain(|&connection, _| {
+            is_downloading(connection) && leader.is_none_or(|leader| leader == connection)
+        });
         let byte_count: u64 = self.byte_counts.values().sum();
         let race_duration = MIN_RACE_DURATION * (1 << self.failed_leader_count.min(10));
         match self.phase {
@@ -131,6 +139,9 @@ impl SlowLink {
                     None => Phase::Unsaturated,
                 });
                 return is_slow_link;
+            }
+            Phase::Leader { connection, .. } if !is_downloading(connection) => {
+                self.set_phase(Phase::Unsaturated)
             }
             Phase::Leader {
                 ref mut measured_at,

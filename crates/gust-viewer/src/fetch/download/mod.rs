@@ -341,7 +341,13 @@ impl Downloads {
 
     /// Leaves a slow link to one holder. Returns whether the link is so slow that no timeout may run.
     pub fn update_link(&mut self, now: Instant, search: &mut Search, outbox: &mut Outbox) -> bool {
-        if self.slow_link.update_leader(now) {
+        let is_downloading = |connection| {
+            let pipeline = search
+                .find_holder_index(connection)
+                .and_then(|index| self.pipelines.get(index));
+            pipeline.is_some_and(|pipeline| !pipeline.is_empty())
+        };
+        if self.slow_link.update_leader(now, is_downloading) {
             let leader = (self.slow_link.get_leader())
                 .and_then(|connection| search.find_holder_index(connection));
             for (index, pipeline) in self.pipelines.iter().enumerate() {
