@@ -6,7 +6,8 @@
 - **Fix:** If a network file lists its key, it makes the comparison of `init --replace`. The operator still decides with `--unlisted`,
   since an automatic import would carry a thief's certificates into the ledger and past a later change of authority.
 - **Cost:** One query, or 2 s if no relay answers.
-- **No fix offline:** A restored ledger and a current one are the same bytes, and the command must work offline. It says that it could
-  not compare. Relays of 0.5.0 cannot list their records, which has the same result.
+- **Offline:** A restored ledger and a current one are the same bytes. The command first exited 0 with a note, which a script never reads.
+  It now writes the same files and exits 4, and `gust network snapshot` carries the relays' records to the offline machine. Rejected: one
+  signed statement that extends all certificates, which would also cover the unlisted ones. Every client checks expiry, and would need it too.
 - **Tests:** `membership::a_renewal_from_a_restored_ledger_covers_every_relay_or_fails` and
-  `membership::known_issue_offline_renewal_from_a_restored_ledger_omits_later_relays`.
+  `membership::an_offline_renewal_from_a_restored_ledger_is_unconfirmed_until_a_snapshot_completes_it`.

@@ -29,7 +29,6 @@ pub enum Class {
     ViewerSkipsPendingVideo,
     RewindEndsEarly,
     ShowsOmitsRegisteredShow,
-    WipedSideHasQuorum,
     FalseOffline,
     FalseOfflineReason,
     FalseAbandonment,
@@ -130,7 +129,6 @@ impl Class {
         Self::ViewerSkipsPendingVideo,
         Self::RewindEndsEarly,
         Self::FalseOfflineReason,
-        Self::WipedSideHasQuorum,
         Self::UnreportedSegment,
         Self::CommandTimeout,
     ];

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use gust_log::{BroadcastId, RelayId};
+use gust_log::{BroadcastId, REGISTRAR_COUNT, RelayId};
 use gust_net::client::ShowListing;
 use gust_publisher::{PublishError, PublisherEvent};
 use gust_testnet::{FetchOutcome, Host, WatchOutcome};
@@ -40,6 +40,8 @@ pub struct RelayHistory {
     pub ids: Vec<RelayId>,
     /// That of the first channel at the start.
     pub storage_order: Vec<usize>,
+    /// No such lease lapses within a run.
+    pub has_default_leases: bool,
     pub colluders: BTreeSet<usize>,
     /// Each lasts from its time to that of the next.
     pub states: Vec<(u64, NetworkState)>,
@@ -182,6 +184,15 @@ impl RelayHistory {
             && self
                 .iter_states(times)
                 .all(|state| state.is_usable(index, side))
+    }
+
+    /// Returns whether over half of the first channel's registrars collude or have departed, and still have their ranks.
+    pub fn lacks_registrars(&self, time_ms: u64) -> bool {
+        let registrars = &self.storage_order[..REGISTRAR_COUNT.min(self.storage_order.len())];
+        let is_helpful =
+            |&&index: &&usize| self.is_helpful(index, Side::Main, &(time_ms..=time_ms));
+        self.has_default_leases
+            && 2 * registrars.iter().filter(is_helpful).count() < registrars.len()
     }
 
     pub fn has_lost_disk(&self, index: usize, times: &RangeInclusive<u64>) -> bool {

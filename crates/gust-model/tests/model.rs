@@ -48,8 +48,7 @@ fn replay_is_repeatable() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_relays_that_lose_their_disks_in_a_partition_confirm_an_empty_list() {
+fn relays_that_lose_their_disks_in_a_partition_confirm_no_empty_list() {
     let mut network = TestNetwork::start(5);
     let (identity, channel) = create_channel(0);
     let publisher = network.start_publisher(&identity);
@@ -67,5 +66,5 @@ fn known_issue_relays_that_lose_their_disks_in_a_partition_confirm_an_empty_list
     let result = network.wait_for_task(task);
     let is_denied =
         result.is_ok_and(|listing| listing.confirmation.is_ok() && listing.shows.is_empty());
-    assert!(!is_denied, "known issue");
+    assert!(!is_denied);
 }

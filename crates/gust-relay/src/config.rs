@@ -31,6 +31,8 @@ pub struct RelayConfig {
     pub certificate: PathBuf,
     /// Holds segments and control records.
     pub data_directory: PathBuf,
+    /// The file by which the relay detects a lost or restored data directory. The default is beside `key`.
+    pub marker: Option<PathBuf>,
     /// Resource caps.
     pub limits: LimitsConfig,
     /// The channels to carry.
@@ -102,6 +104,7 @@ impl Default for RelayConfig {
             key: "relay.key".into(),
             certificate: "certificate.toml".into(),
             data_directory: "data".into(),
+            marker: None,
             limits: LimitsConfig::default(),
             channels: ChannelsConfig::default(),
             browser: BrowserConfig::default(),
@@ -151,6 +154,10 @@ impl RelayConfig {
         Ok(Self::read_file(path)?.resolve_paths(path))
     }
 
+    pub(super) fn get_marker_path(&self) -> PathBuf {
+        (self.marker.clone()).unwrap_or_else(|| self.key.with_added_extension("marker"))
+    }
+
     pub(super) fn resolve_paths(mut self, config_path: &Path) -> Self {
         let browser = &mut self.browser;
         let required = [
@@ -160,6 +167,7 @@ impl RelayConfig {
             &mut self.data_directory,
         ];
         let optional = [
+            &mut self.marker,
             &mut browser.certificate_chain,
             &mut browser.private_key,
             &mut browser.acme_root_certificate,

@@ -46,6 +46,10 @@ pub(super) enum Problem {
         "hears renewals from half or fewer of the network's relays, so it cannot confirm which shows exist; check the clock, and look for a partition or an outage"
     )]
     Minority,
+    #[error(
+        "its data directory is empty or old, and it has found no relay that has the network's state, so it cannot confirm which shows exist; look for a partition, or if no relay has that state, delete the marker file beside each key and restart"
+    )]
+    StateLost,
     #[error("storage is full, so it saves no new segment; raise limits.disk_mb or free disk space")]
     StorageFull,
     #[error("writes to the data directory fail or hang, so it saves no new segment or revocation")]
@@ -54,6 +58,10 @@ pub(super) enum Problem {
         "no space for all shards and copies beyond the fifth, which protect saved video from colluders; raise limits.disk_mb or free disk space"
     )]
     StorageLow,
+    #[error(
+        "cannot write its marker file, so it would not detect a lost data directory; set `marker` to a writable path outside that directory"
+    )]
+    MarkerFailed,
     #[error(
         "a relay at another address runs with the same key, so peers find only one of them; stop the other"
     )]
@@ -77,7 +85,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 20] = [
         Self::Denied,
         Self::Expired,
         Self::Leaving,
@@ -87,9 +95,11 @@ impl Problem {
         Self::Draining,
         Self::Synchronizing,
         Self::Minority,
+        Self::StateLost,
         Self::StorageFull,
         Self::StorageFailed,
         Self::StorageLow,
+        Self::MarkerFailed,
         Self::DuplicateKey,
         Self::CertificateSuperseded,
         Self::Rebuilding,
@@ -110,9 +120,11 @@ impl Problem {
             Self::Draining => "draining",
             Self::Synchronizing => "synchronizing",
             Self::Minority => "minority",
+            Self::StateLost => "state_lost",
             Self::StorageFull => "storage_full",
             Self::StorageFailed => "storage_failed",
             Self::StorageLow => "storage_low",
+            Self::MarkerFailed => "marker_failed",
             Self::DuplicateKey => "duplicate_key",
             Self::CertificateSuperseded => "certificate_superseded",
             Self::Rebuilding => "rebuilding",
@@ -162,6 +174,8 @@ pub(super) struct HealthFacts {
     /// The relay learns its address, and no neighbour has reported it yet.
     pub lacks_address: bool,
     pub is_in_minority: bool,
+    pub has_lost_state: bool,
+    pub has_marker_write_failed: bool,
     pub has_duplicate_key: bool,
     pub is_certificate_superseded: bool,
     pub knows_other_relay: bool,
@@ -185,6 +199,8 @@ impl HealthFacts {
         let is_cut_off = !self.has_neighbour
             && (self.knows_other_relay || is_synchronizing)
             && self.uptime > START_UP_TIME;
+        let is_without_quorum =
+            is_member && !is_cut_off && self.is_in_minority && self.uptime > START_UP_TIME;
         let is_full = self.is_quota_exhausted || self.write_error == Some(DiskError::Full);
         let is_present = |problem: &Problem| match problem {
             Problem::Denied => self.is_denied,
@@ -197,9 +213,9 @@ impl HealthFacts {
                 is_member && !is_cut_off && (self.is_unreachable || lacks_address)
             }
             Problem::Draining => self.is_draining,
-            Problem::Minority => {
-                is_member && !is_cut_off && self.is_in_minority && self.uptime > START_UP_TIME
-            }
+            Problem::Minority => is_without_quorum && !self.has_lost_state,
+            Problem::StateLost => is_without_quorum && self.has_lost_state,
+            Problem::MarkerFailed => self.has_marker_write_failed,
             Problem::Synchronizing => is_member && is_synchronizing && !is_cut_off,
             Problem::StorageFull => is_full,
             Problem::StorageLow => self.has_space_shortage && !is_full,

@@ -2,7 +2,7 @@
 
 use std::borrow::BorrowMut;
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
@@ -12,11 +12,13 @@ use gust_log::{ControlRecord, RelayId};
 use gust_store::{BroadcastStore, ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
 use gust_swarm::archive::{DiskError, DiskResponse, Recovered};
 use gust_swarm::broadcasts::BroadcastWrite;
+use gust_swarm::control::MembershipMarker;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
 use super::certificate_expiry::CertificateExpiry;
 use super::limits::Limits;
+use super::marker::write_marker;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
 
 /// Period at which an idle control store that is closed or deleted is opened again.
@@ -37,6 +39,7 @@ pub struct RelayHost<N> {
     control_writer: StoreThread<(u64, Vec<ControlRecord>)>,
     /// A thread and a file of their own, so that no revocation waits for them.
     broadcast_writer: StoreThread<BroadcastWrite>,
+    marker_writer: StoreThread<MembershipMarker>,
     segment_store: SegmentStore,
     record_observer: RecordObserver,
     status: HostStatus,
@@ -52,6 +55,8 @@ pub(super) struct HostStatus {
     pub write_failure: Option<(DiskError, u64)>,
     /// The latest write of control records failed. It is repeated every second.
     pub has_control_write_failed: bool,
+    /// The latest write of the marker failed. It is repeated with the next lease.
+    pub has_marker_write_failed: bool,
 }
 
 impl HostStatus {
@@ -63,8 +68,17 @@ impl HostStatus {
             is_draining: false,
             write_failure: None,
             has_control_write_failed: false,
+            has_marker_write_failed: false,
         }
     }
+}
+
+/// Where a relay writes.
+pub(super) struct Stores<N> {
+    pub control_store: ControlStore,
+    pub broadcast_store: BroadcastStore,
+    pub segments: PendingSegmentStore<N>,
+    pub marker_path: PathBuf,
 }
 
 /// An open segment store whose responses go to a server that has yet to start.
@@ -92,17 +106,25 @@ impl<N: RelayNode> PendingSegmentStore<N> {
 impl<N: RelayNode> RelayHost<N> {
     pub(super) fn new(
         node: N,
-        control_store: ControlStore,
-        broadcast_store: BroadcastStore,
-        segments: PendingSegmentStore<N>,
+        stores: Stores<N>,
         record_observer: RecordObserver,
         status: HostStatus,
         handle: &ServerHandle<Self>,
     ) -> Self {
+        let Stores {
+            control_store,
+            broadcast_store,
+            segments,
+            marker_path,
+        } = stores;
         let handle = segments.handle.get_or_init(|| handle.clone()).clone();
         let broadcast_writer = StoreThread::spawn({
             let handle = handle.clone();
             move |writes| write_broadcast_records(broadcast_store, &writes, &handle)
+        });
+        let marker_writer = StoreThread::spawn({
+            let handle = handle.clone();
+            move |markers| write_markers(&marker_path, &markers, &handle)
         });
         let control_writer = StoreThread::spawn(move |batches| {
             write_control_records(control_store, &batches, &handle)
@@ -111,6 +133,7 @@ impl<N: RelayNode> RelayHost<N> {
             node,
             control_writer,
             broadcast_writer,
+            marker_writer,
             segment_store: segments.store,
             record_observer,
             status,
@@ -165,6 +188,7 @@ impl<N: RelayNode> RelayHost<N> {
                 RelayEvent::Persist { batch, records } => {
                     self.control_writer.submit_job((batch, records))
                 }
+                RelayEvent::WriteMarker(marker) => self.marker_writer.submit_job(marker),
                 RelayEvent::RecordAccepted(record) => (self.record_observer)(&record),
             }
         }
@@ -248,6 +272,19 @@ fn write_broadcast_records<N: RelayNode>(
             .is_ok();
         handle
             .submit_task(move |host, now| host.relay_mut().handle_broadcast_write(now, is_durable));
+    }
+}
+
+fn write_markers<N: RelayNode>(
+    path: &Path,
+    markers: &mpsc::Receiver<MembershipMarker>,
+    handle: &ServerHandle<RelayHost<N>>,
+) {
+    while let Ok(marker) = markers.recv() {
+        let has_failed = write_marker(path, markers.try_iter().last().unwrap_or(marker))
+            .inspect_err(|error| tracing::error!("{error}"))
+            .is_err();
+        handle.submit_task(move |host, _| host.status.has_marker_write_failed = has_failed);
     }
 }
 

@@ -16,6 +16,7 @@ mod identity;
 mod init;
 mod leave;
 mod limits;
+mod marker;
 mod policy_history;
 mod reload;
 pub mod schedule;
@@ -203,6 +204,8 @@ impl<N: RelayNode> RunningRelay<N> {
         let (mut settings, limits) =
             identity.build_settings(config, &sockets.addresses, now.unix_ms)?;
         settings.retention = retention;
+        let marker_path = config.get_marker_path();
+        settings.marker = marker::read_marker(&marker_path)?;
         let seeded_contacts = seeds::cache_seeded_contacts(
             &config.data_directory,
             &identity.network,
@@ -218,9 +221,12 @@ impl<N: RelayNode> RunningRelay<N> {
         let create_host = |handle: &_| {
             RelayHost::new(
                 node,
-                control_store,
-                broadcast_store,
-                segments,
+                host::Stores {
+                    control_store,
+                    broadcast_store,
+                    segments,
+                    marker_path,
+                },
                 record_observer,
                 status,
                 handle,

@@ -89,6 +89,7 @@ impl<N: RelayNode> Reloader<N> {
                 "data_directory",
                 config.data_directory != old.data_directory,
             ),
+            ("marker", config.marker != old.marker),
             ("limits.cores", config.limits.cores != old.limits.cores),
             ("[browser]", config.browser != old.browser),
             ("admission", network.admission != old_network.admission),

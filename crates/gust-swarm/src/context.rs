@@ -65,6 +65,7 @@ impl Context {
                     key,
                     advertisement,
                     learned_port: settings.learned_port,
+                    marker: settings.marker,
                     network,
                     seed: rng.u64(..),
                 },
@@ -90,6 +91,7 @@ impl Context {
             key: settings.key,
             advertisement: settings.advertisement,
             learned_port: settings.learned_port,
+            marker: settings.marker,
             network: settings.network,
             seed: settings.seed,
         };

@@ -7,6 +7,7 @@ use gust_log::{Advertisement, ChannelId, SecretKey};
 use gust_wire::Network;
 
 use crate::archive::DEFAULT_RETENTION;
+use crate::control::MembershipMarker;
 
 /// Holds 10 s of 50 channels at 2 Mbit/s, the share of a 1 Gbit/s relay at the target scale.
 const MIN_DEFAULT_CACHE_BYTES: u64 = 128 * 1024 * 1024;
@@ -23,6 +24,8 @@ pub struct RelaySettings {
     /// If set, the relay advertises this port at the IP address from which its neighbours see it dial, in
     /// place of the TLS address of `advertisement`. See [`crate::Relay::record_peer_address`].
     pub learned_port: Option<u16>,
+    /// The latest of [`crate::RelayEvent::WriteMarker`], by which a relay that starts detects a lost or restored disk.
+    pub marker: Option<MembershipMarker>,
     /// The authorities, admission policy and bootstrap relays.
     pub network: Network,
     /// Seed of every random choice.
@@ -60,6 +63,7 @@ impl RelaySettings {
             key,
             advertisement,
             learned_port: None,
+            marker: None,
             network,
             seed,
             retention: DEFAULT_RETENTION,

@@ -30,7 +30,7 @@ pub struct RelayDisk {
 
 /// A relay's machine.
 pub struct RelayHost {
-    /// They take effect at the next start.
+    /// They take effect at the next start. Their marker is updated like the file beside a relay's key.
     pub settings: RelaySettings,
     /// Use [`crate::TestNetwork::replace_disk`] to replace it.
     pub disk: RelayDisk,
@@ -174,8 +174,12 @@ impl RelayHost {
             process.disk_responses.extend(response);
         }
         while let Some(event) = relay.poll_event() {
-            if let RelayEvent::Persist { batch, records } = event {
-                process.unsynced_batches.push((batch, records));
+            match event {
+                RelayEvent::Persist { batch, records } => {
+                    process.unsynced_batches.push((batch, records))
+                }
+                RelayEvent::WriteMarker(marker) => self.settings.marker = Some(marker),
+                RelayEvent::RecordAccepted(_) => {}
             }
         }
         if let Some(write) = relay.poll_broadcast_write() {

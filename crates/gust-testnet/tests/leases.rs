@@ -548,6 +548,7 @@ fn roster_without_leases_opens_and_its_absent_relays_lapse_after_one_lease() {
         disk.records
             .retain(|(key, _), _| key.kind != RecordKind::Lease);
         network.replace_disk(index, disk);
+        network.update_relay(index, |host, _| host.settings.marker = None);
     }
     (0..5).for_each(|index| network.start_relay(index));
     assert_throughout(&mut network, LEASE * 5 / 6, |network| {

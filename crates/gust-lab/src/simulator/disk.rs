@@ -4,7 +4,7 @@ use gust_check::{CrashMode, MILLISECOND, RelayIndex, Time};
 use gust_log::ControlRecord;
 use gust_swarm::archive::{DiskResponse, MemoryStore};
 use gust_swarm::broadcasts::BroadcastWrite;
-use gust_swarm::control::RecordSet;
+use gust_swarm::control::{MembershipMarker, RecordSet};
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::Now;
 
@@ -18,6 +18,8 @@ const DISK_LATENCY: Time = 20 * MILLISECOND;
 pub(super) struct Disk {
     records: RecordSet,
     unsynced_batches: Vec<(u64, Vec<ControlRecord>)>,
+    /// It is stored beside the key, and so outlasts the disk.
+    marker: Option<MembershipMarker>,
     broadcasts: BroadcastLog,
     unsynced_broadcasts: Option<BroadcastWrite>,
     segments: MemoryStore,
@@ -39,6 +41,7 @@ impl Disk {
                 RecordSet::default()
             },
             unsynced_batches: Vec::new(),
+            marker: None,
             broadcasts: BroadcastLog::default(),
             unsynced_broadcasts: None,
             segments: MemoryStore::new(planned.disk_bytes),
@@ -51,7 +54,10 @@ impl Disk {
 
     pub fn load_relay(&mut self, settings: RelaySettings, now: Now) -> Relay {
         Relay::new(
-            settings,
+            RelaySettings {
+                marker: self.marker,
+                ..settings
+            },
             self.records.clone(),
             self.segments.recover_index(),
             now,
@@ -97,9 +103,13 @@ impl Disk {
             self.schedule_completion(scheduler);
         }
         while let Some(event) = relay.poll_event() {
-            if let RelayEvent::Persist { batch, records } = event {
-                self.unsynced_batches.push((batch, records));
-                self.schedule_completion(scheduler);
+            match event {
+                RelayEvent::Persist { batch, records } => {
+                    self.unsynced_batches.push((batch, records));
+                    self.schedule_completion(scheduler);
+                }
+                RelayEvent::WriteMarker(marker) => self.marker = Some(marker),
+                RelayEvent::RecordAccepted(_) => {}
             }
         }
         if let Some(write) = relay.poll_broadcast_write() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, Signed};
 use gust_testnet::{Behaviour, Host, HostState, RelayDisk, TestNetwork, Zone};
+use gust_wire::Contact;
 
 use crate::history::{NetworkState, Partition, RelayHistory};
 use crate::scenario::{Cut, RelayFault, Side, Target};
@@ -31,6 +32,7 @@ impl Relays {
         let mut relays = Self {
             history: RelayHistory {
                 storage_order: network.get_storage_order(0, channel),
+                has_default_leases: (network.get_relay_host(0).settings.network.lease).is_default(),
                 ..RelayHistory::default()
             },
             state: NetworkState::default(),
@@ -130,7 +132,17 @@ impl Relays {
 
     pub fn join_relay(&mut self, network: &mut TestNetwork, side: Side, is_heavy: bool) {
         let authority = network.get_authority().clone();
+        // Nobody can join through a network file whose relays have all left, so the operator gets a newer one.
+        let has_left = |contact: &Contact| {
+            (contact.id.and_then(|id| network.find_relay(id)))
+                .is_some_and(|index| self.departed.contains(&index))
+        };
+        let successor = (0..network.count_relays())
+            .find(|index| !self.departed.contains(index))
+            .filter(|_| network.get_network().bootstrap.iter().all(has_left))
+            .map(|index| network.get_contact(index));
         let index = network.add_relay_with(|host| {
+            host.settings.network.bootstrap.extend(successor);
             if is_heavy {
                 let (settings, fields) = (
                     &host.settings,

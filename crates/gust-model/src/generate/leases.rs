@@ -134,6 +134,13 @@ fn add_partition(builder: &mut Builder, relay_count: usize, start_ms: u64) -> u6
                 fault: RelayFault::WipeDisk,
             },
         ),
+        4 => builder.add_step(
+            time_ms,
+            Action::Fail {
+                targets,
+                fault: RelayFault::WipeDisk,
+            },
+        ),
         3 => {
             let (count, side) = (builder.rng.usize(1..=relay_count), draw_side(builder));
             builder.add_step(

@@ -99,11 +99,12 @@ impl<'a> ReadCheck<'a> {
         Some(segment)
     }
 
-    /// Returns whether the read must succeed: the network has recovered, and nothing saved is lost or disputed.
+    /// Returns whether the read must succeed: the network has recovered, a read quorum exists, and nothing saved is lost or disputed.
     pub fn must_succeed(&self) -> bool {
         let log = self.log;
         self.read.phase == Phase::Recovered
             && self.find_hiding_limit(self.read.ended_ms).is_none()
+            && !log.history.relays.lacks_registrars(self.read.ended_ms)
             && !log.has_fork()
             && !log.segments.iter().any(|segment| log.is_lost(segment))
     }

@@ -74,23 +74,11 @@ fn check_completeness(check: &mut ReadCheck, listing: &ShowListing) {
             .add_coverage("registered shows owed by a list", 1);
         if listing.shows.iter().all(|show| show.id() != id) {
             let limit = check.find_hiding_limit(check.read.ended_ms);
-            let class = match has_wiped_side(check) {
-                true => Class::WipedSideHasQuorum,
-                false => Class::ShowsOmitsRegisteredShow,
-            };
             check.report(
-                class,
+                Class::ShowsOmitsRegisteredShow,
                 limit,
                 format!("exits 0 without the registered show {id}"),
             );
         }
     }
-}
-
-/// Returns whether every relay on the smaller side of a partition had lost its disk before the read ended.
-fn has_wiped_side(check: &ReadCheck) -> bool {
-    let (relays, times) = (&check.log.history.relays, 0..=check.read.ended_ms);
-    relays.iter_partitions(&times).any(|partition| {
-        (partition.other_relays.iter()).all(|&index| relays.has_lost_disk(index, &times))
-    })
 }

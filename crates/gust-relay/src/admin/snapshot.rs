@@ -50,6 +50,8 @@ impl Snapshot {
             is_unreachable: relay.is_unreachable(),
             lacks_address: *advertisement.address == *UNKNOWN_ADDRESS,
             is_in_minority: relay.is_in_minority(now),
+            has_lost_state: relay.has_lost_state(),
+            has_marker_write_failed: status.has_marker_write_failed,
             has_duplicate_key: relay.has_duplicate_key(now),
             is_certificate_superseded: relay.is_certificate_superseded(),
             knows_other_relay: roster.any(|relay| relay.id() != id),

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use super::Environment;
 use super::ledger::{Arrival, Insertion, Ledger};
 use super::link::{Availability, InboundRequest, Link, NextRequest};
+use crate::control::DiskState;
 
 /// Another neighbour is asked for a record that one has not delivered in this time.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
@@ -21,6 +22,8 @@ const HEDGE_DELAY: Duration = Duration::from_secs(2);
 const DISCARD_MEMORY: Duration = Duration::from_secs(10);
 /// One link repeats its comparison this often. It repairs dropped offers, and records that were refused at first.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(120);
+/// A relay that recovers from a lost disk repeats a comparison with a partial answer this often.
+const PARTIAL_COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// A comparison after the catch-up leaves out records this close to their expiry, on which neighbours disagree.
 const EXPIRY_MARGIN_MS: u64 = 600_000;
 /// Once half of its links have caught up, a relay waits for the others while they supply a record this often.
@@ -58,6 +61,7 @@ struct CatchUp {
     half_reached_at: Option<Instant>,
     /// When another link last supplied a record.
     progress_at: Instant,
+    next_partial_comparison_at: Instant,
 }
 
 impl Exchange {
@@ -68,6 +72,7 @@ impl Exchange {
             catch_up: Some(CatchUp {
                 half_reached_at: None,
                 progress_at: now,
+                next_partial_comparison_at: now,
             }),
             next_comparison_at: now + COMPARISON_INTERVAL,
             supplied_surplus: 0,
@@ -108,6 +113,14 @@ impl Exchange {
                 link.repeat_comparison();
             }
         }
+        if let Some(catch_up) = &mut self.catch_up
+            && control.disk_state() == DiskState::Recovering
+            && now >= catch_up.next_partial_comparison_at
+        {
+            catch_up.next_partial_comparison_at = now + PARTIAL_COMPARISON_INTERVAL;
+            let partial_links = self.links.values_mut().filter(|link| link.is_partial());
+            partial_links.for_each(Link::repeat_comparison);
+        }
         self.send_offer(environment);
         self.advance_links(environment, ledger);
     }
@@ -134,8 +147,13 @@ impl Exchange {
                 link.inbound_request = Some(InboundRequest::Want(ids));
             }
             BroadcastMessage::Offer(ids) => link.add_offer(&ids, is_held),
-            BroadcastMessage::Differences { after, last, ids } => {
-                let is_expected = link.complete_comparison(after, last);
+            BroadcastMessage::Differences {
+                after,
+                last,
+                ids,
+                is_partial,
+            } => {
+                let is_expected = link.complete_comparison(after, last, is_partial);
                 link.add_offer(if is_expected { &ids } else { &[] }, is_held);
             }
             BroadcastMessage::Delivery(records) => {
@@ -268,6 +286,8 @@ impl Exchange {
                     after: comparison.after,
                     last,
                     ids,
+                    is_partial: !is_synchronized
+                        && environment.control.disk_state() != DiskState::Intact,
                 }
             }
             InboundRequest::Want(ids) => {
@@ -329,17 +349,20 @@ impl Exchange {
         let Some(catch_up) = self
             .catch_up
             .as_mut()
-            .filter(|_| control.is_synchronized(environment.now))
+            .filter(|_| control.is_synchronized(environment.now) && !control.has_lost_state())
         else {
             return;
         };
         let has_caught_up =
             |connection: &ConnectionId| self.links.get(connection).is_some_and(Link::has_caught_up);
-        let link_count = control.iter_neighbour_connections().count();
-        let done_count = control
-            .iter_neighbour_connections()
-            .filter(has_caught_up)
-            .count();
+        // Relays that have lost their records together must not catch up with each other.
+        let is_source = |connection: &ConnectionId| {
+            control.disk_state() != DiskState::Recovering
+                || !self.links.get(connection).is_some_and(Link::is_partial)
+        };
+        let iter_sources = || control.iter_neighbour_connections().filter(is_source);
+        let link_count = iter_sources().count();
+        let done_count = iter_sources().filter(has_caught_up).count();
         let has_half = 2 * done_count >= link_count && (done_count > 0 || control.is_only_ranked());
         catch_up.half_reached_at = has_half.then(|| catch_up.half_reached_at.unwrap_or(now));
         if catch_up.half_reached_at.is_some_and(|reached_at| {

@@ -21,6 +21,8 @@ pub(super) struct Link {
     compared_through: RecordId,
     /// A whole comparison has ended, and its differences have been requested and answered.
     has_caught_up: bool,
+    /// The neighbour answered the latest comparison from a part of the records.
+    is_partial: bool,
     outstanding: Option<(Request, Instant)>,
     /// The neighbour's request, while it waits for the budget or for this relay's catch-up.
     pub inbound_request: Option<InboundRequest>,
@@ -61,6 +63,7 @@ impl Default for Link {
             missing: BTreeSet::new(),
             compared_through: RecordId::MIN,
             has_caught_up: false,
+            is_partial: false,
             outstanding: None,
             inbound_request: None,
         }
@@ -70,6 +73,10 @@ impl Default for Link {
 impl Link {
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.is_partial
     }
 
     /// Starts another comparison, unless one is in progress.
@@ -157,12 +164,21 @@ impl Link {
     }
 
     /// Ends the outstanding comparison of the IDs above `after`, and returns whether there was one.
-    pub fn complete_comparison(&mut self, after: RecordId, last: RecordId) -> bool {
+    pub fn complete_comparison(
+        &mut self,
+        after: RecordId,
+        last: RecordId,
+        is_partial: bool,
+    ) -> bool {
         let is_expected = after == self.compared_through && last > after;
         let request = (self.outstanding)
             .take_if(|(request, _)| is_expected && matches!(request, Request::Compare));
         if request.is_some() {
             self.compared_through = last;
+            if after == RecordId::MIN && self.is_partial && !is_partial {
+                (self.has_caught_up, self.is_partial) = (false, false);
+            }
+            self.is_partial |= is_partial;
         }
         request.is_some()
     }

@@ -9,7 +9,7 @@ use gust_wire::{ConnectionId, ControlMessage, Instant, Now, Outbox};
 
 use super::lost_ranks::has_lost_most_ranks;
 use super::overlay::Overlay;
-use super::{ControlEvent, ControlPlane};
+use super::{ControlEvent, ControlPlane, DiskState};
 use crate::Budgets;
 
 /// A tick that is this late means that the process was paused and may have missed records.
@@ -92,6 +92,11 @@ impl ControlPlane {
         self.is_synchronized(now) && !self.membership.is_in_majority()
     }
 
+    /// Returns whether the relay has lost its data directory, and has found no relay that has the earlier state.
+    pub fn has_lost_state(&self) -> bool {
+        self.disk_state() == DiskState::Lost
+    }
+
     /// Fetches the records of `channel` ahead of the rest, if the relay is catching up.
     pub fn request_channel(&mut self, now: Now, outbox: &mut Outbox, channel: ChannelId) {
         self.detect_pause(now, outbox);
@@ -161,6 +166,12 @@ impl ControlPlane {
 
     /// Dials first, so that the quorum waits for neighbours that a grown roster has revealed.
     pub(super) fn update_catch_up(&mut self, now: Now, outbox: &mut Outbox, budgets: &mut Budgets) {
+        let was_lost = self.disk_state() == DiskState::Lost;
+        self.membership.update_disk_state(&self.records);
+        // The relay that has the lost state was not among those with which this one has caught up.
+        if was_lost && self.disk_state() == DiskState::Recovering && self.catch_up.is_none() {
+            self.begin_catch_up(now, outbox);
+        }
         self.next_update_at = None;
         let (own, roster) = (&self.advertisement, self.records.roster());
         if (self.catch_up.as_ref()).is_some_and(CatchUp::has_answer) {

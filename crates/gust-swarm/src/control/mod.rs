@@ -28,8 +28,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, NetworkId, RecordKind, Rejection, RelayAdvertisement,
-    RelayId, SecretKey, Signed,
+    Advertisement, ChannelId, ControlRecord, NetworkId, RecordKey, RecordKind, Rejection,
+    RelayAdvertisement, RelayId, SecretKey, Signed,
 };
 use gust_wire::{
     Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
@@ -40,8 +40,9 @@ use rustc_hash::FxHashMap;
 
 use catch_up::CatchUp;
 use flood::{Arrival, FloodState};
-pub use membership::UNKNOWN_ADDRESS;
+pub(crate) use membership::DiskState;
 use membership::{Change, Environment, Membership};
+pub use membership::{MembershipMarker, UNKNOWN_ADDRESS};
 use overlay::Overlay;
 use persist::PersistQueue;
 use postponed::{PostponedProofs, get_pulled_tree};
@@ -79,6 +80,8 @@ pub struct ControlConfig {
     pub advertisement: Advertisement,
     /// See [`crate::RelaySettings::learned_port`].
     pub learned_port: Option<u16>,
+    /// See [`crate::RelaySettings::marker`].
+    pub marker: Option<MembershipMarker>,
     /// The authorities, admission policy and bootstrap relays. Its seeds are those that the host has yet
     /// to resolve into bootstrap relays.
     pub network: Network,
@@ -102,6 +105,8 @@ pub enum ControlEvent {
         batch: u64,
         records: Vec<ControlRecord>,
     },
+    /// See [`crate::RelayEvent::WriteMarker`].
+    WriteMarker(MembershipMarker),
     /// A peer sent an invalid control message.
     Rejected {
         connection: ConnectionId,
@@ -150,26 +155,20 @@ pub struct ControlPlane {
 impl ControlPlane {
     /// Creates an unsynchronized control plane from the `records` on disk.
     pub fn new(config: ControlConfig, mut records: RecordSet, now: Now) -> Self {
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let overlay = Overlay::new(&config.advertisement, &config.network.bootstrap, &mut rng);
+        let membership = Membership::new(now, &config, &mut records, rng.fork());
         let ControlConfig {
             key,
             advertisement,
-            learned_port,
             network,
-            seed,
+            ..
         } = config;
-        let mut rng = fastrand::Rng::with_seed(seed);
         let mut plane = Self {
-            overlay: Overlay::new(&advertisement, &network.bootstrap, &mut rng),
+            overlay,
             floor_exchange: FloorExchange::new(&records),
             roster_exchange: RosterExchange::new(now.instant),
-            membership: Membership::new(
-                now,
-                network.lease,
-                advertisement.id(),
-                learned_port,
-                &mut records,
-                rng.fork(),
-            ),
+            membership,
             is_denied: records.is_denied(advertisement.id()),
             key,
             advertisement,
@@ -195,7 +194,12 @@ impl ControlPlane {
         };
         plane.restore_learned_address();
         // No link exists yet, so nothing is sent.
-        plane.publish_advertisement(now, &mut Outbox::default());
+        let outbox = &mut Outbox::default();
+        plane.publish_advertisement(now, outbox);
+        if plane.disk_state() == DiskState::Lost {
+            // It shows the others in that state that this relay runs.
+            plane.publish_address(now, outbox, plane.advertisement.address.clone());
+        }
         plane
     }
 
@@ -242,6 +246,10 @@ impl ControlPlane {
     /// Returns whether other relays keep failing to dial this one back.
     pub fn is_unreachable(&self) -> bool {
         self.membership.is_unreachable()
+    }
+
+    pub(crate) fn disk_state(&self) -> DiskState {
+        self.membership.disk_state()
     }
 
     /// Returns the record set.
@@ -421,6 +429,7 @@ impl ControlPlane {
             self.next_digest_at = now.instant + DIGEST_INTERVAL;
             self.publish_advertisement(now, outbox);
             self.send_digests(now.instant, outbox);
+            self.write_marker();
             self.persist.resume_writes();
             self.flood.reset_attribute_limits();
         }
@@ -618,15 +627,7 @@ impl ControlPlane {
                     let record = ControlRecord::Lease(Signed::sign(lease, &self.key));
                     self.accept_record(now, outbox, record, None, Arrival::Pushed);
                 }
-                Some(Change::Address(address)) => {
-                    self.sign_address(
-                        address,
-                        self.advertisement.serial.saturating_add(1).max(now.unix_ms),
-                    );
-                    self.membership.handle_address_change();
-                    let record = ControlRecord::Advertisement(self.advertisement.clone());
-                    self.accept_record(now, outbox, record, None, Arrival::Pushed);
-                }
+                Some(Change::Address(address)) => self.publish_address(now, outbox, address),
                 None => {}
             }
             let (roster, lease) = (self.records.roster(), self.membership.duration());
@@ -644,6 +645,27 @@ impl ControlPlane {
             self.next_renewal_write_at = now.instant + interval.min(RENEWAL_WRITE_INTERVAL);
             self.persist.flush_deferred();
         }
+    }
+
+    /// The marker must never be ahead of an intact data directory.
+    fn write_marker(&mut self) {
+        let lease_key = RecordKey {
+            subject: self.advertisement.id().into(),
+            kind: RecordKind::Lease,
+        };
+        if !self.persist.is_pending((lease_key, None)) {
+            let marker = (self.membership).poll_marker(&self.advertisement, &self.records);
+            self.events.extend(marker.map(ControlEvent::WriteMarker));
+        }
+    }
+
+    /// Signs and publishes an advertisement of `address`, with a serial of the present time or later.
+    fn publish_address(&mut self, now: Now, outbox: &mut Outbox, address: Arc<str>) {
+        let serial = self.advertisement.serial.saturating_add(1).max(now.unix_ms);
+        self.sign_address(address, serial);
+        self.membership.handle_address_change();
+        let record = ControlRecord::Advertisement(self.advertisement.clone());
+        self.accept_record(now, outbox, record, None, Arrival::Pushed);
     }
 
     /// Replaces the configured address by the one that the relay has learned before, if it learns its address.

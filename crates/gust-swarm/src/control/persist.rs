@@ -42,6 +42,12 @@ impl PersistQueue {
         self.pending.records.append(&mut self.deferred);
     }
 
+    /// Returns whether a record with `key` waits for a write that has yet to succeed.
+    pub fn is_pending(&self, key: OriginKey) -> bool {
+        let mut batches = self.in_flight.iter().chain([&self.pending]);
+        batches.any(|batch| batch.records.contains_key(&key))
+    }
+
     /// Writes `record`, then acknowledges it on `connection`.
     pub fn push_submission(
         &mut self,

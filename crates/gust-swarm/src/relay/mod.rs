@@ -19,7 +19,7 @@ use gust_wire::{
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
 use crate::broadcasts::{BroadcastWrite, Broadcasts, StoredBroadcasts};
 use crate::context::Context;
-use crate::control::{ControlEvent, RecordSet};
+use crate::control::{ControlEvent, MembershipMarker, RecordSet};
 use crate::links::LinkFailure;
 use crate::live::{Live, Peer};
 use crate::witness::{Witness, WitnessEvent};
@@ -45,6 +45,8 @@ pub enum RelayEvent {
         batch: u64,
         records: Vec<ControlRecord>,
     },
+    /// Write this outside the data directory, and pass it as [`RelaySettings::marker`] at the next start.
+    WriteMarker(MembershipMarker),
     /// A verified record improved the record set.
     RecordAccepted(ControlRecord),
 }
@@ -212,6 +214,11 @@ impl Relay {
     /// Returns whether the relay has recent renewals from half or fewer of the members.
     pub fn is_in_minority(&self, now: Now) -> bool {
         self.context.control.is_in_minority(now)
+    }
+
+    /// Returns whether the relay has lost its data directory, and has found no relay that has the earlier state.
+    pub fn has_lost_state(&self) -> bool {
+        self.context.control.has_lost_state()
     }
 
     /// Returns whether the relay may count toward a quorum of the first ranks of `channel`.
@@ -686,6 +693,9 @@ impl Relay {
             ControlEvent::Persist { batch, records } => self
                 .events
                 .push_back(RelayEvent::Persist { batch, records }),
+            ControlEvent::WriteMarker(marker) => {
+                self.events.push_back(RelayEvent::WriteMarker(marker))
+            }
             ControlEvent::Rejected { reason, .. } => self.context.stats.count_rejection(reason),
             ControlEvent::ConnectionClosed(connection) => {
                 self.remove_connection(connection, LinkFailure::Unreachable)

@@ -2,6 +2,7 @@
 
 mod flood_cost;
 mod indexes;
+mod lost_disks;
 mod publishing;
 mod reading;
 mod relays;

@@ -32,11 +32,13 @@ define_messages! {
         } = 3,
         /// Between neighbours, like all that follow. Answered by `Differences`, after which offers begin.
         Compare(Comparison) = 4,
-        /// The sender's IDs in the compared ranges that differ, above `after` and up to `last`.
+        /// The sender's IDs in the compared ranges that differ, above `after` and up to `last`. A sender
+        /// that started without its earlier records, and has yet to catch up, sets `is_partial`.
         Differences {
             after: RecordId,
             last: RecordId,
             ids: Vec<RecordId>,
+            is_partial: bool,
         } = 5,
         /// Records that the sender has newly accepted.
         Offer(Vec<RecordId>) = 6,

@@ -111,3 +111,44 @@ fn a_revocation_survives_killing_every_relay() {
         0
     );
 }
+
+#[test]
+fn relays_that_lost_their_disks_confirm_no_list_of_shows_until_one_with_the_records_returns() {
+    let mut cluster = Cluster::start(5, 5);
+    let arguments = ["publish", "--identity", "identity.key", "--input", "-"];
+    let mut publisher = cluster.spawn_client("publisher", &arguments);
+    publisher.feed_stdin(&generate_bytes(1, 30_000), 10_000);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    wait_until("every marker counts five relays", TIMEOUT, || {
+        (0..5).all(|index| {
+            fs::read_to_string(cluster.path(&format!("relay-{index}/relay.key.marker")))
+                .is_ok_and(|text| text.contains("relay_count = 5"))
+        })
+    });
+    let channel = cluster.channel.clone();
+    let list_shows = |cluster: &Cluster| {
+        cluster.run(&["shows", &channel, "--network", "network.toml", "--json"])
+    };
+    let expected = assert_success(list_shows(&cluster));
+    assert!(expected.contains("first_sequence"));
+
+    (0..5).for_each(|index| cluster.kill_relay(index));
+    for index in 0..4 {
+        fs::remove_dir_all(&cluster.relays[index].data_directory).unwrap();
+        cluster.restart_relay(index);
+    }
+    wait_until("the relays report their lost state", TIMEOUT, || {
+        (0..4).all(|index| {
+            (cluster.request_admin(index, "/readyz")).is_ok_and(|text| text.contains("state_lost"))
+        })
+    });
+    assert_failure(list_shows(&cluster), 4, "unconfirmed");
+    cluster.restart_relay(4);
+    wait_until("a confirmed list", TIMEOUT, || {
+        let output = list_shows(&cluster);
+        output.status.success() && {
+            assert_eq!(assert_success(output), expected);
+            true
+        }
+    });
+}

@@ -337,7 +337,9 @@ fn a_change_of_authority_keeps_tier_sizes_and_imports_no_backdated_denial() {
         panic!("unexpected records {records:?}");
     };
     assert_eq!(TierShape::from_attribute(attribute), TierShape::new(10, 8));
-    run(format!("network reissue {AUTHORITY} --output renewed"));
+    run(format!(
+        "network reissue {AUTHORITY} --unlisted drop --output renewed"
+    ));
     run(format!("network submit renewed/records.toml {NETWORK}"));
 }
 
@@ -610,7 +612,7 @@ fn a_renewal_from_a_restored_ledger_overrides_no_later_decision() {
     run(format!("{certify} corrected"));
     run(format!("{deny} --undo"));
     run(format!(
-        "network reissue {AUTHORITY} --ledger backup.ledger --output renewed"
+        "network reissue {AUTHORITY} --ledger backup.ledger --unlisted drop --output renewed"
     ));
     let submit = format!("network submit renewed/records.toml {NETWORK}");
     assert_failure(run_command(&cluster, &submit), 1, "has no effect");
@@ -688,16 +690,48 @@ fn a_renewal_from_a_restored_ledger_covers_every_relay_or_fails() {
         1,
         "no relay answered",
     );
-    assert_success(run("--output offline"));
+    assert_failure(run("--output offline"), 4, "no relay answered");
+    assert_success(run("--output trusted --unlisted drop"));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_offline_renewal_from_a_restored_ledger_omits_later_relays() {
+fn an_offline_renewal_from_a_restored_ledger_is_unconfirmed_until_a_snapshot_completes_it() {
     let cluster = start_with_outdated_ledger();
-    let reissue = format!("network reissue {AUTHORITY} --ledger backup.ledger --output renewed");
-    assert_success(run_command(&cluster, &reissue));
-    assert!(is_every_relay_renewed(&cluster), "known issue");
+    let snapshot = format!("network snapshot {NETWORK} --output snapshot.toml");
+    assert_success(run_command(&cluster, &snapshot));
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    let run = |options: &str| {
+        let line = format!("network reissue {AUTHORITY} --ledger backup.ledger {options}");
+        run_command(&cluster, &line)
+    };
+    assert_failure(run("--output partial"), 4, "gust network snapshot");
+    let name = format!("partial/{}.toml", cluster.relays[0].id);
+    assert!(read_certificate_file(&cluster, &name).is_some());
+
+    let text = fs::read_to_string(cluster.path("snapshot.toml")).unwrap();
+    for (edited, code, message) in [
+        (
+            text.replace("weight_mbit = 1", "weight_mbit = 2"),
+            3,
+            "invalid record",
+        ),
+        (
+            text.replace("taken_at_seconds = 1", "taken_at_seconds = 1 #"),
+            1,
+            "days old",
+        ),
+    ] {
+        fs::write(cluster.path("edited.toml"), edited).unwrap();
+        assert_failure(
+            run("--output renewed --snapshot edited.toml"),
+            code,
+            message,
+        );
+    }
+    let options = "--output renewed --snapshot snapshot.toml";
+    assert_failure(run(options), 1, "the relays hold 2 records");
+    assert_success(run(&format!("{options} --unlisted keep")));
+    assert!(is_every_relay_renewed(&cluster));
 }
 
 #[test]

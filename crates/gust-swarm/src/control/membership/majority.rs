@@ -70,6 +70,10 @@ impl Majority {
         self.side == Side::Majority
     }
 
+    pub fn running_time(&self) -> Duration {
+        self.running_time
+    }
+
     /// Advances the running time, and counts the leases if that can change anything. A relay that is not
     /// synchronized lacks renewals, so it leaves the horizon alone.
     pub fn update(&mut self, now: Now, records: &mut RecordSet, is_synchronized: bool) {

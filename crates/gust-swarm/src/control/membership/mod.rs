@@ -4,6 +4,7 @@
 mod address;
 mod dial_back;
 mod majority;
+mod marker;
 mod reachability;
 
 use std::net::{IpAddr, Ipv6Addr};
@@ -20,10 +21,13 @@ use address::AddressLearner;
 pub use address::UNKNOWN_ADDRESS;
 use dial_back::{DialBackService, Requester};
 use majority::Majority;
+use marker::DiskRecovery;
+pub(crate) use marker::DiskState;
+pub use marker::MembershipMarker;
 use reachability::ReachabilityCheck;
 
-use super::RecordSet;
 use super::overlay::Overlay;
+use super::{ControlConfig, RecordSet};
 
 /// A renewal is due after a random share of the interval between these, so that relays drift apart.
 const RENEWAL_PERCENT: std::ops::RangeInclusive<u32> = 75..=100;
@@ -33,6 +37,7 @@ pub(super) struct Membership {
     duration: LeaseDuration,
     started_at_seconds: u64,
     majority: Majority,
+    recovery: DiskRecovery,
     check: ReachabilityCheck,
     dial_backs: DialBackService,
     /// `None` if the operator has configured the address.
@@ -60,22 +65,21 @@ pub(super) enum Change {
 }
 
 impl Membership {
-    /// With a `learned_port`, the relay advertises it at the IP address that its neighbours see.
     pub fn new(
         now: Now,
-        duration: LeaseDuration,
-        own_id: RelayId,
-        learned_port: Option<u16>,
+        config: &ControlConfig,
         records: &mut RecordSet,
         mut rng: fastrand::Rng,
     ) -> Self {
+        let (duration, own_id) = (config.network.lease, config.advertisement.id());
         Self {
             duration,
             started_at_seconds: now.unix_ms / 1000,
             majority: Majority::new(now, duration, own_id, records),
+            recovery: DiskRecovery::new(now, own_id, &config.network, config.marker, records),
             check: ReachabilityCheck::new(duration, rng.fork()),
             dial_backs: DialBackService::new(duration),
-            learner: learned_port.map(AddressLearner::new),
+            learner: config.learned_port.map(AddressLearner::new),
             peer_addresses: FxHashMap::default(),
             renewal_age: duration.get_renewal_interval(),
             rng,
@@ -88,6 +92,19 @@ impl Membership {
 
     pub fn is_in_majority(&self) -> bool {
         self.majority.is_in_majority()
+    }
+
+    pub fn disk_state(&self) -> DiskState {
+        self.recovery.state()
+    }
+
+    /// See [`DiskRecovery::poll_marker`].
+    pub fn poll_marker(
+        &mut self,
+        own: &Advertisement,
+        records: &RecordSet,
+    ) -> Option<MembershipMarker> {
+        self.recovery.poll_marker(own, records)
     }
 
     pub fn is_unreachable(&self) -> bool {
@@ -112,9 +129,18 @@ impl Membership {
         self.check.handle_address_change();
     }
 
+    /// Checks whether `records` have the state that the relay has lost. Like a minority, it waits 48 leases at most.
+    pub fn update_disk_state(&mut self, records: &RecordSet) {
+        self.recovery.update_state(records);
+        if self.majority.running_time() >= self.duration.get_minority_timeout() {
+            self.recovery.abandon_state();
+        }
+    }
+
     /// See [`Majority::update`].
     pub fn update_majority(&mut self, now: Now, records: &mut RecordSet, is_synchronized: bool) {
-        self.majority.update(now, records, is_synchronized);
+        let has_roster = is_synchronized && self.disk_state() != DiskState::Lost;
+        self.majority.update(now, records, has_roster);
     }
 
     pub fn record_peer_address(&mut self, connection: ConnectionId, ip: IpAddr) {
@@ -221,12 +247,14 @@ impl Membership {
             _ if self.is_in_majority() => LeaseStanding::Member,
             _ => LeaseStanding::Provisional,
         };
-        let is_due = current.is_none_or(|lease| {
-            let age_ms = now
-                .unix_ms
-                .abs_diff(lease.signed_at_seconds.saturating_mul(1000));
-            lease.standing != standing || Duration::from_millis(age_ms) >= self.renewal_age
-        });
+        let can_sign = self.disk_state() != DiskState::Lost;
+        let is_due = can_sign
+            && current.is_none_or(|lease| {
+                let age_ms = now
+                    .unix_ms
+                    .abs_diff(lease.signed_at_seconds.saturating_mul(1000));
+                lease.standing != standing || Duration::from_millis(age_ms) >= self.renewal_age
+            });
         self.check
             .start_round(now.instant, outbox, overlay, own, is_due);
         let is_alone = || {
@@ -244,7 +272,7 @@ impl Membership {
                 }
                 // A current lease runs out by itself, since the fault may be brief.
                 let is_stated = held.is_some_and(|lease| !lease.standing.is_ranked());
-                (self.is_unreachable() && current.is_none() && !is_stated)
+                (can_sign && self.is_unreachable() && current.is_none() && !is_stated)
                     .then_some(LeaseStanding::Unreachable)?
             }
             None if is_due && is_alone() => standing,

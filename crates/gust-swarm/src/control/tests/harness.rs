@@ -57,6 +57,7 @@ pub fn create_config(index: usize, admission: Admission) -> ControlConfig {
         key,
         advertisement,
         learned_port: None,
+        marker: None,
         network,
         seed: index as u64,
     }

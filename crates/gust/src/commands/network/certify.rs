@@ -11,9 +11,9 @@ use gust_net::files::TomlFile;
 use super::authority_options::AuthorityOptions;
 use super::ledger::{Action, Ledger, Subject};
 use super::record_file::create_record_file;
-use super::unlisted::{UnlistedPolicy, import_unlisted_for_renewal};
+use super::unlisted::{Comparison, UnlistedPolicy, import_unlisted_for_renewal};
 use crate::authority::RelayTerms;
-use crate::exit::UsageError;
+use crate::exit::{UnconfirmedError, UsageError};
 use crate::options::{NetworkOption, get_unix_ms};
 
 const DEFAULT_WEIGHT_MBIT: u32 = 1000;
@@ -45,6 +45,9 @@ pub struct ReissueArgs {
     /// What becomes of the records that the relays hold and the ledger lacks
     #[arg(long, value_name = "POLICY")]
     unlisted: Option<UnlistedPolicy>,
+    /// Compare the ledger with this file of `gust network snapshot`, and contact no relay
+    #[arg(long, value_name = "FILE")]
+    snapshot: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkOption,
     #[command(flatten)]
@@ -126,11 +129,13 @@ pub async fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         ledger.path().display()
     );
     let network = args.network.find_network()?;
-    let imported =
-        import_unlisted_for_renewal(network, authority.public_key(), &ledger, args.unlisted)
-            .await?;
-    if !imported.is_empty() {
-        (ledger.append_entries(std::iter::repeat(get_unix_ms()).zip(imported)))
+    let (snapshot_path, key) = (args.snapshot.as_deref(), authority.public_key());
+    let comparison =
+        import_unlisted_for_renewal(network, snapshot_path, key, &ledger, args.unlisted).await?;
+    if let Comparison::Complete(imported) = &comparison
+        && !imported.is_empty()
+    {
+        (ledger.append_entries(std::iter::repeat(get_unix_ms()).zip(imported.clone())))
             .with_context(|| format!("cannot write {}", ledger.path().display()))?;
     }
     let ledger = Ledger::open(ledger.path())?;
@@ -164,7 +169,15 @@ pub async fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         args.output.display()
     );
     ledger.record_entries(actions);
-    Ok(())
+    match comparison {
+        Comparison::Complete(_) => Ok(()),
+        Comparison::Unavailable(error) => Err(UnconfirmedError(format!(
+            "{error:#}. The files are valid, but omit any relay that was certified, corrected or readmitted after a \
+             backup of the ledger. Run `gust network snapshot` on a connected machine and pass --snapshot, or pass \
+             --unlisted drop if the ledger is complete"
+        ))
+        .into()),
+    }
 }
 
 /// A renewal replaces the old certificate. Any other file, such as a key, is never overwritten.

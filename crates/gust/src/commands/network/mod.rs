@@ -6,6 +6,7 @@ mod issue;
 mod ledger;
 mod list;
 mod record_file;
+mod snapshot;
 mod unlisted;
 
 use std::path::PathBuf;
@@ -43,8 +44,10 @@ pub enum NetworkCommand {
         #[command(flatten)]
         authority: AuthorityOptions,
     },
-    /// Renew every certificate, and sign every grant, denial and tier size again. Works offline
+    /// Renew every certificate, and sign every grant, denial and tier size again. Works offline, with --snapshot
     Reissue(certify::ReissueArgs),
+    /// Save the certificates, grants and denials that the relays hold, for an offline `reissue`. Needs no key
+    Snapshot(snapshot::SnapshotArgs),
     /// Send grants, denials or tier sizes that were signed offline
     Submit {
         /// The record file
@@ -103,6 +106,7 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
             Ok(list::print_listing(&ledger, json)?)
         }
         NetworkCommand::Reissue(args) => certify::reissue_records(args).await,
+        NetworkCommand::Snapshot(args) => snapshot::write_snapshot(args).await,
         NetworkCommand::Submit { file, network } => issue::submit_file(&file, &network).await,
     }
 }

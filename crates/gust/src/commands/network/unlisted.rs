@@ -2,6 +2,7 @@
 //! ledger lacks end. Such a record may be the authority's own or a thief's, so the operator decides.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
@@ -12,6 +13,7 @@ use gust_net::client::{query_membership, wait_for_running_relay};
 use gust_wire::Network;
 
 use super::ledger::{Action, Ledger, Subject};
+use super::snapshot::read_snapshot;
 use crate::options::{OFFLINE_TIMEOUT, add_known_peers, get_unix_ms};
 
 /// What becomes of the denials, grants, certificates and tier sizes that the relays hold and the ledger lacks.
@@ -40,15 +42,24 @@ pub async fn import_unlisted(
     select_unlisted(&records, ledger, policy)
 }
 
-/// Like [`import_unlisted`], for a renewal by `authority`. Without a `policy`, it also works offline.
+/// The result of comparing a ledger with the relays.
+pub enum Comparison {
+    /// The entries to add to the ledger.
+    Complete(Vec<Action>),
+    /// Why there was no comparison. A restored ledger looks like a current one.
+    Unavailable(anyhow::Error),
+}
+
+/// Like [`import_unlisted`], for a renewal by `authority`. A snapshot stands in for the relays.
 pub async fn import_unlisted_for_renewal(
     network: Option<Network>,
+    snapshot_path: Option<&Path>,
     authority: PublicKey,
     ledger: &Ledger,
     policy: Option<UnlistedPolicy>,
-) -> anyhow::Result<Vec<Action>> {
+) -> anyhow::Result<Comparison> {
     if policy == Some(UnlistedPolicy::Drop) {
-        return Ok(Vec::new());
+        return Ok(Comparison::Complete(Vec::new()));
     }
     let query = async {
         let network = network.filter(|network| network.authorities.contains(&authority));
@@ -58,20 +69,25 @@ pub async fn import_unlisted_for_renewal(
             .context("no relay answered")?;
         anyhow::Ok(query_membership(&network).await?)
     };
-    match (query.await).context("cannot compare the ledger with the relays") {
+    let result = match snapshot_path {
+        Some(path) => Ok(read_snapshot(path, authority)?),
+        None => (query.await).context("cannot compare the ledger with the relays"),
+    };
+    match result {
         Ok(mut records) => {
             records.retain(|_, record| record.authority() == Some(authority));
-            select_unlisted(&records, ledger, policy)
+            select_unlisted(&records, ledger, policy).map(Comparison::Complete)
         }
-        Err(error) if policy.is_none() => {
-            eprintln!(
-                "note: {error:#}. If it was restored from a backup, the relays that were certified, corrected or \
-                 readmitted since are not renewed: repeat the command with --network where it reaches the relays"
-            );
-            Ok(Vec::new())
-        }
-        Err(error) => Err(error),
+        Err(error) if policy.is_some() => Err(error),
+        Err(_) if is_inherited(ledger, authority) => Ok(Comparison::Complete(Vec::new())),
+        Err(error) => Ok(Comparison::Unavailable(error)),
     }
+}
+
+/// Returns whether only an earlier key has signed the certificates in `ledger`. `init --replace` has then compared it.
+fn is_inherited(ledger: &Ledger, authority: PublicKey) -> bool {
+    let mut certificates = ledger.certificates().values();
+    certificates.len() > 0 && certificates.all(|certificate| certificate.authority != authority)
 }
 
 fn select_unlisted(
