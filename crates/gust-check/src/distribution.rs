@@ -44,6 +44,10 @@ impl Distribution {
         self.infinite_count
     }
 
+    pub fn get_finite_max_ms(&self) -> Option<f64> {
+        (!self.finite.is_empty()).then(|| self.finite.max() as f64 / MILLISECOND as f64)
+    }
+
     /// Returns the quantile in milliseconds, which may be infinite, or `None` without values.
     pub fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
         let rank = (quantile * self.count_values() as f64).ceil() as u64;

@@ -282,12 +282,14 @@ impl SessionCheck<'_> {
     fn check_join(&self, summary: &mut Summary) {
         let (setup, join_time) = (self.context.setup, self.period.start);
         let delay = self.playback.first_play_time.map(|time| time - join_time);
-        if join_time < setup.warmup_end_time
-            || !self
-                .path
-                .covers(join_time..join_time + delay.unwrap_or(END_OF_TIME).min(self.max_lag))
+        if !self
+            .path
+            .covers(join_time..join_time + delay.unwrap_or(END_OF_TIME).min(self.max_lag))
         {
             return;
+        }
+        if join_time < setup.warmup_end_time {
+            return summary.warmup_join.record(delay);
         }
         summary.add_count(Counter::Checks(Property::P8), 1);
         self.add_worst_case(
@@ -381,6 +383,7 @@ impl SessionCheck<'_> {
             }
         }
         if let Some((latency, capture_time)) = slowest {
+            summary.slowest_latency.record(Some(latency));
             self.add_worst_case(
                 &mut summary.worst_latencies,
                 capture_time..capture_time + latency,

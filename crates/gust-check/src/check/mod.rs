@@ -469,7 +469,9 @@ impl<'a> Grouper<'a> {
             Record::RelayCpu { relay, cpu_time } => {
                 self.work.add_cpu_time(relay, time, cpu_time);
                 self.summary.get_bucket(time - 1).relay_cpu_time += cpu_time;
-                self.summary.relay_usage.entry(relay).or_default().cpu_time += cpu_time
+                let usage = self.summary.relay_usage.entry(relay).or_default();
+                usage.cpu_time += cpu_time;
+                usage.max_second_cpu_time = usage.max_second_cpu_time.max(cpu_time);
             }
             Record::Lateness { delay } => self.summary.lateness.record(Some(delay)),
             Record::UnexpectedExit { process, reason } => {

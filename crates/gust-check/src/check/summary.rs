@@ -62,6 +62,7 @@ pub struct RelayUsage {
     pub payload_bytes: u64,
     pub distinct_payload_bytes: u64,
     pub cpu_time: Time,
+    pub max_second_cpu_time: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +106,10 @@ pub struct Summary {
     /// What viewers experienced after they were first live.
     pub established: Experience,
     pub steady_latency: Distribution,
+    /// For each session, the highest latency of a part that it played.
+    pub slowest_latency: Distribution,
+    /// The joins that the warm-up excuses.
+    pub warmup_join: Distribution,
     /// By rendition, the parts with several renditions that were played after the warm-up.
     pub rendition_play_counts: BTreeMap<u8, u64>,
     /// The time that each excuse covers, and the part of it that was not live.
@@ -213,6 +218,8 @@ impl Summary {
         self.audience.merge(other.audience);
         self.established.merge(&other.established);
         self.steady_latency.merge(&other.steady_latency);
+        self.slowest_latency.merge(&other.slowest_latency);
+        self.warmup_join.merge(&other.warmup_join);
         self.unexcused_latency.merge(&other.unexcused_latency);
         for (excuse, experience) in &other.excuses {
             self.excuses.entry(*excuse).or_default().merge(experience);

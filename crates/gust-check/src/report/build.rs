@@ -101,6 +101,7 @@ impl Report {
             goals: judge_goals(setup, &figures),
             figures,
             cohorts: cohorts.collect(),
+            tails: super::tails::list_tails(&summary),
             faults: faults.collect(),
             timeline: build_timeline(&summary, ledger),
             work,

@@ -35,6 +35,7 @@ impl Report {
                     div.columns { @for plot in self.render_plots() { (plot) } }
                     div.columns { div { (self.render_properties()) } div { (self.render_faults()) (self.render_goals()) } }
                     (self.render_cohorts())
+                    (self.render_tails())
                     (render_table("Not judged", &[], self.list_caveats().iter().map(|caveat| html! { td { (caveat) } })))
                     (render_worst_cases("Longest outages", &self.worst_outages))
                     (render_worst_cases("Slowest joins", &self.worst_joins))
@@ -144,6 +145,24 @@ impl Report {
             }
         });
         render_table("Goals", &["Figure", "Goal", "Measured", ""], rows)
+    }
+
+    fn render_tails(&self) -> Markup {
+        let rows = self.tails.iter().map(|tail| {
+            html! {
+                td { (tail.name) }
+                td { (tail.count) }
+                @for value in [tail.p50_ms, tail.p90_ms, tail.p99_ms, tail.last_ms] {
+                    td.nowrap { (format_milliseconds(value)) }
+                }
+                td { (tail.unfinished_count) }
+            }
+        });
+        render_table(
+            "Tails",
+            &["Wait", "Count", "Half", "90%", "99%", "Last", "Never"],
+            rows,
+        )
     }
 
     fn render_cohorts(&self) -> Markup {

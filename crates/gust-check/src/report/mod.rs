@@ -4,12 +4,14 @@
 mod build;
 mod html;
 mod plot;
+mod tails;
 mod text;
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+pub use tails::Tail;
 pub use text::format_figure;
 
 use crate::{
@@ -44,6 +46,8 @@ pub struct Report {
     pub goals: Vec<GoalResult>,
     /// Figures for all viewers, and then for each cohort.
     pub cohorts: Vec<CohortResult>,
+    /// The distribution of each kind of wait.
+    pub tails: Vec<Tail>,
     /// What each kind of node sent and computed.
     pub work: Vec<WorkResult>,
     /// The longest breaches of P5b.

@@ -99,7 +99,13 @@ fn endless_start_violates_p5a_and_p8() {
 fn slow_join_violates_p8() {
     let mut run = Run::new();
     run.remove_plays(0..35);
-    run.assert_violates(P8, "first played after 6.300 s");
+    let tails = run.assert_violates(P8, "first played after 6.300 s").tails;
+    let find_tail = |name| tails.iter().find(|tail| tail.name == name).unwrap();
+    let (join, part) = (find_tail("join"), find_tail("part"));
+    assert_eq!((join.count, join.unfinished_count), (1, 0));
+    assert!((6300.0..6400.0).contains(&join.last_ms.unwrap()));
+    assert!(part.unfinished_count >= 30 && part.p99_ms == Some(f64::INFINITY));
+    assert!((300.0..305.0).contains(&part.last_ms.unwrap()));
 }
 
 #[test]
