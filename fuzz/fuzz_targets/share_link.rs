@@ -6,7 +6,9 @@ use std::str::FromStr;
 
 use gust_fuzz::FIXTURE;
 use gust_log::{ChannelId, PublicKey};
-use gust_wire::{Contact, Seed, ShareLink, format_seed_list, parse_seed_list};
+use gust_wire::{
+    Contact, KnownPeers, Seed, SeedList, ShareLink, Transport, format_seed_list, parse_seed_list,
+};
 
 gust_fuzz::define_target!(create_seeds(), check_input);
 
@@ -18,6 +20,13 @@ fn check_input(input: &[u8]) -> bool {
         parse_seed_list(network, &format_seed_list(network, &contacts)),
         contacts
     );
+    let peers = KnownPeers {
+        seeded: vec![SeedList::parse(network, Transport::Tls, &text)],
+        ..KnownPeers::default()
+    };
+    peers.seeded[0].get_page_name(Transport::Tls, u8::MAX);
+    let ordered = peers.order_contacts(&[], Transport::Tls, &mut fastrand::Rng::with_seed(0));
+    assert!(ordered.iter().all(|contact| contacts.contains(contact)));
     check_round_trip::<ShareLink>(&text)
         | check_round_trip::<Seed>(&text)
         | check_round_trip::<Contact>(&text)

@@ -1,6 +1,7 @@
 import initializeWasm, * as wasm from "../generated/gust_wasm";
 import { BrowserViewer, type Output, type SessionStatus } from "../generated/gust_wasm";
 import { PlayerError, type Reason } from "./status";
+import { PAGE_KEY } from "./seeds";
 
 export type { FinalGap, Fragment, Gap, SessionStatus, VerifiedFile } from "../generated/gust_wasm";
 export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" }>;
@@ -68,7 +69,7 @@ export class Session {
     const seed = crypto.getRandomValues(new Uint8Array(32));
     this.#viewer = attributeErrors(
       "invalid_link",
-      () => new BrowserViewer(target.link, target.onlyRelay, seed, target.seedLists),
+      () => new BrowserViewer(target.link, target.onlyRelay, seed, target.seedLists, PAGE_KEY),
     );
     this.#handleEvent = handleEvent;
   }

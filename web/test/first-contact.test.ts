@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { rm } from "node:fs/promises";
+import { readFile, rm, writeFile } from "node:fs/promises";
 import path from "node:path";
 import { describeSuite, testPlayer } from "./support/fixture";
 import { serveDirectory } from "./support/site";
@@ -25,6 +25,24 @@ describeSuite("first contact", () => {
       await player.waitForState("live");
     },
   );
+
+  testPlayer("the player loads one page of a paged list", async ({ cluster, player }) => {
+    const broadcast = await cluster.startBroadcast();
+    await cluster.runCommand("gust player export --network network.toml --output site");
+    const site = path.join(cluster.directory, "site");
+    const page = `pages browser 2\n${await readFile(path.join(site, "seeds.txt"), "utf8")}`;
+    await writeFile(path.join(site, "seeds.txt"), "pages browser 2\n");
+    await writeFile(path.join(site, "seeds-browser-2-0.txt"), page);
+    await writeFile(path.join(site, "seeds-browser-2-1.txt"), page);
+    const pageUrls: string[] = [];
+    player.page.on("request", (request) => {
+      if (request.url().includes("seeds-")) pageUrls.push(request.url());
+    });
+    const link = /^.*?&relay=[^&]*/.exec(broadcast.link)![0];
+    await player.page.goto(`${await serveDirectory(site)}#${link}`);
+    await player.waitForState("live");
+    assert.equal(pageUrls.length, 1);
+  });
 
   testPlayer("a link's relay introduces the player to the others", async ({ cluster, player }) => {
     const broadcast = await cluster.startBroadcast();

@@ -74,9 +74,9 @@ pub use notice::{
 };
 pub use part::{Part, Payload};
 pub use placement::{
-    HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT,
-    compute_rank_order, compute_sample_order, compute_sample_rank, compute_storage_order,
-    count_domains,
+    HOME_COUNT, MAX_PAGE_BITS, MAX_RANK_WEIGHT_MBIT, MAX_SAMPLE_WEIGHT_MBIT, RankKey,
+    SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, SampleKey, compute_page_index, compute_rank_order,
+    compute_sample_order, compute_storage_order, count_domains, mask_page_key,
 };
 pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, ProfileError};
 pub use progress::{Progress, SaveState};

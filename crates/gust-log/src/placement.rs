@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{ChannelId, Hash, RelayCertificate};
@@ -15,6 +16,11 @@ pub const SAVED_DOMAIN_COUNT: usize = 3;
 pub const SEARCHED_RANK_COUNT: usize = 20;
 /// Largest weight that affects ranks. Inflated claims would otherwise capture the top ranks.
 pub const MAX_RANK_WEIGHT_MBIT: u32 = 1000;
+/// Largest weight that affects a [`SampleKey`]'s order. Above it CPU limits a relay's introductions and
+/// control links, and a certificate states only bandwidth.
+pub const MAX_SAMPLE_WEIGHT_MBIT: u32 = 100;
+/// A seed list has at most 256 pages for each transport.
+pub const MAX_PAGE_BITS: u8 = 8;
 /// Most homes in one domain, so that five homes span three domains.
 const MAX_HOMES_PER_DOMAIN: usize = 2;
 /// Candidates kept beyond those requested, to replace the ones that the domain limit skips.
@@ -78,21 +84,47 @@ pub fn compute_storage_order(channel: ChannelId, relays: &[RankKey], count: usiz
     order
 }
 
-/// Returns the rank of the relay with `rank_salt` in the uniform order of `key`. The lowest is first.
-pub fn compute_sample_rank(key: u64, rank_salt: u64) -> u64 {
-    mix_bits(key ^ rank_salt)
+/// One client's random order of the roster: the relays of one page of a seed list, then those of the
+/// other pages. A relay can choose neither its page nor its rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SampleKey {
+    /// Random bits. The lowest select the page.
+    pub value: u64,
+    /// The roster has `1 << page_bits` pages. Values above [`MAX_PAGE_BITS`] count as that.
+    pub page_bits: u8,
 }
 
-/// Returns the indices of the first `count` of `relays` that satisfy `is_eligible`, by [`compute_sample_rank`].
+impl SampleKey {
+    /// Returns the rank of a relay with this certified salt and weight. The lowest is first.
+    pub fn compute_rank(self, rank_salt: u64, weight_mbit: u32) -> u64 {
+        let own_page = compute_page_index(rank_salt, self.page_bits);
+        // Pages that a list with fewer pages would merge are adjacent.
+        let distance = (own_page ^ mask_page_key(self.value as u8, self.page_bits)).reverse_bits();
+        let weight = u64::from(weight_mbit.clamp(1, MAX_SAMPLE_WEIGHT_MBIT));
+        (u64::from(distance) << 56) | ((mix_bits(self.value ^ rank_salt) >> 8) / weight)
+    }
+}
+
+/// Returns the page that a client with the random `page_key` loads, of `1 << page_bits`.
+pub fn mask_page_key(page_key: u8, page_bits: u8) -> u8 {
+    (u16::from(page_key) % (1 << page_bits.min(MAX_PAGE_BITS))) as u8
+}
+
+/// Returns the page that lists the relay with `rank_salt`, of `1 << page_bits`.
+pub fn compute_page_index(rank_salt: u64, page_bits: u8) -> u8 {
+    mask_page_key(mix_bits(rank_salt) as u8, page_bits)
+}
+
+/// Returns the indices of the first `count` of `relays` that satisfy `is_eligible`, by [`SampleKey::compute_rank`].
 pub fn compute_sample_order(
-    key: u64,
+    key: SampleKey,
     relays: &[RankKey],
     count: usize,
     is_eligible: impl Fn(usize) -> bool,
 ) -> Vec<usize> {
     let mut best: Vec<(u64, usize)> = Vec::with_capacity(count + 1);
     for (index, relay) in relays.iter().enumerate() {
-        let entry = (compute_sample_rank(key, relay.salt), index);
+        let entry = (key.compute_rank(relay.salt, relay.weight), index);
         if (best.len() < count || best.last().is_some_and(|last| entry < *last))
             && is_eligible(index)
         {

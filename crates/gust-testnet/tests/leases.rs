@@ -129,7 +129,14 @@ fn stopped_relay_keeps_its_ranks_for_a_lease_then_leaves_the_seeds_and_returns_b
     let is_browser = false;
     for query in [
         RelayQuery::Random,
-        RelayQuery::Sample { key: 1, is_browser },
+        RelayQuery::Sample {
+            key: gust_log::SampleKey {
+                value: 1,
+                page_bits: 2,
+            },
+            is_browser,
+        },
+        RelayQuery::Leased { after: None },
     ] {
         assert_eq!(query_relays(&mut network, 0, query), (0..8).collect());
     }

@@ -18,7 +18,7 @@ use gust_viewer::{
 };
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
-    Node, Now, PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame, parse_seed_list,
+    Node, Now, PROTOCOL_NAME, SeedList, ShareLink, Transport, decode_frame, encode_frame,
 };
 use wasm_bindgen::prelude::*;
 
@@ -70,22 +70,24 @@ pub struct BrowserViewer {
 #[wasm_bindgen]
 impl BrowserViewer {
     /// Starts watching a share link live. `seed` is 32 secret random bytes. With `only_relay`, no
-    /// other relay is contacted. `seed_lists` are the texts of seed lists.
+    /// other relay is contacted. `seed_lists` are the texts of seed lists, or of their pages for `page_key`.
     #[wasm_bindgen(constructor)]
     pub fn new(
         link: &str,
         only_relay: Option<String>,
         seed: &[u8],
         seed_lists: Vec<String>,
+        page_key: u8,
     ) -> Result<Self, JsError> {
         let link: ShareLink = link.parse()?;
         let mut config = ViewerConfig::new(&link.network);
         let seeded = seed_lists
             .iter()
-            .map(|text| parse_seed_list(config.network_id, text).into());
+            .map(|text| SeedList::parse(config.network_id, Transport::WebSocket, text));
         config.known_peers = KnownPeers {
             cached: peer_cache::load_peers(config.network_id),
-            seeded: seeded.collect(),
+            seeded: seeded.filter(|list| !list.is_empty()).collect(),
+            page_key,
         };
         if let Some(relay) = only_relay {
             config = config.with_only_relay(relay.parse()?);
@@ -93,7 +95,7 @@ impl BrowserViewer {
         config.transport = Transport::WebSocket;
         config.playback = Playback::Reported;
         config.reports_headers = true;
-        let KnownPeers { cached, seeded } = &config.known_peers;
+        let KnownPeers { cached, seeded, .. } = &config.known_peers;
         if !(seeded.iter().flat_map(|list| list.iter()))
             .chain(cached)
             .chain(&config.bootstrap)

@@ -7,20 +7,16 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use gust_log::{
-    Advertisement, MAX_ADDRESS_LENGTH, NetworkId, PublicKey, Rejection, compute_sample_rank,
-    is_valid_address,
+    Advertisement, MAX_ADDRESS_LENGTH, PublicKey, Rejection, SampleKey, is_valid_address,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, MIN_SEARCH_WIDTH, RelayQuery, SessionMessage, Transport};
+use crate::{Contact, MIN_SEARCH_WIDTH, RelayQuery, SeedList, SessionMessage, Transport};
 
 /// Contacts that are drawn from the cache, the seeds and the bootstrap list in turn.
 pub const MAX_CONTACT_COUNT: usize = 16;
-/// Longest seed list in bytes, which holds about 30,000 addresses.
-pub const MAX_SEED_LIST_LENGTH: usize = 1 << 20;
 /// Relays that a [`Lookup`] finds: the control links, and replacements for those that are down.
 pub const LOOKUP_LENGTH: usize = 8;
-const SEED_LIST_HEADER: &str = "# Gust seed list, version 1, network ";
 /// Cached peers among the first contacts. The other one comes from elsewhere, so that colluders who
 /// once filled a cache do not keep it.
 const FIRST_CACHED_COUNT: usize = MIN_SEARCH_WIDTH - 1;
@@ -31,7 +27,7 @@ const FIRST_CACHED_COUNT: usize = MIN_SEARCH_WIDTH - 1;
 pub enum Seed {
     /// `HOST:PORT`, where each address of the DNS name is a relay.
     Name(Arc<str>),
-    /// The HTTP or HTTPS URL of a list that [`parse_seed_list`] reads.
+    /// The HTTP or HTTPS URL of a [`SeedList`].
     List(Arc<str>),
 }
 
@@ -46,16 +42,18 @@ pub struct KnownPeers {
     /// Results of this client's earlier lookups, the newest first.
     pub cached: Vec<Contact>,
     /// The addresses that each seed named.
-    pub seeded: Vec<Arc<[Contact]>>,
+    pub seeded: Vec<SeedList>,
+    /// The random value with which the driver chose the page of each list.
+    pub page_key: u8,
 }
 
-/// A uniform sample of the roster: the relays that rank first for a random key.
+/// An unbiased sample of the roster: the relays that rank first for a random key.
 ///
 /// A relay can omit entries but cannot forge a rank, so with one honest answer the colluders
 /// cannot bias the sample.
 #[derive(Clone, Debug)]
 pub struct Lookup {
-    key: u64,
+    key: SampleKey,
     transport: Transport,
     length: usize,
     /// The rank and address of each relay, in order of rank.
@@ -111,32 +109,17 @@ impl From<Seed> for String {
     }
 }
 
-/// Reads a seed list or peer cache: one [`Contact`] on each line. Every other line is skipped, so
-/// comments and the lines of later versions do no harm. A list that names another network is empty.
-pub fn parse_seed_list(network: NetworkId, text: &str) -> Vec<Contact> {
-    let lines = text.trim_start_matches('\u{feff}').lines();
-    let mut ids = lines
-        .clone()
-        .filter_map(|line| line.strip_prefix(SEED_LIST_HEADER));
-    if ids.any(|id| id.parse() != Ok(network)) {
-        return Vec::new();
-    }
-    lines
-        .filter(|line| !line.trim_start().starts_with('#'))
-        .filter_map(|line| line.parse().ok())
-        .collect()
-}
-
-/// Writes the text that [`parse_seed_list`] reads.
-pub fn format_seed_list<'a>(
-    network: NetworkId,
-    contacts: impl IntoIterator<Item = &'a Contact>,
-) -> String {
-    let lines = contacts.into_iter().map(|contact| format!("{contact}\n"));
-    format!("{SEED_LIST_HEADER}{network}\n") + &lines.collect::<String>()
-}
-
 impl KnownPeers {
+    /// Returns a random order of the roster that starts with the loaded page. The list with the fewest
+    /// pages decides, so that no other can narrow the sample to a few relays.
+    pub fn draw_sample_key(&self, rng: &mut fastrand::Rng) -> SampleKey {
+        let page_bits = self.seeded.iter().filter_map(SeedList::get_page_bits).min();
+        SampleKey {
+            value: rng.u64(..) << 8 | u64::from(self.page_key),
+            page_bits: page_bits.unwrap_or(0),
+        }
+    }
+
     /// Returns the relays to contact over `transport`, in the order in which to try them.
     ///
     /// The first ones come from the cache and the seeds if there are any, since every holder of a
@@ -148,19 +131,31 @@ impl KnownPeers {
         transport: Transport,
         rng: &mut fastrand::Rng,
     ) -> Vec<Contact> {
+        self.order_contacts_by_key(self.draw_sample_key(rng), bootstrap, transport, rng)
+    }
+
+    /// Like [`Self::order_contacts`]. A list that states ranks supplies its relays in the order of `key`.
+    pub fn order_contacts_by_key<'a>(
+        &'a self,
+        key: SampleKey,
+        bootstrap: &'a [Contact],
+        transport: Transport,
+        rng: &mut fastrand::Rng,
+    ) -> Vec<Contact> {
         let is_usable = |contact: &&Contact| contact.transport() == transport;
-        // Each source is a stack.
-        let mut sources: Vec<Vec<&Contact>> = (self
-            .seeded
-            .iter()
-            .map(|list| (&list[..], MAX_CONTACT_COUNT)))
-        .chain([(bootstrap, bootstrap.len())])
-        .map(|(list, count)| {
+        let mut draw_contacts = |list: &'a [Contact], count| {
             let mut sample = rng.choose_multiple(list.iter().filter(is_usable), count);
             rng.shuffle(&mut sample);
             sample
-        })
-        .collect();
+        };
+        // Each source is a stack.
+        let mut sources: Vec<Vec<&Contact>> = (self.seeded.iter())
+            .map(|list| match list.rank_contacts(key) {
+                Some(ranked) => ranked.into_iter().filter(is_usable).rev().collect(),
+                None => draw_contacts(list, MAX_CONTACT_COUNT),
+            })
+            .collect();
+        sources.push(draw_contacts(bootstrap, bootstrap.len()));
         let seed_count = self.seeded.len();
         rng.shuffle(&mut sources[..seed_count]);
         let mut cached: Vec<_> = self.cached.iter().filter(is_usable).rev().collect();
@@ -198,7 +193,7 @@ fn take_in_turn(sources: &mut [Vec<&Contact>], length: usize, contacts: &mut Vec
 
 impl Lookup {
     /// Starts a lookup among the relays that offer `transport`. `key` must be random.
-    pub fn new(key: u64, transport: Transport) -> Self {
+    pub fn new(key: SampleKey, transport: Transport) -> Self {
         Self {
             key,
             transport,
@@ -239,7 +234,8 @@ impl Lookup {
     ) -> Result<(), Rejection> {
         let mut ranks = Vec::new();
         for relay in relays.iter().take(self.length) {
-            let rank = compute_sample_rank(self.key, relay.certificate.rank_salt);
+            let rank =
+                (self.key).compute_rank(relay.certificate.rank_salt, relay.certificate.weight_mbit);
             ranks.push(rank);
             if let Err(index) = self.relays.binary_search_by_key(&rank, |entry| entry.0)
                 && index < self.length

@@ -18,6 +18,7 @@ mod registrar_round;
 mod relay_requests;
 mod retry;
 pub mod schedule;
+mod seed_list;
 mod segment;
 mod shard;
 mod silence;
@@ -35,10 +36,7 @@ pub use frame::{
     FRAME_PREFIX_LENGTH, FrameError, MAX_FRAME_LENGTH, decode_frame, encode_frame, estimate_memory,
     get_frame_length, measure_frame,
 };
-pub use introduction::{
-    KnownPeers, LOOKUP_LENGTH, Lookup, MAX_CONTACT_COUNT, MAX_SEED_LIST_LENGTH, Seed, SeedError,
-    format_seed_list, parse_seed_list,
-};
+pub use introduction::{KnownPeers, LOOKUP_LENGTH, Lookup, MAX_CONTACT_COUNT, Seed, SeedError};
 pub use link::{LinkError, MAX_SEED_COUNT, PlayerAddress, ShareLink};
 pub use message::*;
 pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
@@ -48,6 +46,10 @@ pub use redundancy::{compute_copy_count, compute_min_shard_count};
 pub use registrar_round::{QuorumError, RegistrarRound};
 pub use relay_requests::RelayRequests;
 pub use retry::{Backoff, LocalHealth, RetryBudget};
+pub use seed_list::{
+    MAX_SEED_LIST_LENGTH, SEED_LIST_NAME, SeedList, format_seed_files, format_seed_list,
+    parse_seed_list,
+};
 pub use segment::{SegmentDownload, SegmentId};
 pub use shard::{
     Block, BlockContent, BlockManifest, DATA_SHARD_COUNT, MAX_BLOCK_LENGTH,

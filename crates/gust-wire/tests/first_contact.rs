@@ -1,9 +1,10 @@
 //! Tests of seeds, the order of first contacts, the lookup and the links that carry them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gust_log::fixtures::{create_relay, derive_key};
-use gust_log::{Advertisement, Rejection, Signed, compute_sample_rank};
+use gust_log::{Advertisement, Rejection, SampleKey, Signed};
 use gust_wire::*;
 
 fn create_contacts(prefix: &str, count: usize) -> Vec<Contact> {
@@ -48,11 +49,11 @@ fn shared_relays_come_after_the_cache_and_the_seeds_and_none_is_left_out() {
 #[test]
 fn a_long_seed_gets_no_larger_share_than_a_short_one() {
     let peers = KnownPeers {
-        cached: Vec::new(),
         seeded: vec![
             create_contacts("m", 10_000).into(),
             create_contacts("h", 2).into(),
         ],
+        ..KnownPeers::default()
     };
     assert_eq!(describe_order(&peers, &[])[..4].matches('h').count(), 2);
 }
@@ -67,14 +68,18 @@ fn one_honest_answer_gives_the_true_sample_whatever_colluders_send() {
     let foreign: Vec<_> = (200..240)
         .map(|index| create_relay(&derive_key("other", 0), index, "d", 1).1)
         .collect();
-    for key in 0..20 {
+    for value in 0..20 {
+        let key = SampleKey {
+            value,
+            page_bits: value as u8 % 10,
+        };
         let answer = |relays: &[Advertisement]| {
             let mut relays = relays.to_vec();
-            relays.sort_by_key(|relay| compute_sample_rank(key, relay.certificate.rank_salt));
+            relays.sort_by_key(|relay| key.compute_rank(relay.certificate.rank_salt, 1));
             relays[..LOOKUP_LENGTH].to_vec()
         };
         let mut answers = [answer(&roster), answer(&roster[..40]), answer(&foreign)];
-        answers.rotate_left(key as usize % 3);
+        answers.rotate_left(value as usize % 3);
         let mut lookup = Lookup::new(key, Transport::Tls);
         for relays in &answers {
             lookup.add_relays(relays, &authorities, 0).unwrap();
@@ -87,7 +92,14 @@ fn one_honest_answer_gives_the_true_sample_whatever_colluders_send() {
         );
     }
     let forged = Signed::from_parts(roster[0].content().clone(), [7; 64]);
-    let result = Lookup::new(0, Transport::Tls).add_relays(&[forged], &authorities, 0);
+    let result = Lookup::new(
+        SampleKey {
+            value: 0,
+            page_bits: 0,
+        },
+        Transport::Tls,
+    )
+    .add_relays(&[forged], &authorities, 0);
     assert_eq!(result, Err(Rejection::BadSignature));
 }
 
@@ -151,5 +163,88 @@ fn a_link_with_a_hexadecimal_authority_names_the_same_network() {
     assert_eq!(
         text.parse::<ShareLink>().unwrap().network.id(),
         network.id()
+    );
+}
+
+/// Returns the relays, one for each of `weights_mbit`, and their exported files by name.
+fn export_roster(weights_mbit: &[u32]) -> (Vec<Advertisement>, BTreeMap<String, String>) {
+    let authority = derive_key("authority", 0);
+    let roster: Vec<_> = (0..)
+        .zip(weights_mbit)
+        .map(|(index, &weight_mbit)| create_relay(&authority, index, "d", weight_mbit).1)
+        .collect();
+    let rng = &mut fastrand::Rng::with_seed(1);
+    let files = format_seed_files(create_network().id(), &roster, rng);
+    (roster, files.into_iter().collect())
+}
+
+fn load_page(files: &BTreeMap<String, String>, page_key: u8) -> KnownPeers {
+    let load = |name: &str| SeedList::parse(create_network().id(), Transport::Tls, &files[name]);
+    let name = load(SEED_LIST_NAME).get_page_name(Transport::Tls, page_key);
+    KnownPeers {
+        seeded: vec![load(name.as_deref().unwrap_or(SEED_LIST_NAME))],
+        page_key,
+        cached: Vec::new(),
+    }
+}
+
+#[test]
+fn the_pages_of_an_export_cover_the_roster_and_predict_the_lookup() {
+    for (relay_count, expected_page_count) in [(7, 1), (256, 1), (257, 2), (1500, 8)] {
+        let (mut roster, files) = export_roster(&vec![100; relay_count]);
+        let (mut pages, rng) = (BTreeMap::new(), &mut fastrand::Rng::with_seed(2));
+        for page_key in 0..16 {
+            let peers = load_page(&files, page_key);
+            let key = peers.draw_sample_key(rng);
+            roster.sort_by_key(|relay| key.compute_rank(relay.certificate.rank_salt, 100));
+            let contacts = peers.order_contacts_by_key(key, &[], Transport::Tls, rng);
+            for (contact, relay) in contacts.iter().zip(&roster) {
+                assert_eq!(contact.address, relay.address);
+            }
+            pages.insert(peers.seeded[0][0].address.clone(), peers.seeded[0].len());
+        }
+        assert_eq!(pages.len(), expected_page_count);
+        assert_eq!(pages.values().sum::<usize>(), relay_count);
+        assert!(files.values().all(|text| text.len() < 14_000));
+        // A client that cannot load its page still has relays, and does not take them for a page.
+        let list = SeedList::parse(
+            create_network().id(),
+            Transport::Tls,
+            &files[SEED_LIST_NAME],
+        );
+        assert!(list.len() >= relay_count.min(32));
+        assert_eq!(list.get_page_bits().is_some(), expected_page_count == 1);
+    }
+}
+
+#[test]
+fn first_contacts_follow_capacity_up_to_100_mbit() {
+    let (roster, files) = export_roster(&[25, 100, 10_000].repeat(200));
+    let (mut counts, rng) = (BTreeMap::new(), &mut fastrand::Rng::with_seed(3));
+    let pages: Vec<_> = (0..4).map(|page_key| load_page(&files, page_key)).collect();
+    for peers in pages.iter().cycle().take(1800) {
+        for contact in &peers.order_contacts(&[], Transport::Tls, rng)[..5] {
+            let relay = roster.iter().find(|relay| relay.address == contact.address);
+            *counts
+                .entry(relay.unwrap().certificate.weight_mbit)
+                .or_insert(0i32) += 1;
+        }
+    }
+    for (weight_mbit, expected_count) in [(25, 1000), (100, 4000), (10_000, 4000)] {
+        assert!(
+            (counts[&weight_mbit] - expected_count).abs() < 200,
+            "{counts:?}"
+        );
+    }
+}
+
+#[test]
+fn a_list_with_many_pages_cannot_narrow_the_sample_of_another() {
+    let mut peers = load_page(&export_roster(&[100; 300]).1, 0);
+    let text = "pages tls 256\ncolluder:1 1 100";
+    (peers.seeded).push(SeedList::parse(create_network().id(), Transport::Tls, text));
+    assert_eq!(
+        peers.draw_sample_key(&mut fastrand::Rng::new()).page_bits,
+        1
     );
 }

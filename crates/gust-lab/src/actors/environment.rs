@@ -5,10 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gust_check::{ChannelRank, Digest, RelayIndex, SECOND, Time};
 use gust_log::{
-    Advertisement, ChannelId, MAX_SEQUENCE, Payload, PublicKey, RelayAdvertisement,
+    Advertisement, ChannelId, MAX_SEQUENCE, NetworkId, Payload, PublicKey, RelayAdvertisement,
     RelayCertificate, RelayId, SecretKey, Signed,
 };
-use gust_wire::{Admission, Contact, Instant, KnownPeers, Network};
+use gust_wire::{
+    Admission, Contact, Instant, KnownPeers, Network, SEED_LIST_NAME, SeedList, Transport,
+    format_seed_files,
+};
 use rand::prelude::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -62,6 +65,31 @@ pub fn derive_certificate(plan: &Plan, relay: RelayIndex) -> Signed<RelayCertifi
     Signed::sign(certificate, &authority)
 }
 
+/// Returns what clients load from the seed: the files of `gust player export`, unless the scenario has a DNS seed.
+fn build_seed_pages(plan: &Plan, advertisements: &[Advertisement]) -> Vec<SeedList> {
+    let relays: Vec<_> = (plan.get_seed_relays().iter())
+        .map(|&relay| advertisements[relay as usize].clone())
+        .collect();
+    if plan.scenario.network.seed_count.is_some() {
+        return vec![
+            relays
+                .iter()
+                .map(|relay| Contact::from_relay(relay))
+                .collect(),
+        ];
+    }
+    let network = NetworkId(derive_authority_key(plan).public_key().0);
+    let files = format_seed_files(network, &relays, &mut fastrand::Rng::with_seed(0));
+    let files = FxHashMap::from_iter(files);
+    let load_file = |name: &str| SeedList::parse(network, Transport::Tls, &files[name]);
+    let list = load_file(SEED_LIST_NAME);
+    let load_page = |page_key| match list.get_page_name(Transport::Tls, page_key) {
+        Some(name) => load_file(&name),
+        None => list.clone(),
+    };
+    (0..=u8::MAX).map(load_page).collect()
+}
+
 /// A run's plan, keys and addresses.
 pub struct Environment {
     /// The workload.
@@ -71,7 +99,9 @@ pub struct Environment {
     /// Roster entries with the lowest serial, by [`RelayIndex`].
     pub advertisements: Vec<Advertisement>,
     relay_indices: FxHashMap<RelayId, RelayIndex>,
-    seed_contacts: Arc<[Contact]>,
+    relay_addresses: FxHashSet<Arc<str>>,
+    /// The pages of the seed list, by index.
+    seed_pages: Vec<SeedList>,
     channel_ids: Vec<ChannelId>,
     channel_ranks: FxHashMap<ChannelId, ChannelRank>,
     /// The channels that an event names.
@@ -98,11 +128,8 @@ impl Environment {
             .collect();
         Self {
             authorities: [derive_authority_key(&plan).public_key()].into(),
-            seed_contacts: plan
-                .get_seed_relays()
-                .iter()
-                .map(|&relay| Contact::from_relay(&advertisements[relay as usize]))
-                .collect(),
+            seed_pages: build_seed_pages(&plan, &advertisements),
+            relay_addresses: (advertisements.iter().map(|relay| relay.address.clone())).collect(),
             relay_indices: advertisements
                 .iter()
                 .map(|relay| relay.id())
@@ -147,14 +174,17 @@ impl Environment {
     /// Returns the peer cache of `party`, and the addresses that its seeds resolve to.
     pub fn build_known_peers(&self, party: Party) -> KnownPeers {
         let contacts = self.plan.draw_contacts(party);
-        let has_seeds = contacts.follows_link && !self.seed_contacts.is_empty();
+        let page_key: u8 = derive_rng(self.plan.scenario.seed, "page", party.to_index()).random();
+        let page = &self.seed_pages[usize::from(page_key) % self.seed_pages.len()];
+        let has_seeds = contacts.follows_link && !page.is_empty();
         KnownPeers {
             cached: contacts
                 .cached
                 .iter()
                 .map(|&relay| self.get_contact(relay))
                 .collect(),
-            seeded: Vec::from_iter(has_seeds.then(|| self.seed_contacts.clone())),
+            seeded: Vec::from_iter(has_seeds.then(|| page.clone())),
+            page_key,
         }
     }
 
@@ -175,14 +205,9 @@ impl Environment {
 
     /// Returns whether `contact` has the address of one of the run's relays.
     pub fn is_relay_address(&self, contact: &Contact) -> bool {
-        let named = contact.id.and_then(|id| self.find_relay(id));
-        let named = named.map(|relay| &self.advertisements[relay as usize]);
         let moved = contact.address.split_once(MOVED_ADDRESS_SEPARATOR);
         let address = moved.map_or(&*contact.address, |(_, first_address)| first_address);
-        named
-            .into_iter()
-            .chain(&self.advertisements)
-            .any(|relay| *relay.address == *address)
+        self.relay_addresses.contains(address)
     }
 
     /// Returns the index of the relay with this key.

@@ -103,7 +103,7 @@ pub struct Network {
     pub jitter_ms: f64,
     #[serde(default)]
     pub loss_percent: f64,
-    /// `None` is 3% of the relays, and at least 5.
+    /// The relays that a DNS seed names. `None` is the list of `gust player export`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seed_count: Option<u32>,
 }

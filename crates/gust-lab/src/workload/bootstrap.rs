@@ -9,9 +9,6 @@ use rustc_hash::FxHashSet;
 use super::{Party, RelayPlan, SessionPlan, derive_rng};
 use crate::scenario::{Bootstrap, EventKind, Scenario};
 
-const DEFAULT_SEED_SHARE: f64 = 0.03;
-const MIN_DEFAULT_SEED_COUNT: usize = 5;
-
 /// The addresses that one party starts with.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contacts {
@@ -69,12 +66,10 @@ impl Directory {
                 .collect(),
         };
         if scenario.viewers.bootstrap == Bootstrap::Link {
-            let default_count =
-                ((relays.len() as f64 * DEFAULT_SEED_SHARE) as usize).max(MIN_DEFAULT_SEED_COUNT);
             let seed_count = scenario
                 .network
                 .seed_count
-                .map_or(default_count, |count| count as usize);
+                .map_or(relays.len(), |count| count as usize);
             directory.seed_relays = directory.draw_relays("seeds", 0, seed_count);
             let seeds = (seed_count > 0).then(|| Seed::Name("seed.invalid:1".into()));
             let seeded = seeds

@@ -148,5 +148,5 @@ fn cold_viewers_of_a_channel_share_one_link_unless_they_return() {
         .filter(|other| !other.cached.is_empty())
         .count();
     assert!((contacts.len() / 8..contacts.len() / 2).contains(&returning_count));
-    assert_eq!(plan.get_seed_relays().len(), 5);
+    assert_eq!(plan.get_seed_relays().len(), plan.relays.len());
 }

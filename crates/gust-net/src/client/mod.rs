@@ -3,6 +3,7 @@
 mod disk_thread;
 mod fetch;
 mod journal_files;
+mod leased_roster;
 mod peers;
 mod publish;
 mod recording;
@@ -19,6 +20,7 @@ mod watch;
 
 pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;
+pub use leased_roster::query_leased_relays;
 pub use peers::{PeerCache, discover_all_peers, discover_peers};
 pub use publish::Publication;
 pub use recording::{

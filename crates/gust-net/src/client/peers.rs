@@ -9,7 +9,7 @@ use std::time::Duration;
 use gust_log::NetworkId;
 use gust_wire::{
     Contact, KnownPeers, MAX_CONTACT_COUNT, MAX_SEED_COUNT, MAX_SEED_LIST_LENGTH, Network, Seed,
-    Transport, format_seed_list, parse_seed_list,
+    SeedList, Transport, format_seed_list, parse_seed_list,
 };
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -123,13 +123,14 @@ async fn collect_peers(
 ) -> KnownPeers {
     let mut peers = KnownPeers {
         cached: cache.map_or_else(Vec::new, |cache| cache.contacts.clone()),
-        seeded: Vec::new(),
+        ..KnownPeers::default()
     };
+    let page_key = generate_short_seed().unwrap_or_default() as u8;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     for seed in network.seeds.iter().take(MAX_SEED_COUNT).cloned() {
         let (sender, id) = (sender.clone(), network.id());
         // A runtime would wait at its shutdown for a blocking task that is still resolving.
-        std::thread::spawn(move || sender.send((resolve_seed(&seed, id), seed)));
+        std::thread::spawn(move || sender.send((resolve_seed(&seed, id, page_key), seed)));
     }
     drop(sender);
     let timeout = match (peers.cached.is_empty(), network.bootstrap.is_empty()) {
@@ -161,7 +162,8 @@ async fn collect_peers(
                 tracing::warn!("the seed {seed} names no relay of this network")
             }
             Ok(contacts) => {
-                peers.seeded.push(contacts.into());
+                peers.seeded.push(contacts);
+                peers.page_key = page_key;
                 deadline = deadline.min(Instant::now() + GRACE_PERIOD);
             }
             Err(error) => tracing::warn!("cannot resolve the seed {seed}: {error}"),
@@ -169,7 +171,7 @@ async fn collect_peers(
     }
 }
 
-fn resolve_seed(seed: &Seed, network: NetworkId) -> io::Result<Vec<Contact>> {
+fn resolve_seed(seed: &Seed, network: NetworkId, page_key: u8) -> io::Result<SeedList> {
     match seed {
         Seed::Name(name) => Ok((name.to_socket_addrs()?)
             .map(|address| Contact {
@@ -177,14 +179,12 @@ fn resolve_seed(seed: &Seed, network: NetworkId) -> io::Result<Vec<Contact>> {
                 address: address.to_string().into(),
             })
             .collect()),
-        Seed::List(url) => {
-            let text = download_text(url).map_err(ureq::Error::into_io)?;
-            Ok(parse_seed_list(network, &text))
-        }
+        Seed::List(url) => download_list(url, network, page_key).map_err(ureq::Error::into_io),
     }
 }
 
-fn download_text(url: &str) -> Result<String, ureq::Error> {
+/// Returns the page for `page_key` of the list at `url`, or the list's own relays if it has no such page.
+fn download_list(url: &str, network: NetworkId, page_key: u8) -> Result<SeedList, ureq::Error> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let agent = ureq::Agent::config_builder()
         .timeout_global(Some(SEED_TIMEOUT))
@@ -195,8 +195,27 @@ fn download_text(url: &str) -> Result<String, ureq::Error> {
         )
         .build()
         .new_agent();
-    let body = agent.get(url).call()?.into_body();
-    (body.into_with_config().limit(MAX_SEED_LIST_LENGTH as u64))
-        .lossy_utf8(true)
-        .read_to_string()
+    let download = |url: &str| -> Result<SeedList, ureq::Error> {
+        let body = agent.get(url).call()?.into_body();
+        let text = (body.into_with_config().limit(MAX_SEED_LIST_LENGTH as u64))
+            .lossy_utf8(true)
+            .read_to_string()?;
+        Ok(SeedList::parse(network, Transport::Tls, &text))
+    };
+    let list = download(url)?;
+    let Some(name) = list.get_page_name(Transport::Tls, page_key) else {
+        return Ok(list);
+    };
+    let uri: ureq::http::Uri = url.parse().map_err(ureq::http::Error::from)?;
+    let (directory, _) = uri.path().rsplit_once('/').unwrap_or_default();
+    let origin = uri.scheme().zip(uri.authority());
+    let page =
+        origin.map(|(scheme, host)| download(&format!("{scheme}://{host}{directory}/{name}")));
+    Ok(match page {
+        Some(Ok(page)) if !page.is_empty() => page,
+        _ => {
+            tracing::warn!("cannot load the page {name} of the seed {url}");
+            list
+        }
+    })
 }

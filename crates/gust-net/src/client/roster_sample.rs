@@ -1,7 +1,8 @@
-//! Draws a uniform sample of a network's roster, for a seed list.
+//! Draws a uniform sample of a network's roster, for a player that runs on this machine.
 
 use std::time::Duration;
 
+use gust_log::SampleKey;
 use gust_wire::{
     Command, Contact, Input, Instant, Lookup, MAX_CONTACT_COUNT, MAX_RELAYS_PER_MESSAGE, Message,
     Network, Node, Now, Outbox, RelayRequests, SessionMessage, Transport,
@@ -31,7 +32,8 @@ pub async fn sample_roster(network: &Network) -> Result<Vec<Contact>, DeliveryEr
         outbox: Outbox::default(),
     };
     for transport in [Transport::Tls, Transport::WebSocket].repeat(LOOKUP_COUNT) {
-        let lookup = Lookup::new(generate_short_seed()?, transport);
+        let (value, page_bits) = (generate_short_seed()?, 0);
+        let lookup = Lookup::new(SampleKey { value, page_bits }, transport);
         sampler
             .lookups
             .push(lookup.with_length(MAX_RELAYS_PER_MESSAGE));

@@ -588,6 +588,10 @@ impl ControlPlane {
             }
             RelayQuery::Sample { key, is_browser } => roster.sample_order(key, count, is_browser),
             RelayQuery::Relay(id) => Vec::from_iter(roster.get(id).cloned()),
+            RelayQuery::Leased { after } => {
+                let start = (roster.relays()).partition_point(|relay| Some(relay.id()) <= after);
+                Vec::from_iter(roster.relays()[start..].iter().take(count).cloned())
+            }
             RelayQuery::Registrars(channel) => roster.storage_order(channel, count),
             RelayQuery::StorageOrder { channel, offset } => {
                 let depth = (usize::from(offset) + count).min(MAX_STORAGE_ORDER_DEPTH);

@@ -1,7 +1,7 @@
 //! The relays that are certified, unexpired and not denied, and which of them have ranks.
 
 use gust_log::{
-    Advertisement, ChannelId, RankKey, RelayId, TierShape, compute_rank_order,
+    Advertisement, ChannelId, RankKey, RelayId, SampleKey, TierShape, compute_rank_order,
     compute_sample_order, compute_storage_order,
 };
 
@@ -134,10 +134,10 @@ impl Roster {
         ))
     }
 
-    /// Returns the first `count` relays in the uniform order of `key`.
+    /// Returns the first `count` relays in the order of `key`.
     pub(super) fn sample_order(
         &self,
-        key: u64,
+        key: SampleKey,
         count: usize,
         is_browser: bool,
     ) -> Vec<Advertisement> {

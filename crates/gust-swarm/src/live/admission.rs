@@ -5,7 +5,7 @@ use gust_wire::{ConnectionId, ReferralReason, Subscription, SubscriptionMode};
 
 use super::feed::{Feed, Rates};
 use super::load::NEW_VIEWER_PERCENT;
-use super::placement::{compute_swarm_width, convert_audience};
+use super::placement::convert_audience;
 use super::scope::Scope;
 use super::subscribers::{Group, Peer};
 use crate::WorkClass;
@@ -190,10 +190,9 @@ pub(super) fn is_in_swarm(scope: &mut Scope, feed: Option<&Feed>) -> bool {
 
 /// Returns how many ranks should carry the channel.
 pub(super) fn estimate_width(scope: &mut Scope) -> usize {
-    let width = compute_swarm_width(
-        scope.subscribers.project_viewer_count(scope.now),
-        scope.roster().len(),
-    );
+    scope.rank_relays(HOME_COUNT);
+    let sample_size = scope.subscribers.project_viewer_count(scope.now);
+    let width = (scope.placement).compute_swarm_width(&scope.context.control, sample_size);
     // In a large network, a home's own viewers say more than its sample.
     let viewer_count = scope.subscribers.group_size(Group::PushViewers);
     width.max(convert_audience(

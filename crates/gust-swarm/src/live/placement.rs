@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId};
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, MAX_SAMPLE_WEIGHT_MBIT, RelayId};
 
 use crate::control::{ControlPlane, Roster};
 
@@ -77,6 +77,22 @@ impl Placement {
         weight - weight.min(typical) * 2 / 3
     }
 
+    /// Returns how many ranks should carry a channel of which this relay sees `viewer_count` viewers.
+    /// The first of them is no evidence: without it the relay would not consider the channel.
+    pub fn compute_swarm_width(&self, control: &ControlPlane, viewer_count: usize) -> usize {
+        let relay_count = control.records().roster().len();
+        // Fewer viewers choose a small relay.
+        let [typical_weight, own_weight] = [
+            self.typical_weight_mbit,
+            control.advertisement().certificate.weight_mbit,
+        ]
+        .map(|weight| weight.clamp(1, MAX_SAMPLE_WEIGHT_MBIT) as usize);
+        let audience =
+            viewer_count.saturating_sub(1) * relay_count * typical_weight.max(own_weight)
+                / (own_weight * SUBSCRIPTIONS_PER_VIEWER);
+        convert_audience(audience).min(relay_count.max(HOME_COUNT))
+    }
+
     pub fn get_relay<'a>(&self, roster: &'a Roster, rank: usize) -> Option<&'a Advertisement> {
         roster.relays().get(*self.order.get(rank)? as usize)
     }
@@ -102,13 +118,6 @@ impl Placement {
             .find_index(relay)
             .is_some_and(|index| prefix.contains(&(index as u32)))
     }
-}
-
-/// Returns how many ranks should carry a channel of which one relay sees `viewer_count` viewers.
-/// The first of them is no evidence: without it the relay would not consider the channel.
-pub(super) fn compute_swarm_width(viewer_count: usize, relay_count: usize) -> usize {
-    let audience = viewer_count.saturating_sub(1) * relay_count / SUBSCRIPTIONS_PER_VIEWER;
-    convert_audience(audience).min(relay_count.max(HOME_COUNT))
 }
 
 /// Converts a number of viewers to the ranks that should serve them.

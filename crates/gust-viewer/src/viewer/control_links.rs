@@ -5,12 +5,11 @@
 
 mod reserve;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection};
 use gust_wire::{
-    CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, KnownPeers, Now, RelayQuery,
+    CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, KnownPeers, Now, RelayQuery, SeedList,
     SessionMessage, Transport,
 };
 
@@ -61,7 +60,7 @@ pub(super) struct ControlLinks {
     /// The replaced bootstrap relays. They are dialled again only in a partition or an outage.
     introducers: Vec<Contact>,
     /// The seeds' addresses, until the first partition adds some to `introducers`.
-    seeded: Vec<Arc<[Contact]>>,
+    seeded: Vec<SeedList>,
     reserve: Reserve,
     /// Links to bootstrap relays that have timed out since most of them last answered.
     timeout_count: usize,

@@ -83,7 +83,8 @@ impl Introduction {
     /// Returns `None` if none of them is shared with other viewers.
     pub fn begin(config: &mut ViewerConfig, rng: &mut fastrand::Rng) -> Option<Box<Self>> {
         let (mut seeds, transport) = (std::mem::take(&mut config.known_peers), config.transport);
-        let ordered = seeds.order_contacts(&config.bootstrap, transport, rng);
+        let key = seeds.draw_sample_key(rng);
+        let ordered = seeds.order_contacts_by_key(key, &config.bootstrap, transport, rng);
         let listed = std::mem::replace(&mut config.bootstrap, ordered);
         let cached = std::mem::take(&mut seeds.cached);
         let contacts = &config.bootstrap;
@@ -95,7 +96,10 @@ impl Introduction {
                 .filter(|contact| contact.transport() == transport)
                 .count()
         };
-        let seeded_count: usize = seeds.seeded.iter().map(|list| count_usable(list)).sum();
+        // A whole page stands for the roster, whatever its own size.
+        let seeded_count: usize = (seeds.seeded.iter())
+            .map(|list| count_usable(list) << list.get_page_bits().map_or(0, |bits| bits + 1))
+            .sum();
         let (candidate_count, mut fallback) = match seeded_count {
             0 => (count_usable(&listed), Vec::new()),
             count => (count, listed),
@@ -103,7 +107,7 @@ impl Introduction {
         let required_count = usize::from(config.control_relay_count).clamp(1, contacts.len());
         fallback.retain(|contact| !contacts[..required_count].contains(contact));
         Some(Box::new(Self {
-            lookup: Lookup::new(rng.u64(..), transport),
+            lookup: Lookup::new(key, transport),
             introducers: ContactQueue::new(contacts.iter().cloned(), HEDGE_DELAY),
             cached,
             seeds,

@@ -1,6 +1,6 @@
 //! Connection set-up and relay discovery.
 
-use gust_log::{Advertisement, ChannelId, PublicKey, Rejection, RelayId};
+use gust_log::{Advertisement, ChannelId, PublicKey, Rejection, RelayId, SampleKey};
 use serde::{Deserialize, Serialize};
 
 /// Most roster entries in one reply.
@@ -57,12 +57,14 @@ pub enum RelayQuery {
     /// The channel's storage order, from index `offset`. A client merges the answers of several
     /// relays and computes the order itself.
     StorageOrder { channel: ChannelId, offset: u16 },
-    /// The first relays in the uniform order of `key`, for a [`crate::Lookup`].
-    Sample { key: u64, is_browser: bool },
+    /// The first relays in the order of `key`, for a [`crate::Lookup`].
+    Sample { key: SampleKey, is_browser: bool },
     /// The first leased relays of the channel's storage order, among which quorums are counted.
     Registrars(ChannelId),
     /// The relay with this ID, also if its lease has lapsed. A broadcast record names its holders so.
     Relay(RelayId),
+    /// The leased relays in order of ID, from the first above `after`.
+    Leased { after: Option<RelayId> },
 }
 
 impl Welcome {

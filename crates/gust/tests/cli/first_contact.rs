@@ -1,11 +1,12 @@
 //! Links whose relays are dead: the peer cache, seeds and `gust player export`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 
 use gust_net::files::TomlFile;
-use gust_wire::{Network, Transport, parse_seed_list};
+use gust_wire::{Network, SeedList, ShareLink, Transport, parse_seed_list};
 
 use crate::harness::*;
 use crate::network::reserve_port;
@@ -29,16 +30,21 @@ fn serve_text(text: String) -> String {
 
 /// Like [`serve_text`], with a new body for each request.
 pub fn serve_responses(create_body: impl Fn() -> String + Send + 'static) -> String {
+    serve_paths(move |_| create_body())
+}
+
+fn serve_paths(create_body: impl Fn(&str) -> String + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/seeds.txt", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
-            let request = BufReader::new(&stream).lines().map_while(Result::ok);
+            let mut request = BufReader::new(&stream).lines().map_while(Result::ok);
+            let request_line = request.next().unwrap_or_default();
             request.take_while(|line| !line.is_empty()).for_each(drop);
-            let text = create_body();
+            let text = create_body(request_line.split(' ').nth(1).unwrap_or_default());
             let _ = write!(
                 stream,
-                "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{text}",
+                "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{text}",
                 text.len()
             );
         }
@@ -253,4 +259,56 @@ fn streamer_revokes_and_gets_a_working_link_after_the_bootstrap_relay_has_left()
         )));
     }
     assert_success(cluster.run(&["status", &link]));
+}
+
+#[test]
+fn a_link_outlives_its_relays_and_the_served_list_drops_them() {
+    let cluster = Cluster::start_with_options(9, 9, "--lease 12s --web 127.0.0.1:0");
+    let publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let link = crate::video::wait_for_setting(&publisher, "Share link:");
+    let network = link.parse::<ShareLink>().unwrap().network;
+    assert!(
+        link.starts_with("http://") && network.seeds.len() == 1,
+        "{link}"
+    );
+    let is_named =
+        |address: &str| (network.bootstrap.iter()).any(|relay| *relay.address == *address);
+    let (named, others): (Vec<_>, Vec<_>) =
+        (0..9).partition(|&index| is_named(&cluster.relays[index].address));
+    assert_eq!(named.len(), 2);
+    named.iter().for_each(|&index| cluster.kill_relay(index));
+    let _ = fs::remove_dir_all(cluster.path("state/gust/peers"));
+    cluster
+        .spawn_client("viewer", &["watch", &link, "--output", "-"])
+        .wait_for_state("live", TIMEOUT);
+    let expected = BTreeSet::from_iter(
+        others
+            .iter()
+            .map(|&index| cluster.relays[index].address.clone()),
+    );
+    wait_until("a list of the leased relays", TIMEOUT * 2, || {
+        let text = fs::read_to_string(cluster.path("site/seeds.txt")).unwrap();
+        let list = SeedList::parse(network.id(), Transport::Tls, &text);
+        BTreeSet::from_iter(list.iter().map(|relay| relay.address.to_string())) == expected
+    });
+}
+
+#[test]
+fn a_client_loads_a_page_of_its_seed_and_falls_back_to_the_list_itself() {
+    let cluster = Cluster::start(3, 3);
+    let publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    publisher.wait_for_events("saved", 1);
+    let alive = cluster.relays[0].address.clone();
+    for (list, page) in [
+        (String::new(), format!("{alive} 1f 100")),
+        (alive, String::new()),
+    ] {
+        let seed = serve_paths(move |path| match path {
+            "/seeds.txt" => format!("pages tls 2\r\n{list}"),
+            "/seeds-tls-2-0.txt" | "/seeds-tls-2-1.txt" => format!("pages tls 2\n{page}"),
+            _ => String::new(),
+        });
+        let _ = fs::remove_dir_all(cluster.path("state/gust/peers"));
+        assert_success(cluster.run(&["status", &create_link(&cluster, &format!("seed={seed}"))]));
+    }
 }

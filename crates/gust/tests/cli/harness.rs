@@ -226,25 +226,17 @@ impl Cluster {
     }
 
     pub fn start_with_lease(relay_count: usize, domain_count: usize, lease: &str) -> Self {
+        Self::start_with_options(relay_count, domain_count, &format!("--lease {lease}"))
+    }
+
+    pub fn start_with_options(relay_count: usize, domain_count: usize, options: &str) -> Self {
         let _permit = CorePermit::acquire(1 + relay_count / 10);
         let directory = TempDir::new().unwrap();
-        let counts = [relay_count, domain_count].map(|count| count.to_string());
-        let supervisor = Process::spawn(
-            directory.path(),
-            "cluster",
-            &[
-                "cluster",
-                "up",
-                "--relays",
-                &counts[0],
-                "--domains",
-                &counts[1],
-                "--lease",
-                lease,
-                "--directory",
-                ".",
-            ],
+        let line = format!(
+            "cluster up --relays {relay_count} --domains {domain_count} --directory . {options}"
         );
+        let arguments = Vec::from_iter(line.split(' '));
+        let supervisor = Process::spawn(directory.path(), "cluster", &arguments);
         let mut cluster = Self {
             relays: Vec::new(),
             channel: String::new(),

@@ -8,7 +8,6 @@ use gust_wire::{ConnectionId, Instant, ReferralReason};
 
 use super::upstreams::{Upstream, UpstreamKind, Upstreams};
 use crate::live::load::convert_mbit;
-use crate::live::placement::compute_swarm_width;
 use crate::live::scope::Scope;
 
 /// With a fifth of the relays malicious, three upstreams include an honest one 99.2% of the time.
@@ -297,7 +296,7 @@ impl Topology {
             .subscribers
             .project_viewer_count(scope.now)
             .max(status.expected_viewer_count);
-        self.width = compute_swarm_width(viewer_count, scope.roster().len());
+        self.width = (scope.placement).compute_swarm_width(&scope.context.control, viewer_count);
         let reach = scope
             .placement
             .compute_reach(scope.own_advertisement(), self.width);

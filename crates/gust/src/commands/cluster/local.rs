@@ -13,9 +13,10 @@ use gust_relay::{RelayConfig, initialize_relay, raise_connection_limit};
 use gust_wire::{Admission, Contact, Network};
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::process::Child;
 
+use super::site::spawn_site;
 use crate::authority::{Authority, RelayTerms};
 use crate::listener::reserve_port;
 use crate::process::create_child_command;
@@ -100,13 +101,20 @@ impl LocalCluster {
         })
     }
 
-    /// Waits until every relay is ready, then writes `network.toml` and `cluster.json`.
-    pub async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+    /// Waits until every relay is ready, then writes `network.toml` and `cluster.json`. With a
+    /// `site_listener`, it also serves the player and the seed list.
+    pub async fn wait_until_ready(
+        &mut self,
+        site_listener: Option<TcpListener>,
+    ) -> anyhow::Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
         for (relay, process) in self.relays.iter().zip(&mut self.processes) {
             tokio::time::timeout_at(deadline.into(), relay.wait_until_ready(process))
                 .await
                 .with_context(|| format!("a relay is not ready; see {}", relay.log.display()))??;
+        }
+        if let Some(listener) = site_listener {
+            self.network = spawn_site(listener, &self.network, self.directory.join("site")).await?;
         }
         self.network.write_file(&self.network_path())?;
         let manifest = format!(

@@ -1,6 +1,7 @@
 //! `gust cluster`: a network of relay processes on loopback.
 
 mod local;
+mod site;
 
 use std::path::PathBuf;
 
@@ -8,6 +9,7 @@ use clap::{Args, Subcommand};
 use gust_log::LeaseDuration;
 
 use super::network::parse_lease;
+use crate::listener::bind_listener;
 use crate::shutdown::ShutdownSignal;
 pub use local::LocalCluster;
 
@@ -32,10 +34,18 @@ pub struct UpArgs {
     /// How long a relay that stops or becomes unreachable keeps its ranks
     #[arg(long, default_value = "30m", value_name = "DURATION", value_parser = parse_lease)]
     lease: LeaseDuration,
+    /// Serve the player and the seed list here, as a network with an audience must, and name both
+    /// in network.toml
+    #[arg(long, value_name = "HOST:PORT")]
+    web: Option<String>,
 }
 
 pub async fn run_cluster_command(ClusterCommand::Up(args): ClusterCommand) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
+    let site_listener = match &args.web {
+        Some(address) => Some(bind_listener("--web", address).await?),
+        None => None,
+    };
     let mut cluster = LocalCluster::spawn(
         &args.directory,
         args.relays.into(),
@@ -43,12 +53,17 @@ pub async fn run_cluster_command(ClusterCommand::Up(args): ClusterCommand) -> an
         args.lease,
     )?;
     let serve_cluster = async {
-        cluster.wait_until_ready().await?;
+        cluster.wait_until_ready(site_listener).await?;
         eprintln!(
             "{} relays are ready. Use --network {}",
             args.relays,
             cluster.network_path().display()
         );
+        if args.web.is_none() {
+            eprintln!(
+                "Every viewer of a link starts at the same five relays. With --web 127.0.0.1:8080, a seed list spreads them."
+            );
+        }
         cluster.reap_relays().await
     };
     let result = tokio::select! {

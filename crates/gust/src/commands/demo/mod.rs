@@ -71,7 +71,7 @@ async fn run_broadcast(
     duration: Duration,
     shutdown: &mut ShutdownSignal,
 ) -> anyhow::Result<()> {
-    cluster.wait_until_ready().await?;
+    cluster.wait_until_ready(None).await?;
     let channel = generate_identity(directory).await?;
     let mut viewer = DemoViewer::new(Watcher::new(ViewerConfig::new(cluster.network()))?, channel);
     let log_path = directory.join("publisher.log");

@@ -12,7 +12,7 @@ use axum::middleware::map_request;
 use axum::response::Redirect;
 use axum::routing::get;
 use gust_net::client::sample_roster;
-use gust_wire::{Contact, ShareLink, Transport, format_seed_list};
+use gust_wire::{Contact, SEED_LIST_NAME, ShareLink, Transport, format_seed_list};
 use tower_http::compression::CompressionLayer;
 
 use crate::listener::{bind_listener, spawn_router};
@@ -42,8 +42,15 @@ pub const ASSETS: [(&str, &str, &[u8]); 6] = [
     embed_asset!("page.js", "text/javascript"),
 ];
 
-/// The seed list that the player reads from its own directory.
-pub const SEED_LIST_NAME: &str = "seeds.txt";
+/// Returns the routes of [`ASSETS`].
+pub fn create_player_router() -> Router {
+    let mut router = Router::new().route("/", get(Redirect::temporary("/index.html")));
+    for (name, content_type, content) in ASSETS {
+        let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-cache")];
+        router = router.route(&format!("/{name}"), get((headers, content)));
+    }
+    router
+}
 
 /// Serves the player for `link` until the process exits, and returns its URL.
 pub async fn spawn_player_server(
@@ -73,18 +80,14 @@ pub async fn spawn_player_server(
     // Other users of this machine, and any web page, can scan its ports.
     let secret_path = format!("/{:016x}", getrandom::u64()?);
     let seed_list = format_seed_list(link.network.id(), &roster);
-    let mut router = Router::new().route(&secret_path, get(redirect)).route(
-        &format!("/{SEED_LIST_NAME}"),
-        get(([(CACHE_CONTROL, "no-cache")], seed_list)),
-    );
-    for (name, content_type, content) in ASSETS {
-        let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-cache")];
-        router = router.route(&format!("/{name}"), get((headers, content)));
-    }
+    let router = create_player_router()
+        .route(&secret_path, get(redirect))
+        .route(
+            &format!("/{SEED_LIST_NAME}"),
+            get(([(CACHE_CONTROL, "no-cache")], seed_list)),
+        );
     let listener = bind_listener("--web", address).await?;
-    let mut router = router
-        .route("/", get(Redirect::temporary("/index.html")))
-        .layer(CompressionLayer::new());
+    let mut router = router.layer(CompressionLayer::new());
     if listener.local_addr()?.ip().is_loopback() {
         router = router.layer(map_request(require_local_host));
     }
