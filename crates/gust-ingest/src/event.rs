@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use gust_media::transmux::{MediaChunk, StreamFormat, TransmuxError, TransmuxWarning};
 
+/// About three seconds of chunks. A full queue applies back-pressure to the encoder.
+pub(crate) const EVENT_QUEUE_CAPACITY: usize = 16;
+
 /// How frames become chunks.
 #[derive(Clone)]
 pub struct MediaConfig {

@@ -1,20 +1,26 @@
 //! The protocols with which an encoder reaches the publisher. Relays and viewers never use this crate.
 //!
 //! ```text
-//! rtmp -> source (frames; keyframe requests) -> pipeline (transmuxer, transcoder) -> event
+//! rtmp              -> source (frames; keyframe requests) -> pipeline (transmuxer, transcoder) -> event
+//! pipe -> container ->
 //! ```
 //!
 //! A protocol only authenticates an encoder and yields its frames. Timing, renditions, replacement by a
 //! newer encoder and the end of a stream are the same for all.
 
+mod container;
 mod event;
+pub mod mpegts;
+mod pipe;
 mod pipeline;
 pub mod rtmp;
 mod server;
 mod source;
 mod transcoder;
 
+pub use container::ContainerDemuxer;
 pub use event::{ConnectionError, IngestEvent, MediaConfig};
+pub use pipe::spawn_repackager;
 pub use server::{Listener, spawn_ingest};
 pub use source::Input;
 pub use transcoder::check_ffmpeg;

@@ -9,13 +9,11 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
-use crate::event::{IngestEvent, MediaConfig};
+use crate::event::{EVENT_QUEUE_CAPACITY, IngestEvent, MediaConfig};
 use crate::pipeline::Pipeline;
 use crate::rtmp;
 use crate::source::{Admission, FrameSource};
 
-/// About three seconds of chunks. A full queue applies back-pressure to the encoder.
-const EVENT_QUEUE_CAPACITY: usize = 16;
 /// Authenticated encoders that wait for the previous one's stream to end.
 const ENCODER_QUEUE_CAPACITY: usize = 4;
 

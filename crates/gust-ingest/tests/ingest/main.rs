@@ -1,5 +1,6 @@
 //! Sends streams with real clients, and decodes the resulting chunks with ffmpeg.
 
+mod pipe;
 mod rtmp;
 #[allow(dead_code, reason = "the tests of gust-media use the rest")]
 mod server;

@@ -103,6 +103,40 @@ pub fn create_config() -> MediaConfig {
     }
 }
 
+/// Returns the presentation time and hash of each video and audio frame of `chunks`.
+pub fn decode_timed_chunks(chunks: &[MediaChunk]) -> [Vec<(i64, String)>; 2] {
+    decode_timed_frames(
+        "-i -",
+        &write_parts(&mut Default::default(), &split_into_parts(chunks)),
+    )
+}
+
+/// Returns `clip`, or what `options` make of it, as MPEG-TS.
+pub fn convert_to_mpegts(clip: &[u8], options: &str) -> Vec<u8> {
+    let output = run_ffmpeg(&format!("-i - -c copy {options} -f mpegts -"), clip);
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    output.stdout
+}
+
+/// Asserts that the frames of `actual` are those of `expected`, and that all are shifted by the same time.
+pub fn assert_synchronized(actual: &[Vec<(i64, String)>; 2], expected: &[Vec<(i64, String)>; 2]) {
+    let mut shifts_ms = Vec::new();
+    for (actual, expected) in actual.iter().zip(expected) {
+        assert_eq!(actual.len(), expected.len());
+        for (index, (actual, expected)) in actual.iter().zip(expected).enumerate() {
+            assert_eq!(actual.1, expected.1, "frame {index}");
+            shifts_ms.push(actual.0 - expected.0);
+        }
+    }
+    shifts_ms.sort();
+    let (min_ms, max_ms) = (shifts_ms[0], shifts_ms[shifts_ms.len() - 1]);
+    assert!(max_ms - min_ms <= 3, "shifts from {min_ms} to {max_ms} ms");
+}
+
 /// The task returns ffmpeg's error output.
 pub fn spawn_ffmpeg(arguments: String, input: Bytes) -> JoinHandle<String> {
     spawn_blocking(move || String::from_utf8(run_ffmpeg(&arguments, &input).stderr).unwrap())

@@ -41,6 +41,8 @@ pub use fragmenter::{STILL_TIMEOUT, StreamFormat};
 pub use frame::{Codec, Content, Frame, TrackKind};
 use interleaver::{Interleaver, Media, TimedMedia};
 use keyframe::KeyframeScheduler;
+pub use nal::convert_start_codes;
+pub use opus::get_opus_duration;
 use picture::{PictureKind, TimedPicture};
 pub use renditions::{
     DEFAULT_RENDITION_TIMEOUT, MediaChunk, PROCESS_TIMEOUT_FACTOR, compute_target_rate,
@@ -51,6 +53,8 @@ pub use report::{TransmuxError, TransmuxWarning};
 use timing::Timeline;
 use video::VideoParser;
 
+/// By the sampling frequency index of AAC.
+pub const AAC_SAMPLE_RATES: [u32; 13] = crate::aac::SAMPLE_RATES;
 /// Most renditions that a transcoder may add.
 pub const MAX_TRANSCODED_COUNT: usize = renditions::MAX_SECONDARY_COUNT;
 

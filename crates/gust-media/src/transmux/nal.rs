@@ -6,7 +6,7 @@ use super::appearance::Appearance;
 use super::flv::take_bytes;
 use super::report::TransmuxError;
 use crate::bits::BitReader;
-use crate::h264::{LENGTH_SIZE, remove_emulation_prevention};
+use crate::h264::{LENGTH_SIZE, join_units, remove_emulation_prevention};
 use crate::mp4::Orientation;
 
 const START_CODE: &[u8] = &[0, 0, 1];
@@ -83,6 +83,14 @@ fn read_orientation(message: &[u8]) -> Option<Orientation> {
 
 pub(super) fn has_start_code(data: &[u8]) -> bool {
     data.starts_with(START_CODE) || data.starts_with(&[0, 0, 0, 1])
+}
+
+/// Replaces the start codes of NAL units with length prefixes, since a short frame with start codes can pass for
+/// one with prefixes. Returns `None` if `data` does not begin with a start code.
+pub fn convert_start_codes(data: &Bytes) -> Option<Bytes> {
+    let zero_count = data.iter().position(|&byte| byte != 0)?;
+    (zero_count >= 2 && data[zero_count] == 1)
+        .then(|| join_units(&split_at_start_codes(data)).into())
 }
 
 /// Returns the nonempty NAL units of a message. Accepts length prefixes of `length_size` or the usual size, and

@@ -4,6 +4,7 @@
 use bytes::Buf;
 use mp4_atom as atom;
 
+use super::frame::{Codec, Content, Frame, TrackKind};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 
 const ORDER_CUSTOM: u8 = 2;
@@ -69,6 +70,30 @@ impl OpusHeaders {
             }
             Some(config)
         })
+    }
+}
+
+impl Frame {
+    /// Creates the configuration of Opus whose `channel_count` channels are coded as libopus codes them.
+    pub fn from_opus_layout(channel_count: u8) -> Self {
+        let mut header = [
+            &b"OpusHead\x01"[..],
+            &[channel_count, 0, 0],
+            &48_000_u32.to_le_bytes(),
+            &[0, 0],
+        ]
+        .concat();
+        match describe_layout(channel_count, None).channel_mapping {
+            Some(mapping) => {
+                header.extend([mapping.family, mapping.stream_count, mapping.coupled_count]);
+                header.extend(mapping.channel_mapping);
+            }
+            None => header.push(0),
+        }
+        Self {
+            content: Content::Config,
+            ..Self::new(TrackKind::Audio, Codec::OPUS, 0, header.into())
+        }
     }
 }
 
@@ -139,7 +164,7 @@ fn parse_opus_header(data: &[u8]) -> Option<atom::Dops> {
 }
 
 /// Returns the samples at 48 kHz in a nonempty packet (RFC 6716 section 3.1).
-pub(super) fn get_opus_duration(packet: &[u8]) -> u32 {
+pub fn get_opus_duration(packet: &[u8]) -> u32 {
     let frame_duration = match usize::from(packet[0] >> 3) {
         config @ ..12 => [480, 960, 1920, 2880][config % 4],
         config @ ..16 => 480 << (config % 2),

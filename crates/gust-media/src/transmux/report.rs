@@ -113,6 +113,8 @@ pub enum TransmuxWarning {
         "{0} track {1} is not published; a stream has one audio track and up to seven video tracks"
     )]
     ExtraTrack(&'static str, u8),
+    #[error("the MPEG-TS stream has several programs; only the first is published")]
+    ExtraPrograms,
     #[error(
         "the timestamps of audio and video have different bases; the tracks are aligned by arrival"
     )]

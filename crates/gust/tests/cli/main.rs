@@ -9,6 +9,7 @@ mod first_contact;
 mod forked_fetch;
 mod harness;
 mod history;
+mod ingest;
 mod input_age;
 mod key_files;
 mod leases;

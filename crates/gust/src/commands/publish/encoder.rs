@@ -1,8 +1,9 @@
-//! Turns the events of an ingest server into chunks, and reports on the encoder.
+//! Turns the events of an ingest server or a repackaged pipe into chunks, and reports on the encoder.
 
+use std::io;
 use std::time::Duration;
 
-use gust_ingest::IngestEvent;
+use gust_ingest::{ConnectionError, IngestEvent};
 use gust_media::transmux::{MediaChunk, StreamFormat};
 use gust_publisher::Chunk;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -19,20 +20,34 @@ const LONG_KEYFRAME_INTERVAL: Duration = Duration::from_secs(4);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
 const WAITING_DETAIL: &str = "waiting for the encoder";
 
-/// Forwards the events of the server that `spawn_server` starts with a stop signal.
+/// Where the events come from.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    /// Encoders come and go.
+    Listeners,
+    /// Its failure is that of the input. With the time from which its unread bytes date, unless it is a regular file.
+    Pipe(Option<gust_wire::Instant>),
+}
+
+/// Forwards the events of what `spawn_ingest` starts with a stop signal.
 pub fn start_encoder_source(
-    spawn_server: impl FnOnce(oneshot::Receiver<()>) -> mpsc::Receiver<IngestEvent> + Send + 'static,
+    origin: Origin,
+    spawn_ingest: impl FnOnce(oneshot::Receiver<()>) -> mpsc::Receiver<IngestEvent> + Send + 'static,
 ) -> Source {
     Source::spawn(
-        async |SourceSender {
-                   chunks,
-                   detail,
-                   stop,
-               }| {
-            let mut events = spawn_server(stop);
+        async move |SourceSender {
+                        chunks,
+                        detail,
+                        stop,
+                    }| {
+            let mut events = spawn_ingest(stop);
             let mut reporter = EncoderReporter::new(detail);
             let mut clock = MediaClock::default();
-            let mut pauses = PauseTracker::new(read_input_clock());
+            // The time before a pipe was opened counts as a pause of this reader.
+            let mut pauses = PauseTracker::new(match origin {
+                Origin::Pipe(Some(kept_up_at)) => kept_up_at,
+                _ => read_input_clock(),
+            });
             loop {
                 let result = timeout(POLL_INTERVAL, events.recv()).await;
                 let blocked_duration = pauses.record_poll(read_input_clock());
@@ -41,13 +56,34 @@ pub fn start_encoder_source(
                     Ok(None) => return,
                     Err(_) => continue,
                 };
-                reporter.report_event(&event);
-                if let IngestEvent::Chunk(chunk, _) = event {
-                    let chunk =
-                        convert_chunk(chunk, &mut clock, chunks.capacity() == 0, blocked_duration);
-                    if chunks.send(Ok(chunk)).await.is_err() {
-                        return;
+                let output = match (event, origin) {
+                    (IngestEvent::Chunk(chunk, format), _) => {
+                        reporter.report_format(&format, chunk.is_keyframe);
+                        let is_blocking = chunks.capacity() == 0;
+                        if let Origin::Pipe(None) = origin {
+                            clock = MediaClock::default();
+                        }
+                        Ok(convert_chunk(
+                            chunk,
+                            &mut clock,
+                            is_blocking,
+                            blocked_duration,
+                        ))
                     }
+                    (
+                        IngestEvent::Disconnected(None | Some(ConnectionError::Discarded)),
+                        Origin::Pipe(_),
+                    ) => return,
+                    (IngestEvent::Disconnected(Some(error)), Origin::Pipe(_)) => {
+                        Err(io::Error::other(error))
+                    }
+                    (event, _) => {
+                        reporter.report_event(&event);
+                        continue;
+                    }
+                };
+                if chunks.send(output).await.is_err() {
+                    return;
                 }
             }
         },
@@ -98,12 +134,6 @@ impl EncoderReporter {
                 self.has_warned_of_keyframes = false;
                 tracing::info!("encoder connected from {address}");
             }
-            IngestEvent::Chunk(chunk, format) => {
-                self.detail.send_replace(describe_format(format));
-                if chunk.is_keyframe {
-                    self.check_keyframe_interval(format.keyframe_interval);
-                }
-            }
             IngestEvent::Warning(warning) => tracing::warn!("{warning}"),
             IngestEvent::Disconnected(error) => {
                 self.detail.send_replace(WAITING_DETAIL.into());
@@ -118,16 +148,18 @@ impl EncoderReporter {
                 self.next_refusal_log = Instant::now() + REFUSAL_LOG_INTERVAL;
                 tracing::warn!("refused a connection from {address}: {error}");
             }
-            IngestEvent::Refused(..) => {}
+            IngestEvent::Refused(..) | IngestEvent::Chunk(..) => {}
         }
     }
 
-    fn check_keyframe_interval(&mut self, interval: Duration) {
-        if interval > LONG_KEYFRAME_INTERVAL && !self.has_warned_of_keyframes {
+    fn report_format(&mut self, format: &StreamFormat, is_keyframe: bool) {
+        self.detail.send_replace(describe_format(format));
+        let interval = format.keyframe_interval;
+        if is_keyframe && interval > LONG_KEYFRAME_INTERVAL && !self.has_warned_of_keyframes {
             self.has_warned_of_keyframes = true;
             tracing::warn!(
                 "keyframes are {:.1} s apart, which slows joins and recovery from gaps; in OBS, set \
-                 Settings > Output > Output Mode to Advanced and Keyframe Interval to 2 s",
+                 Settings > Output > Output Mode to Advanced and Keyframe Interval to 2 s, or in ffmpeg add -g 60",
                 interval.as_secs_f64()
             );
         }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args};
-use gust_ingest::{Listener, MediaConfig, check_ffmpeg, spawn_ingest};
+use gust_ingest::{Listener, MediaConfig, check_ffmpeg, spawn_ingest, spawn_repackager};
 use gust_log::ChannelId;
 use gust_media::transmux::{DEFAULT_RENDITION_TIMEOUT, MAX_TRANSCODED_COUNT};
 
-use super::encoder::start_encoder_source;
+use super::encoder::{Origin, start_encoder_source};
 use super::source::{self, Source};
 use super::stream_key::{load_stream_key, parse_stream_key};
 use crate::exit::UsageError;
@@ -26,12 +26,15 @@ pub struct InputOptions {
     /// Stream key of --rtmp [default: a random key, saved in the state directory]
     #[arg(long, env = "GUST_STREAM_KEY", hide_env_values = true, value_name = "KEY", value_parser = parse_stream_key)]
     stream_key: Option<String>,
-    /// Add these lower qualities of the --rtmp stream with a local ffmpeg, such as 720p,360p
-    #[arg(long, conflicts_with_all = ["input", "synthetic"], value_name = "HEIGHTS", value_delimiter = ',', value_parser = parse_rendition)]
+    /// Add these lower qualities of the video with a local ffmpeg, such as 720p,360p
+    #[arg(long, conflicts_with = "synthetic", value_name = "HEIGHTS", value_delimiter = ',', value_parser = parse_rendition)]
     renditions: Vec<u16>,
     /// Publish the bytes of this file unchanged; - is standard input
     #[arg(long, group = "source", value_name = "FILE")]
     input: Option<PathBuf>,
+    /// Turn the MPEG-TS or FLV of --input into video that browsers play
+    #[arg(long, requires = "input", conflicts_with_all = ["rtmp", "synthetic"])]
+    repackage: bool,
     /// Publish random bytes
     #[arg(long, group = "source")]
     synthetic: bool,
@@ -57,25 +60,39 @@ impl InputOptions {
         state_directory: &Path,
         channel: ChannelId,
     ) -> anyhow::Result<Source> {
+        ensure!(
+            self.renditions.is_empty() || self.input.is_none() || self.repackage,
+            UsageError("--renditions with --input needs --repackage".into())
+        );
+        let config = MediaConfig {
+            fragment_duration: self.part_duration,
+            transcoded_heights: check_renditions(&self.renditions).await?,
+            rendition_timeout: DEFAULT_RENDITION_TIMEOUT,
+        };
         if let Some(address) = &self.rtmp {
             let stream_key = match &self.stream_key {
                 Some(stream_key) => stream_key.clone(),
                 None => load_stream_key(state_directory, channel)?,
             };
-            let config = MediaConfig {
-                fragment_duration: self.part_duration,
-                transcoded_heights: check_renditions(&self.renditions).await?,
-                rendition_timeout: DEFAULT_RENDITION_TIMEOUT,
-            };
             let listener = bind_listener("--rtmp", address).await?;
             print_settings(get_local_address(&listener)?, &stream_key);
-            return Ok(start_encoder_source(move |stop| {
+            return Ok(start_encoder_source(Origin::Listeners, move |stop| {
                 spawn_ingest(vec![Listener::Rtmp(listener)], &stream_key, config, async {
                     drop(stop.await)
                 })
             }));
         }
         match &self.input {
+            Some(path) if self.repackage => {
+                let (file, kept_up_at) = source::open_file(path).await?;
+                let stop_timeout = kept_up_at.map_or(Duration::ZERO, |_| source::STOP_TIMEOUT);
+                Ok(start_encoder_source(
+                    Origin::Pipe(kept_up_at),
+                    move |stop| {
+                        spawn_repackager(file, &config, stop_timeout, async { drop(stop.await) })
+                    },
+                ))
+            }
             Some(path) => source::open_input(path, self.part_duration).await,
             None => Ok(source::start_synthetic(
                 self.bitrate,

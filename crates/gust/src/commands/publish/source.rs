@@ -26,7 +26,7 @@ const MIN_GATHER_TIME: Duration = Duration::from_millis(5);
 /// Time over which a source's rate is measured, if its pipe holds bytes at the start.
 const RATE_SAMPLE_DURATION: Duration = Duration::from_millis(500);
 /// Ctrl-C reaches the source of a pipe too. It gets this long to write its last frames and close.
-const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most that is read from a pipe after a stop signal.
 const MAX_STOP_BYTES: usize = 16 << 20;
 
@@ -84,8 +84,17 @@ impl Source {
     }
 }
 
-/// Reads the file at `path`, or standard input if it is `-`.
+/// Reads the bytes of the file at `path`, or of standard input if it is `-`.
 pub async fn open_input(path: &Path, part_duration: Duration) -> anyhow::Result<Source> {
+    let (file, kept_up_at) = open_file(path).await?;
+    let clock = kept_up_at.map(ByteStreamClock::new);
+    Ok(Source::spawn(|sender| {
+        forward_bytes(file, clock, part_duration, sender)
+    }))
+}
+
+/// Also returns the time from which the unread bytes date. No source waits behind a regular file, so that has none.
+pub async fn open_file(path: &Path) -> anyhow::Result<(File, Option<gust_wire::Instant>)> {
     let file = if path == "-" {
         std::fs::File::from(io::stdin().as_fd().try_clone_to_owned()?).into()
     } else {
@@ -98,12 +107,8 @@ pub async fn open_input(path: &Path, part_duration: Duration) -> anyhow::Result<
         "the input {} is a directory",
         path.display()
     );
-    // No source waits behind a regular file, so its bytes date from their read.
     let kept_up_at = read_input_clock() - estimate_unread_age(&file, &metadata).await;
-    let clock = (!metadata.is_file()).then(|| ByteStreamClock::new(kept_up_at));
-    Ok(Source::spawn(|sender| {
-        forward_bytes(file, clock, part_duration, sender)
-    }))
+    Ok((file, (!metadata.is_file()).then_some(kept_up_at)))
 }
 
 /// Generates incompressible bytes on a fixed schedule, for `duration` or until stopped.

@@ -1,0 +1,175 @@
+//! Demultiplexes the first program of an MPEG transport stream (ISO/IEC 13818-1), without I/O.
+//!
+//! A frame is yielded with the packet that completes it. The stream may be joined at any byte.
+
+mod audio;
+mod packet;
+mod program;
+mod stream;
+mod video;
+
+use gust_media::transmux::{TransmuxError, TransmuxWarning};
+
+use crate::source::Input;
+use packet::{PACKET_SIZE, Packet, SYNC_BYTE};
+use program::{ProgramReader, Track};
+use stream::{ElementaryStream, TickUnwrapper};
+
+/// Consecutive sync bytes that show where packets start.
+const SYNC_PACKET_COUNT: usize = 4;
+/// Input that may be skipped in search of a packet.
+const MAX_UNSYNCHRONIZED_SIZE: usize = 256 << 10;
+/// Input that may precede the program map. Broadcasts repeat it twice a second: 3 MB at 48 Mbit/s.
+const MAX_UNMAPPED_SIZE: usize = 16 << 20;
+
+/// Why a stream cannot be demultiplexed.
+#[derive(Debug, thiserror::Error)]
+pub enum DemuxError {
+    /// No run of sync bytes was found.
+    #[error("the stream is not MPEG-TS with 188-byte packets; in ffmpeg, use -f mpegts")]
+    NoPackets,
+    /// No program map with a valid checksum lists audio or video.
+    #[error("the MPEG-TS stream has no program with audio or video")]
+    NoProgram,
+    /// A track is under conditional access.
+    #[error("the MPEG-TS stream is scrambled")]
+    Scrambled,
+    /// A picture has more than this many bytes.
+    #[error("a picture in the MPEG-TS stream exceeds {0} bytes")]
+    OversizedPicture(usize),
+    /// The program's audio or video is in no codec that is carried.
+    #[error(transparent)]
+    Codec(#[from] TransmuxError),
+}
+
+/// Call [`push_bytes`](Self::push_bytes) with the input, and [`finish`](Self::finish) at its end.
+#[derive(Default)]
+pub struct TransportDemuxer {
+    /// Less than one packet, or than a run of them while unsynchronized.
+    unread: Vec<u8>,
+    is_synchronized: bool,
+    /// The bytes since the last packet, and those before the first program map.
+    skipped_size: usize,
+    unmapped_size: usize,
+    program: ProgramReader,
+    streams: Vec<ElementaryStream>,
+    clock: TickUnwrapper,
+}
+
+impl TransportDemuxer {
+    /// Appends to `inputs` what `bytes` complete.
+    pub fn push_bytes(&mut self, bytes: &[u8], inputs: &mut Vec<Input>) -> Result<(), DemuxError> {
+        let mut unread = std::mem::take(&mut self.unread);
+        unread.extend_from_slice(bytes);
+        let mut rest = &unread[..];
+        while self.synchronize(&mut rest)? {
+            let Some((packet, following)) = rest.split_first_chunk() else {
+                break;
+            };
+            rest = following;
+            self.handle_packet(packet, inputs)?;
+        }
+        unread.drain(..unread.len() - rest.len());
+        self.unread = unread;
+        Ok(())
+    }
+
+    /// Reports that bytes are missing before the next ones. Continuity counters miss one loss in 16.
+    pub fn record_loss(&mut self) {
+        self.unread.clear();
+        self.streams
+            .iter_mut()
+            .for_each(ElementaryStream::record_loss);
+    }
+
+    /// Appends the last pictures. One whose end is not marked is dropped if the stream `may_be_truncated`.
+    pub fn finish(
+        mut self,
+        may_be_truncated: bool,
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), DemuxError> {
+        if self.streams.is_empty() && self.unmapped_size > 0 {
+            return Err(DemuxError::NoProgram);
+        }
+        if self.streams.is_empty() && self.skipped_size + self.unread.len() > 0 {
+            return Err(DemuxError::NoPackets);
+        }
+        for stream in &mut self.streams {
+            stream.finish(may_be_truncated || !self.unread.is_empty(), inputs);
+        }
+        Ok(())
+    }
+
+    /// Advances `input` to a packet. Returns `false` if that takes more input.
+    fn synchronize(&mut self, input: &mut &[u8]) -> Result<bool, DemuxError> {
+        if self.is_synchronized && input.first().is_some_and(|&byte| byte != SYNC_BYTE) {
+            self.is_synchronized = false;
+            self.streams
+                .iter_mut()
+                .for_each(ElementaryStream::record_loss);
+        }
+        while !self.is_synchronized {
+            let Some(run) = input.get(..=(SYNC_PACKET_COUNT - 1) * PACKET_SIZE) else {
+                return Ok(false);
+            };
+            if run
+                .iter()
+                .step_by(PACKET_SIZE)
+                .all(|&byte| byte == SYNC_BYTE)
+            {
+                (self.is_synchronized, self.skipped_size) = (true, 0);
+            } else if self.skipped_size == MAX_UNSYNCHRONIZED_SIZE {
+                return Err(DemuxError::NoPackets);
+            } else {
+                (*input, self.skipped_size) = (&input[1..], self.skipped_size + 1);
+            }
+        }
+        Ok(true)
+    }
+
+    fn handle_packet(
+        &mut self,
+        bytes: &[u8; PACKET_SIZE],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), DemuxError> {
+        if self.streams.is_empty() {
+            self.unmapped_size += PACKET_SIZE;
+            if self.unmapped_size > MAX_UNMAPPED_SIZE {
+                return Err(DemuxError::NoProgram);
+            }
+        }
+        // The continuity counter of the next packet shows the loss of a damaged one.
+        let Some(packet) = Packet::parse(bytes) else {
+            return Ok(());
+        };
+        let mut warnings = Vec::<TransmuxWarning>::new();
+        if let Some(tracks) = self.program.push_packet(&packet, &mut warnings)? {
+            self.replace_tracks(tracks, inputs);
+        }
+        inputs.extend(warnings.into_iter().map(Input::Warning));
+        match self
+            .streams
+            .iter_mut()
+            .find(|stream| stream.track.pid == packet.pid)
+        {
+            Some(_) if packet.is_scrambled => Err(DemuxError::Scrambled),
+            Some(stream) => stream.push_packet(&packet, &mut self.clock, inputs),
+            None => Ok(()),
+        }
+    }
+
+    fn replace_tracks(&mut self, tracks: Vec<Track>, inputs: &mut Vec<Input>) {
+        for mut removed in self
+            .streams
+            .extract_if(.., |stream| !tracks.contains(&stream.track))
+        {
+            removed.finish(false, inputs);
+        }
+        for track in tracks {
+            if self.streams.iter().all(|stream| stream.track != track) {
+                inputs.push(Input::SharedClock);
+                self.streams.push(ElementaryStream::new(track));
+            }
+        }
+    }
+}

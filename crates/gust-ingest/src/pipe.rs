@@ -1,0 +1,81 @@
+//! Repackages the FLV or MPEG-TS of a pipe or file.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::mpsc;
+
+use crate::container::ContainerDemuxer;
+use crate::event::{ConnectionError, EVENT_QUEUE_CAPACITY, IngestEvent, MediaConfig};
+use crate::pipeline::Pipeline;
+use crate::source::{FrameSource, Input, StreamState};
+
+/// The capacity of a pipe.
+const READ_BUFFER_SIZE: usize = 64 << 10;
+/// Another process may have made the pipe non-blocking.
+const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Reads `reader` to its end, or until it has been empty for `stop_timeout` after `stop` has completed. The last
+/// event is [`IngestEvent::Disconnected`].
+pub fn spawn_repackager(
+    reader: impl AsyncRead + Unpin + Send + 'static,
+    config: &MediaConfig,
+    stop_timeout: Duration,
+    stop: impl Future<Output = ()> + Send + 'static,
+) -> mpsc::Receiver<IngestEvent> {
+    let (events, receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+    let source = PipeSource {
+        reader,
+        read_buffer: vec![0; READ_BUFFER_SIZE],
+        demuxer: ContainerDemuxer::default(),
+        stop_timeout,
+    };
+    let pipeline = Pipeline::new(config, events.clone());
+    tokio::spawn(pipeline.forward_stream(Box::new(source), async move {
+        tokio::select! {
+            () = stop => {}
+            () = events.closed() => {}
+        }
+    }));
+    receiver
+}
+
+struct PipeSource<R> {
+    reader: R,
+    read_buffer: Vec<u8>,
+    demuxer: ContainerDemuxer,
+    stop_timeout: Duration,
+}
+
+impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
+    fn read_frames<'a>(
+        &'a mut self,
+        inputs: &'a mut Vec<Input>,
+    ) -> BoxFuture<'a, Result<StreamState, ConnectionError>> {
+        Box::pin(async {
+            // Padding and tables complete no frame, and must not postpone the timeouts of the transmuxer.
+            while !inputs.iter().any(|input| matches!(input, Input::Frame(_))) {
+                match self.reader.read(&mut self.read_buffer).await {
+                    Ok(0) => {
+                        std::mem::take(&mut self.demuxer).finish(inputs)?;
+                        return Ok(StreamState::Ended);
+                    }
+                    Ok(length) => self
+                        .demuxer
+                        .push_bytes(&self.read_buffer[..length], inputs)?,
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                        tokio::time::sleep(RETRY_INTERVAL).await
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            Ok(StreamState::Open)
+        })
+    }
+
+    fn get_stop_timeout(&self) -> Duration {
+        self.stop_timeout
+    }
+}
