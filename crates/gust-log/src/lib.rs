@@ -74,7 +74,7 @@ pub use notice::{
 };
 pub use part::{Part, Payload};
 pub use placement::{
-    HOME_COUNT, MAX_PAGE_BITS, MAX_RANK_WEIGHT_MBIT, MAX_SAMPLE_WEIGHT_MBIT, RankKey,
+    HOME_COUNT, MAX_PAGE_BITS, MAX_RANK_WEIGHT_MBIT, MAX_SAMPLE_WEIGHT_MBIT, OrderBound, RankKey,
     SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, SampleKey, compute_page_index, compute_rank_order,
     compute_sample_order, compute_storage_order, count_domains, mask_page_key,
 };

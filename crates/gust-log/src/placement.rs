@@ -137,6 +137,51 @@ pub fn compute_sample_order(
     best.into_iter().map(|(_, index)| index).collect()
 }
 
+/// Decides in constant time whether a relay that joins or leaves the roster can change the first ranks of an order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OrderBound {
+    seed: u64,
+    max_score: u64,
+}
+
+impl OrderBound {
+    /// `order` indexes `relays`. Its first `grouped_count` ranks were chosen in groups: the homes of a rank
+    /// order, or all of a storage order.
+    pub fn new(
+        channel: ChannelId,
+        relays: &[RankKey],
+        order: &[usize],
+        grouped_count: usize,
+    ) -> Self {
+        let seed = hash_to_u64(&channel.0);
+        let lacks_domains = |group: &[usize]| {
+            let domain_hashes = group.iter().map(|&index| relays[index].domain_hash);
+            domain_hashes.clone().any(|domain_hash| {
+                let members = domain_hashes.clone().filter(|&other| other == domain_hash);
+                members.count() > MAX_HOMES_PER_DOMAIN
+            })
+        };
+        let mut groups = order[..grouped_count.min(order.len())].chunks(HOME_COUNT);
+        // A relay of another domain would enter such a group with any score.
+        let max_score = match groups.any(lacks_domains) {
+            true => Some(u64::MAX),
+            false => (order
+                .iter()
+                .map(|&index| compute_score(seed, &relays[index])))
+            .max(),
+        };
+        Self {
+            seed,
+            max_score: max_score.unwrap_or(0),
+        }
+    }
+
+    /// Returns `false` if the ranks are the same with and without `relay`.
+    pub fn is_affected_by(&self, relay: &RankKey) -> bool {
+        compute_score(self.seed, relay) <= self.max_score
+    }
+}
+
 /// Returns the number of distinct failure domains in `domains`.
 pub fn count_domains<'a>(domains: impl Iterator<Item = &'a Arc<str>>) -> usize {
     let mut domains: SmallVec<[_; 16]> = domains.collect();
@@ -193,7 +238,7 @@ fn score_relays(seed: u64, relays: &[RankKey], score_bound: u64) -> Vec<Candidat
         // A multiplication rejects nearly every relay, and costs far less than the division.
         if draw <= score_bound.saturating_mul(weight) {
             candidates.push(Candidate {
-                score: draw / weight,
+                score: compute_score(seed, relay),
                 index,
             });
         }
@@ -201,6 +246,10 @@ fn score_relays(seed: u64, relays: &[RankKey], score_bound: u64) -> Vec<Candidat
     #[cfg(feature = "fixtures")]
     crate::fixtures::record_ranking(relays.len(), candidates.len());
     candidates
+}
+
+fn compute_score(seed: u64, relay: &RankKey) -> u64 {
+    mix_bits(seed ^ relay.salt) / u64::from(relay.weight)
 }
 
 /// Removes the five best candidates with at most two per domain. If too few domains remain, the

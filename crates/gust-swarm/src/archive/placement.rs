@@ -10,7 +10,7 @@ use gust_wire::{Instant, MAX_LISTING_POINTERS};
 
 use super::settings::ROUND_INTERVAL;
 use crate::ChannelPolicy;
-use crate::control::{ControlPlane, Roster};
+use crate::control::{CachedOrder, ControlPlane, OrderKind, Roster};
 
 /// Candidates that are enough while few relays fail. Each further five cost a pass over the roster.
 pub(super) const SHORT_ORDER_LENGTH: usize = 10;
@@ -26,9 +26,8 @@ const MAX_CHANNELS: usize = 4096;
 pub(super) struct Placement {
     own_id: RelayId,
     policy: ChannelPolicy,
-    /// Each with the revision of the roster whose entries it holds.
-    orders: BTreeMap<ChannelId, (u64, Arc<[Advertisement]>)>,
-    roster_generation: u64,
+    /// Each with a revision of the roster, and its entries in that revision.
+    orders: BTreeMap<ChannelId, (CachedOrder, u64, Arc<[Advertisement]>)>,
     pointers: BTreeMap<ChannelId, Vec<Pointer>>,
 }
 
@@ -45,7 +44,6 @@ impl Placement {
             own_id,
             policy: ChannelPolicy::default(),
             orders: BTreeMap::new(),
-            roster_generation: 0,
             pointers: BTreeMap::new(),
         }
     }
@@ -84,20 +82,17 @@ impl Placement {
         channel: ChannelId,
         count: usize,
     ) -> Arc<[Advertisement]> {
-        if self.roster_generation != roster.generation() || self.orders.len() >= MAX_CHANNELS {
-            self.roster_generation = roster.generation();
+        if self.orders.len() >= MAX_CHANNELS {
             self.orders.clear();
         }
-        let (revision, order) = self.orders.entry(channel).or_default();
-        if order.len() < count.min(roster.len()) {
-            *order = roster.storage_order(channel, count).into();
-        } else if *revision != roster.revision() {
-            *order = (order
-                .iter()
-                .map(|relay| roster.refresh_entry(relay).clone()))
-            .collect();
+        let (cached, revision, order) = self.orders.entry(channel).or_default();
+        if cached.update(roster, channel, OrderKind::Storage, count)
+            || *revision != roster.revision()
+        {
+            let indices = cached.indices().iter();
+            *order = (indices.map(|&index| roster.relays()[index as usize].clone())).collect();
+            *revision = roster.revision();
         }
-        *revision = roster.revision();
         order.clone()
     }
 

@@ -81,6 +81,11 @@ fn is_most_lost_with(
         candidate.is_silent && candidate.get_last_renewal_seconds() <= end_seconds
     };
     let members: Vec<_> = candidates.iter().filter(was_ranked).collect();
+    // Under ordinary churn this spares nearly every order.
+    let lost_count = members.iter().filter(|member| is_lost(member)).count();
+    if 2 * lost_count <= members.len().min(SEARCHED_RANK_COUNT) {
+        return false;
+    }
     let rank_keys: Vec<_> = members.iter().map(|member| member.rank_key).collect();
     let ranks = compute_storage_order(channel, &rank_keys, SEARCHED_RANK_COUNT);
     let lost = ranks.iter().filter(|&&index| is_lost(members[index]));

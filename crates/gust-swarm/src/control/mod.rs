@@ -3,6 +3,7 @@
 //! Records flood over an overlay of their own, on connections that carry no media. Digests
 //! repair what flooding misses, and a relay that starts or resumes catches up before it serves.
 
+mod cached_order;
 mod catch_up;
 mod flood;
 mod lost_ranks;
@@ -38,6 +39,7 @@ use gust_wire::{
 };
 use rustc_hash::FxHashMap;
 
+pub(crate) use cached_order::{CachedOrder, OrderKind};
 use catch_up::CatchUp;
 use flood::{Arrival, FloodState};
 pub(crate) use membership::DiskState;

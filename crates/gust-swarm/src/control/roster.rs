@@ -1,9 +1,14 @@
 //! The relays that are certified, unexpired and not denied, and which of them have ranks.
 
+use std::collections::VecDeque;
+
 use gust_log::{
     Advertisement, ChannelId, RankKey, RelayId, SampleKey, TierShape, compute_rank_order,
     compute_sample_order, compute_storage_order,
 };
+
+/// Changes of the ranks that are remembered: ten minutes of a volunteer network of 6,000 relays.
+const MAX_CHANGE_COUNT: usize = 256;
 
 /// The members of the network. Every order, sample and count covers the ranked relays, which are
 /// those whose lease is current. [`Self::get`] also finds the others.
@@ -14,7 +19,24 @@ pub struct Roster {
     certified: RelayList,
     tier_shape: TierShape,
     generation: u64,
+    /// The changes of `ranked` that led to the latest generations.
+    changes: VecDeque<RankChange>,
     revision: u64,
+}
+
+/// One step from a generation to the next.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RankChange {
+    pub kind: ChangeKind,
+    /// The index in [`Roster::relays`] at which it happened.
+    pub index: u32,
+    pub key: RankKey,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum ChangeKind {
+    Insertion,
+    Removal,
 }
 
 /// What a relay's lease makes of it.
@@ -46,9 +68,18 @@ impl Roster {
         self.ranked.relays.is_empty()
     }
 
-    /// Returns a counter that rises whenever an order can change, for invalidating cached orders.
+    /// Returns a counter that rises whenever an order can change.
     pub fn generation(&self) -> u64 {
         self.generation
+    }
+
+    /// Returns the changes since `generation`, unless some are forgotten.
+    pub(super) fn iter_changes(
+        &self,
+        generation: u64,
+    ) -> Option<impl Iterator<Item = &RankChange>> {
+        let count = usize::try_from(self.generation - generation).ok()?;
+        Some(self.changes.range(self.changes.len().checked_sub(count)?..))
     }
 
     /// Returns a counter that rises with every change, such as a new address.
@@ -63,7 +94,9 @@ impl Roster {
 
     pub(super) fn set_tier_shape(&mut self, shape: TierShape) {
         self.tier_shape = shape;
-        self.record_change(true);
+        self.revision += 1;
+        self.generation += 1;
+        self.changes.clear();
     }
 
     /// Returns the entry of relay `id`, even if it has no ranks.
@@ -92,11 +125,6 @@ impl Roster {
         certified.collect_relays(compute_storage_order(channel, &certified.rank_keys, count))
     }
 
-    /// Returns the current entry of `relay`, which is from a cached order.
-    pub(crate) fn refresh_entry<'a>(&'a self, relay: &'a Advertisement) -> &'a Advertisement {
-        self.get(relay.id()).unwrap_or(relay)
-    }
-
     /// Returns the ranked relays, sorted by ID.
     pub fn relays(&self) -> &[Advertisement] {
         &self.ranked.relays
@@ -107,9 +135,9 @@ impl Roster {
         self.collect_relays(compute_rank_order(channel, &self.ranked.rank_keys, count))
     }
 
-    /// Returns the first `count` ranks of `channel` as indices into [`Self::relays`].
-    pub(crate) fn rank_indices(&self, channel: ChannelId, count: usize) -> Vec<usize> {
-        compute_rank_order(channel, &self.ranked.rank_keys, count)
+    /// Returns the key of each of [`Self::relays`].
+    pub(super) fn rank_keys(&self) -> &[RankKey] {
+        &self.ranked.rank_keys
     }
 
     /// Returns the relays whose rank salts have the value `group` in the bits of `mask`.
@@ -215,28 +243,58 @@ impl Roster {
         let id = relay.id();
         self.certified.update(id, Some(relay));
         (self.unsettled).update(id, (state == RankState::Unsettled).then_some(relay));
-        let has_changed = (self.ranked).update(id, (state == RankState::Ranked).then_some(relay));
-        self.record_change(has_changed);
+        self.update_ranked(id, (state == RankState::Ranked).then_some(relay));
     }
 
     pub(super) fn remove(&mut self, id: RelayId) {
         self.certified.update(id, None);
         self.unsettled.update(id, None);
-        let has_changed = self.ranked.update(id, None);
-        self.record_change(has_changed);
+        self.update_ranked(id, None);
     }
 
     /// Sets the state of each of [`Self::certified_relays`] at once, in linear time.
     pub(super) fn set_states(&mut self, states: &[RankState]) {
         let ranked = self.certified.select(states, RankState::Ranked);
-        self.record_change(ranked.ids != self.ranked.ids);
-        self.ranked = ranked;
+        let (previous, mut previous_index) = (std::mem::replace(&mut self.ranked, ranked), 0);
+        let mut index = 0;
+        for (certified_index, &state) in states.iter().enumerate() {
+            let was_ranked =
+                previous.ids.get(previous_index) == Some(&self.certified.ids[certified_index]);
+            let key = self.certified.rank_keys[certified_index];
+            match (was_ranked, state == RankState::Ranked) {
+                (true, false) => self.record_change(ChangeKind::Removal, index, key),
+                (false, true) => self.record_change(ChangeKind::Insertion, index, key),
+                _ => {}
+            }
+            previous_index += usize::from(was_ranked);
+            index += usize::from(state == RankState::Ranked);
+        }
+        self.revision += 1;
         self.unsettled = self.certified.select(states, RankState::Unsettled);
     }
 
-    fn record_change(&mut self, has_changed_ranks: bool) {
+    fn update_ranked(&mut self, id: RelayId, relay: Option<&Advertisement>) {
         self.revision += 1;
-        self.generation += u64::from(has_changed_ranks);
+        let (index, [previous, current]) = self.ranked.update(id, relay);
+        if previous != current {
+            for (kind, key) in [
+                (ChangeKind::Removal, previous),
+                (ChangeKind::Insertion, current),
+            ] {
+                if let Some(key) = key {
+                    self.record_change(kind, index, key);
+                }
+            }
+        }
+    }
+
+    fn record_change(&mut self, kind: ChangeKind, index: usize, key: RankKey) {
+        if self.changes.len() == MAX_CHANGE_COUNT {
+            self.changes.pop_front();
+        }
+        let index = index as u32;
+        self.changes.push_back(RankChange { kind, index, key });
+        self.generation += 1;
     }
 
     fn collect_relays(&self, indices: Vec<usize>) -> Vec<Advertisement> {
@@ -261,27 +319,32 @@ impl RelayList {
         Some(&self.relays[self.ids.binary_search(&id).ok()?])
     }
 
-    /// Adds, replaces or removes the entry of `id`, and returns whether that can change an order.
-    fn update(&mut self, id: RelayId, relay: Option<&Advertisement>) -> bool {
-        let entry = relay.map(|relay| (RankKey::from(relay.certificate.content()), relay.clone()));
-        match (self.ids.binary_search(&id), entry) {
-            (Ok(index), Some((rank_key, relay))) => {
-                self.relays[index] = relay;
-                return std::mem::replace(&mut self.rank_keys[index], rank_key) != rank_key;
+    /// Adds, replaces or removes the entry of `id`. Returns its index, and its keys before and after.
+    fn update(
+        &mut self,
+        id: RelayId,
+        relay: Option<&Advertisement>,
+    ) -> (usize, [Option<RankKey>; 2]) {
+        let key = relay.map(|relay| RankKey::from(relay.certificate.content()));
+        let result @ (Ok(index) | Err(index)) = self.ids.binary_search(&id);
+        let previous_key = result.ok().map(|index| self.rank_keys[index]);
+        match (result, key.zip(relay.cloned())) {
+            (Ok(_), Some((key, relay))) => {
+                (self.rank_keys[index], self.relays[index]) = (key, relay)
             }
-            (Ok(index), None) => {
+            (Ok(_), None) => {
                 self.ids.remove(index);
                 self.rank_keys.remove(index);
                 self.relays.remove(index);
             }
-            (Err(index), Some((rank_key, relay))) => {
+            (Err(_), Some((key, relay))) => {
                 self.ids.insert(index, id);
-                self.rank_keys.insert(index, rank_key);
+                self.rank_keys.insert(index, key);
                 self.relays.insert(index, relay);
             }
-            (Err(_), None) => return false,
+            (Err(_), None) => {}
         }
-        true
+        (index, [previous_key, key])
     }
 
     fn select(&self, states: &[RankState], selected: RankState) -> Self {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, MAX_SAMPLE_WEIGHT_MBIT, RelayId};
 
-use crate::control::{ControlPlane, Roster};
+use crate::control::{CachedOrder, ControlPlane, OrderKind, Roster};
 
 /// Random relays to which each viewer subscribes. They make a relay's subscribers a sample of the
 /// audience.
@@ -20,9 +20,7 @@ pub(super) const MAX_WEIGHT_FACTOR: u64 = 16;
 /// A prefix of the rank order. It is valid until the roster changes.
 #[derive(Debug, Default)]
 pub(super) struct Placement {
-    roster_generation: u64,
-    /// Indices into the roster, by rank.
-    order: Box<[u32]>,
+    order: CachedOrder,
     own_rank: Option<u32>,
     /// The median weight in the first two tiers.
     typical_weight_mbit: u32,
@@ -35,17 +33,13 @@ impl Placement {
         // Rounding up makes a growing swarm rank the roster only a few times.
         let min_depth = roster.tier_shape().get_ranks(1).end;
         let depth = (min_depth * depth.div_ceil(min_depth).next_power_of_two()).min(roster.len());
-        if self.roster_generation == roster.generation() && self.order.len() >= depth {
+        if !self.order.update(roster, channel, OrderKind::Rank, depth) {
             return;
         }
-        let order = roster.rank_indices(channel, depth.max(self.order.len()));
         let own_index = roster.find_index(control.advertisement().id());
-        self.own_rank = order
-            .iter()
-            .position(|&index| Some(index) == own_index)
+        self.own_rank = (self.order.indices().iter())
+            .position(|&index| Some(index as usize) == own_index)
             .map(|rank| rank as u32);
-        self.order = order.into_iter().map(|index| index as u32).collect();
-        self.roster_generation = roster.generation();
         let mut weights: Vec<_> = self
             .get_relays(roster, 0..roster.tier_shape().get_ranks(1).end)
             .map(|relay| relay.certificate.weight_mbit)
@@ -94,7 +88,7 @@ impl Placement {
     }
 
     pub fn get_relay<'a>(&self, roster: &'a Roster, rank: usize) -> Option<&'a Advertisement> {
-        roster.relays().get(*self.order.get(rank)? as usize)
+        self.order.get_relay(roster, rank)
     }
 
     pub fn is_home(&self) -> bool {
@@ -107,13 +101,19 @@ impl Placement {
         roster: &'a Roster,
         ranks: Range<usize>,
     ) -> impl Iterator<Item = &'a Advertisement> {
-        let indices = self.order.iter().take(ranks.end).skip(ranks.start);
+        let indices = self
+            .order
+            .indices()
+            .iter()
+            .take(ranks.end)
+            .skip(ranks.start);
         indices.filter_map(|&index| roster.relays().get(index as usize))
     }
 
     /// Returns whether `relay` is among the first `depth` ranks.
     pub fn is_within(&self, roster: &Roster, relay: RelayId, depth: usize) -> bool {
-        let prefix = &self.order[..depth.min(self.order.len())];
+        let indices = self.order.indices();
+        let prefix = &indices[..depth.min(indices.len())];
         roster
             .find_index(relay)
             .is_some_and(|index| prefix.contains(&(index as u32)))

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use super::environment::Environment;
 use super::is_current;
 use super::offers::{Item, OfferQueue};
+use crate::control::{CachedOrder, OrderKind};
 
 /// Ranks that can be witnesses: the homes, and three substitutes for each.
 pub(super) const RANK_COUNT: usize = 4 * HOME_COUNT;
@@ -38,10 +39,9 @@ const MAX_ORDER_COUNT: usize = 8192;
 
 #[derive(Debug)]
 pub(super) struct Routes {
-    roster_generation: u64,
     /// The bits of a salt that name its group.
     group_mask: u32,
-    orders: FxHashMap<ChannelId, Vec<Advertisement>>,
+    orders: FxHashMap<ChannelId, CachedOrder>,
     hops: FxHashMap<HopId, Hop>,
     /// The hop of each connection with an unanswered offer.
     pending: FxHashMap<ConnectionId, HopId>,
@@ -75,7 +75,6 @@ struct Hop {
 impl Routes {
     pub fn new(seed: u64) -> Self {
         Self {
-            roster_generation: 0,
             group_mask: 0,
             orders: FxHashMap::default(),
             hops: FxHashMap::default(),
@@ -256,16 +255,14 @@ impl Routes {
         rank: usize,
     ) -> Option<Advertisement> {
         let roster = environment.control.records().roster();
-        if self.roster_generation != roster.generation() || self.orders.len() > MAX_ORDER_COUNT {
-            self.roster_generation = roster.generation();
-            self.group_mask = count_groups(roster.len()) - 1;
+        self.group_mask = count_groups(roster.len()) - 1;
+        if self.orders.len() > MAX_ORDER_COUNT {
             self.orders.clear();
         }
         let order = self.orders.entry(channel).or_default();
-        if order.len() <= rank && rank < roster.len() {
-            *order = roster.storage_order(channel, (rank + 1).next_multiple_of(HOME_COUNT));
-        }
-        Some(roster.refresh_entry(order.get(rank)?).clone())
+        let count = (rank + 1).next_multiple_of(HOME_COUNT);
+        order.update(roster, channel, OrderKind::Storage, count);
+        order.get_relay(roster, rank).cloned()
     }
 }
 

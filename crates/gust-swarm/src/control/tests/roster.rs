@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, derive_key};
 use gust_log::{
-    ControlRecord, LeaseHorizon, LeaseStanding, RelayAdvertisement, RelayLease, Signed,
+    ChannelId, ControlRecord, LeaseHorizon, LeaseStanding, RelayAdvertisement, RelayLease, Signed,
 };
 use gust_wire::{ControlMessage, measure_frame};
 
 use super::harness::*;
+use crate::control::roster::RankState;
 use crate::control::*;
 
 /// Returns the advertisement and the lease of a relay that the test network does not run.
@@ -63,7 +64,7 @@ fn only_a_change_of_the_rank_key_invalidates_cached_orders() {
         assert!(records.insert_verified(ControlRecord::Lease(Signed::sign(lease, &key))));
     }
     assert_eq!(records.roster().generation(), generation);
-    assert_eq!(*records.roster().refresh_entry(&relay).address, *"moved:1");
+    assert_eq!(*records.roster().relays()[0].address, *"moved:1");
 
     let heavier = RelayAdvertisement {
         serial: 3,
@@ -71,6 +72,70 @@ fn only_a_change_of_the_rank_key_invalidates_cached_orders() {
     };
     assert!(records.insert_verified(ControlRecord::Advertisement(Signed::sign(heavier, &key))));
     assert!(records.roster().generation() > generation);
+}
+
+/// Applies random joins, lapses and new weights, and returns the share of updates that computed an order again.
+fn measure_recomputed_share(seed: u64, relay_count: usize, domain_count: u64) -> f64 {
+    let (authority, mut rng) = (derive_key("authority", 0), fastrand::Rng::with_seed(seed));
+    let create_entry = |rng: &mut fastrand::Rng, index: usize| {
+        // One domain holds about half of the relays.
+        let domain = format!(
+            "d{}",
+            rng.u64(..2 * domain_count).saturating_sub(domain_count)
+        );
+        create_relay(&authority, index as u64, &domain, rng.u32(10..1500)).1
+    };
+    let mut roster = Roster::default();
+    for index in 0..relay_count {
+        roster.insert(&create_entry(&mut rng, index), RankState::Ranked);
+    }
+    let mut orders = Vec::from_iter((0..20).map(|index| {
+        let channel = ChannelId::from(derive_key("channel", index).public_key());
+        let kind = [OrderKind::Rank, OrderKind::Storage][index as usize % 2];
+        (channel, kind, rng.usize(1..=20), CachedOrder::default())
+    }));
+    let mut recomputed_count = 0;
+    for _ in 0..200 {
+        let index = rng.usize(..relay_count * 3 / 2);
+        let relay = create_entry(&mut rng, index);
+        match rng.u8(..4) {
+            0 => roster.remove(relay.id()),
+            1 => {
+                let relays = roster.certified_relays().iter();
+                let mut states =
+                    Vec::from_iter(relays.filter_map(|relay| roster.get_state(relay.id())));
+                for _ in 0..2.min(states.len()) {
+                    let index = rng.usize(..states.len());
+                    states[index] = [RankState::Ranked, RankState::Unsettled][rng.usize(..2)];
+                }
+                roster.set_states(&states);
+            }
+            _ => roster.insert(&relay, RankState::Ranked),
+        }
+        for (channel, kind, count, order) in &mut orders {
+            if rng.u8(..4) == 0 {
+                continue;
+            }
+            recomputed_count += usize::from(order.update(&roster, *channel, *kind, *count));
+            let expected = match kind {
+                OrderKind::Rank => roster.rank_order(*channel, *count),
+                OrderKind::Storage => roster.storage_order(*channel, *count),
+            };
+            let actual = (0..*count).filter_map(|rank| order.get_relay(&roster, rank));
+            assert!(actual.eq(&expected), "seed {seed}, {kind:?}");
+        }
+    }
+    recomputed_count as f64 / (200.0 * 15.0)
+}
+
+#[test]
+fn cached_orders_equal_computed_ones_under_churn_and_are_rarely_computed_again() {
+    for seed in 0..24 {
+        let relay_count = [2, 7, 30, 100][seed as usize % 4];
+        measure_recomputed_share(seed, relay_count, [1, 2, 3, 10, 50][seed as usize % 5]);
+    }
+    let share = measure_recomputed_share(0, 2000, 50);
+    assert!(share < 0.03, "{share}");
 }
 
 #[test]
