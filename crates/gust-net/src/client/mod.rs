@@ -2,7 +2,9 @@
 
 mod disk_thread;
 mod fetch;
+mod health_survey;
 mod journal_files;
+mod network_status;
 mod leased_roster;
 mod peers;
 mod publish;
@@ -21,6 +23,7 @@ mod watch;
 pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;
 pub use leased_roster::query_leased_relays;
+pub use network_status::{RelayState, RelayStatus, query_network_status};
 pub use peers::{PeerCache, discover_all_peers, discover_peers};
 pub use publish::Publication;
 pub use recording::{

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ControlRecord, PublicKey, RecordKey};
+use gust_log::{Advertisement, ControlRecord, PublicKey, RecordKey, RecordKind};
 use gust_wire::{
     Command, Contact, ControlMessage, Deferral, Input, Instant, MAX_CONTACT_COUNT,
     MAX_RECORDS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Network, Node, Now, Outbox, RelayQuery,
@@ -21,6 +21,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(25);
 const MAX_INTRODUCER_COUNT: usize = 128;
 /// Relays that [`wait_for_running_relay`] dials at once.
 const PROBE_WIDTH: usize = 2;
+/// Relays whose rosters are merged. All collude in 3 of 10,000 draws, and then they can only omit records.
+const ROSTER_SOURCE_COUNT: usize = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -34,7 +36,14 @@ pub async fn query_records(
 ) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {
     match subjects {
         [] => Ok(BTreeMap::new()),
-        _ => run_query(network, Scope::Subjects(subjects.to_vec())).await,
+        _ => {
+            run_query(
+                network,
+                Scope::Subjects(subjects.to_vec()),
+                MAX_CONTACT_COUNT,
+            )
+            .await
+        }
     }
 }
 
@@ -42,7 +51,14 @@ pub async fn query_records(
 pub async fn query_membership(
     network: &Network,
 ) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {
-    run_query(network, Scope::Membership).await
+    run_query(network, Scope::Membership, MAX_CONTACT_COUNT).await
+}
+
+/// Returns the advertisement, lease and denial of every relay that five of the bootstrap relays know.
+pub(super) async fn query_roster(
+    network: &Network,
+) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {
+    run_query(network, Scope::Roster, ROSTER_SOURCE_COUNT).await
 }
 
 /// Returns once a bootstrap relay has shown that it runs, which may be never.
@@ -58,11 +74,12 @@ pub async fn wait_for_running_relay(network: &Network) {
 async fn run_query(
     network: &Network,
     scope: Scope,
+    required_count: usize,
 ) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {
-    let query = RecordQuery::new(network, scope, MAX_CONTACT_COUNT);
+    let query = RecordQuery::new(network, scope, required_count);
     let mut driver = Driver::new(query, DriverOptions::default()).with_priority();
     let started_at = driver.now().instant;
-    while !driver.node().requests.is_confirmed(MAX_CONTACT_COUNT) {
+    while !driver.node().requests.is_confirmed(required_count) {
         let query = driver.node();
         let timeout = match query.requests.count_answers() {
             0 => FIRST_ANSWER_TIMEOUT,
@@ -85,6 +102,7 @@ async fn run_query(
 enum Scope {
     Subjects(Vec<PublicKey>),
     Membership,
+    Roster,
 }
 
 /// How far the latest request to one relay has come.
@@ -140,6 +158,42 @@ impl RecordQuery {
         true
     }
 
+    /// Fails the request unless `records` are valid and in ascending order. Those are finite, so no relay can page for ever.
+    fn merge_page(
+        &mut self,
+        now: Instant,
+        index: usize,
+        progress: &mut Progress,
+        records: Vec<ControlRecord>,
+    ) {
+        for record in records {
+            let key = record.key();
+            // Honest relays may know an authority that the client does not, and anyone can sign a lease.
+            let is_known = match record.authority() {
+                Some(authority) => self.requests.authorities().contains(&authority),
+                None => {
+                    let kind = RecordKind::Advertisement;
+                    key.kind == RecordKind::Lease
+                        && self.records.contains_key(&RecordKey { kind, ..key })
+                }
+            };
+            if progress.last_key.replace(key) >= Some(key)
+                || is_known && !self.merge_record(now, record)
+            {
+                return self.requests.fail_request(now, index, &mut self.outbox);
+            }
+            if is_known {
+                progress.page_delay = now - self.requests[index].opened_at().unwrap_or(now);
+            }
+        }
+    }
+
+    fn request_page(&mut self, index: usize, is_complete: bool, request: ControlMessage) {
+        if let Some(connection) = self.requests[index].connection().filter(|_| !is_complete) {
+            self.outbox.send_control(connection, request);
+        }
+    }
+
     fn handle_answer(&mut self, now: Instant, index: usize, message: ControlMessage) {
         let opened_at = self.requests[index].opened_at().unwrap_or(now);
         self.first_answer_delay.get_or_insert(now - opened_at);
@@ -170,32 +224,29 @@ impl RecordQuery {
                 Scope::Membership,
             ) => {
                 let is_complete = records.len() < MAX_RECORDS_PER_MESSAGE;
-                // Valid records in ascending order are finite, so no relay can page for ever.
-                let mut has_valid_record = false;
-                for record in records {
-                    let key = record.key();
-                    // Honest relays may know an authority that the client does not.
-                    let is_known = (record.authority())
-                        .is_some_and(|key| self.requests.authorities().contains(&key));
-                    has_valid_record |= is_known;
-                    if progress.last_key.replace(key) >= Some(key)
-                        || is_known && !self.merge_record(now, record)
-                    {
-                        return self.requests.fail_request(now, index, &mut self.outbox);
-                    }
-                }
-                let request = &self.requests[index];
-                if has_valid_record {
-                    progress.page_delay = now - request.opened_at().unwrap_or(now);
-                }
-                if let Some(connection) = request.connection().filter(|_| !is_complete) {
-                    let after = progress.last_key;
-                    (self.outbox).send_control(connection, ControlMessage::GetMembership { after });
-                }
+                self.merge_page(now, index, &mut progress, records);
+                let after = progress.last_key;
+                self.request_page(index, is_complete, ControlMessage::GetMembership { after });
                 (is_complete, is_synchronized)
+            }
+            (
+                ControlMessage::Roster {
+                    records,
+                    is_last,
+                    is_synchronized,
+                },
+                Scope::Roster,
+            ) => {
+                self.merge_page(now, index, &mut progress, records);
+                let after = progress.last_key.map(|key| key.subject.into());
+                self.request_page(index, is_last, ControlMessage::GetRoster { after });
+                (is_last, is_synchronized)
             }
             _ => (false, true),
         };
+        if self.requests[index].connection().is_none() {
+            return;
+        }
         self.progress.insert(index, progress);
         if !is_synchronized {
             self.has_unsynchronized_relay = true;
@@ -264,6 +315,7 @@ impl Node for RecordQuery {
                     .map(|&subject| ControlMessage::GetChannel(subject.into()))
                     .collect(),
                 Scope::Membership => vec![ControlMessage::GetMembership { after: None }],
+                Scope::Roster => vec![ControlMessage::GetRoster { after: None }],
             };
             let messages = (sample.into_iter().map(Message::from))
                 .chain(requests.into_iter().map(Message::from));

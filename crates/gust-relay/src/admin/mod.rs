@@ -60,7 +60,6 @@ async fn sample_relay<N: RelayNode>(
     monitor: &watch::Sender<Monitor>,
 ) {
     loop {
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
         let transport = handle.metrics().clone();
         let known_revision = monitor.borrow().roster_revision();
         let query = handle.query_node(move |host, now| {
@@ -79,6 +78,10 @@ async fn sample_relay<N: RelayNode>(
                 monitor.record_roster(revision, &relays);
             }
         });
+        let traffic = monitor.borrow().history().back().copied();
+        let health = snapshot.to_health(traffic.unwrap_or_default().sent as u64);
+        handle.submit_task(|host, _| host.relay_mut().set_health(health));
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
 }
 

@@ -35,7 +35,10 @@ pub(super) struct Monitor {
 
 impl Monitor {
     pub fn record_sample(&mut self, snapshot: &Snapshot, channels: Vec<ChannelStats>) {
-        self.log_changes(&snapshot.problems);
+        // Every relay is synchronizing at the first sample.
+        if self.totals.is_some() {
+            self.log_changes(&snapshot.problems);
+        }
         let transport = &snapshot.transport;
         let totals = [transport.sent_bytes.get(), transport.received_bytes.get()];
         if let Some((time, earlier)) = self.totals.replace((Instant::now(), totals)) {

@@ -6,7 +6,7 @@ use gust_log::Advertisement;
 use gust_swarm::RelayStats;
 use gust_swarm::archive::ArchiveStats;
 use gust_swarm::control::UNKNOWN_ADDRESS;
-use gust_wire::Now;
+use gust_wire::{Now, RelayHealth};
 
 use crate::health::{HealthFacts, Problem, is_quota_exhausted};
 use crate::limits::Limits;
@@ -80,6 +80,23 @@ impl Snapshot {
             stats,
             archive,
             transport,
+        }
+    }
+
+    pub fn to_health(&self, sent_bytes_per_second: u64) -> RelayHealth {
+        let labels = self
+            .problems
+            .iter()
+            .map(|problem| problem.as_label().into());
+        RelayHealth {
+            problems: labels.collect(),
+            capacity_bytes_per_second: self.limits.get_bytes_per_second(),
+            sent_bytes_per_second,
+            cpu_percent: self.transport.cpu_load_percent.get().min(100) as u8,
+            viewer_count: self.stats.viewer_count as u64,
+            channel_count: self.stats.channel_count as u64,
+            stored_bytes: self.archive.stored_bytes + self.archive.shard_bytes,
+            disk_limit_bytes: self.limits.disk_bytes,
         }
     }
 

@@ -34,8 +34,8 @@ use gust_log::{
 };
 use gust_wire::{
     Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
-    MAX_RELAYS_PER_MESSAGE, Message, Network, Now, Outbox, Priority, RelayQuery, SessionMessage,
-    TokenBucket,
+    MAX_RELAYS_PER_MESSAGE, Message, Network, Now, Outbox, Priority, RelayHealth, RelayQuery,
+    SessionMessage, TokenBucket, measure_frame,
 };
 use rustc_hash::FxHashMap;
 
@@ -72,6 +72,10 @@ const SHARED_ANSWER_RATE: u64 = 20_000;
 const DUPLICATE_KEY_WINDOW: Duration = Duration::from_secs(10);
 /// Deepest index of a storage order that clients can query. The cost is linear in it.
 const MAX_STORAGE_ORDER_DEPTH: usize = 256;
+
+/// Relays in one answer to `GetRoster`: 130 KB of usual records, or else a quarter, whose largest records fit in a frame.
+const ROSTER_PAGE_LENGTHS: [usize; 2] = [300, 75];
+const MAX_ROSTER_PAGE_BYTES: usize = 200_000;
 
 /// The identity and network of a [`ControlPlane`].
 #[derive(Clone, Debug)]
@@ -144,6 +148,7 @@ pub struct ControlPlane {
     /// Keys that TLS authenticated on accepted connections.
     authenticated_peers: FxHashMap<ConnectionId, RelayId>,
     shared_answer_budget: TokenBucket,
+    health: RelayHealth,
     events: VecDeque<ControlEvent>,
     rng: fastrand::Rng,
     next_update_at: Option<Instant>,
@@ -185,6 +190,7 @@ impl ControlPlane {
             displaced_at: [None; 2],
             authenticated_peers: FxHashMap::default(),
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
+            health: RelayHealth::default(),
             events: VecDeque::new(),
             rng,
             next_update_at: None,
@@ -252,6 +258,11 @@ impl ControlPlane {
 
     pub(crate) fn disk_state(&self) -> DiskState {
         self.membership.disk_state()
+    }
+
+    /// Replaces the answer to `GetHealth`.
+    pub fn set_health(&mut self, health: RelayHealth) {
+        self.health = health;
     }
 
     /// Returns the record set.
@@ -544,6 +555,15 @@ impl ControlPlane {
                 };
                 outbox.send_control(connection, page);
             }
+            ControlMessage::GetRoster { after } => outbox.send(
+                connection,
+                self.create_roster_page(now, after),
+                Priority::Bulk,
+            ),
+            ControlMessage::GetHealth => outbox.send_control(
+                connection,
+                ControlMessage::Health(self.health.clone().into()),
+            ),
             ControlMessage::UngrantedFloors(page) => {
                 self.receive_ungranted_floors(now, outbox, connection, &page)
             }
@@ -577,8 +597,27 @@ impl ControlPlane {
             }
             ControlMessage::Stored { .. }
             | ControlMessage::Refused { .. }
-            | ControlMessage::Membership { .. } => {}
+            | ControlMessage::Membership { .. }
+            | ControlMessage::Roster { .. }
+            | ControlMessage::Health(_) => {}
         }
+    }
+
+    fn create_roster_page(&self, now: Now, after: Option<RelayId>) -> Message {
+        let create_page = |length| {
+            let (records, is_last) = self.records.collect_roster_page(after, length);
+            Message::from(ControlMessage::Roster {
+                records,
+                is_last,
+                is_synchronized: self.is_synchronized(now)
+                    && self.is_member(now)
+                    && !self.has_lost_state(),
+            })
+        };
+        let [long_length, short_length] = ROSTER_PAGE_LENGTHS;
+        Some(create_page(long_length))
+            .filter(|page| measure_frame(page) <= MAX_ROSTER_PAGE_BYTES)
+            .unwrap_or_else(|| create_page(short_length))
     }
 
     fn find_relays(&mut self, query: RelayQuery, count: usize) -> Vec<Advertisement> {

@@ -354,6 +354,23 @@ impl RecordSet {
             .map(|entry| &entry.record)
     }
 
+    /// Returns the denials, advertisements and leases of up to `count` relays whose IDs exceed `after`, and
+    /// whether no other follows.
+    pub(super) fn collect_roster_page(
+        &self,
+        after: Option<RelayId>,
+        count: usize,
+    ) -> (Vec<ControlRecord>, bool) {
+        let (mut entries, mut records) = (self.roster_table.iter_after(after), Vec::new());
+        for entry in entries.by_ref().take(count) {
+            let denial = self.get_register(entry.advertisement.id(), RecordKind::Denial);
+            records.extend(denial.cloned());
+            records.push(ControlRecord::Advertisement(entry.advertisement.clone()));
+            records.extend(entry.lease.clone().map(ControlRecord::Lease));
+        }
+        (records, entries.next().is_none())
+    }
+
     pub(super) fn iter_relay_denials(&self) -> impl Iterator<Item = &ControlRecord> {
         self.listed_relays
             .iter()

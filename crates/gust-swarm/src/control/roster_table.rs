@@ -74,6 +74,14 @@ impl RosterTable {
         self.get(prefix).map_or(missing, RosterEntry::get_version)
     }
 
+    /// Returns the entries of the relays whose IDs exceed `after`, in order.
+    pub fn iter_after(&self, after: Option<RelayId>) -> impl Iterator<Item = &RosterEntry> {
+        let first_bucket = after.map_or(0, |id| RelayPrefix::from(id).get_bucket_index());
+        (first_bucket..ROSTER_BUCKET_COUNT)
+            .flat_map(|index| self.get_bucket(index))
+            .skip_while(move |entry| Some(entry.advertisement.id()) <= after)
+    }
+
     pub fn get_bucket(&self, index: usize) -> &[RosterEntry] {
         &self.buckets[index].entries
     }

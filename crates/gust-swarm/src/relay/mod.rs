@@ -206,6 +206,11 @@ impl Relay {
         (control.has_departed()).then(|| archive.count_pending_handovers(now, control))
     }
 
+    /// Sets what the relay tells `gust network status`, most of which only its host knows.
+    pub fn set_health(&mut self, health: gust_wire::RelayHealth) {
+        self.context.control.set_health(health);
+    }
+
     /// Returns whether other relays keep failing to dial this one at its advertised address.
     pub fn is_unreachable(&self) -> bool {
         self.context.control.is_unreachable()

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gust_log::RelayId;
 use gust_wire::{
-    ArchiveMessage, BroadcastMessage, CheckpointMessage, ConnectionId, Instant, LiveMessage,
-    Message, SubscriptionMode, TokenBucket,
+    ArchiveMessage, BroadcastMessage, CheckpointMessage, ConnectionId, ControlMessage, Instant,
+    LiveMessage, Message, SubscriptionMode, TokenBucket,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -209,6 +209,9 @@ fn compute_cost(message: &Message) -> u64 {
         Message::Broadcast(BroadcastMessage::Offer(_) | BroadcastMessage::Keep(_)) => REQUEST_COST,
         // A neighbour has one such request outstanding, which waits for the relay's budget.
         Message::Broadcast(_) => 0,
+        Message::Control(ControlMessage::GetRoster { .. } | ControlMessage::GetHealth) => {
+            REQUEST_COST
+        }
         // The control plane and the archive apply their own limits, and say when they refuse.
         Message::Control(_) | Message::Archive(_) | Message::Live(LiveMessage::Unsubscribe(_)) => 0,
         Message::Live(

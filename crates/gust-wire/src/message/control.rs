@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gust_log::{Advertisement, ChannelId, ControlRecord, RecordKey, RelayId};
 use serde::{Deserialize, Serialize};
 
-use super::{DialBackOutcome, RosterVersion};
+use super::{DialBackOutcome, RelayHealth, RosterVersion};
 
 /// Most records in one message. The largest record takes about 1 KB.
 pub const MAX_RECORDS_PER_MESSAGE: usize = 128;
@@ -79,6 +79,18 @@ define_messages! {
         } = 27,
         /// Follows `JoinOverlay`: the source address of the connection, as IPv6 or IPv4-mapped.
         ObservedAddress([u8; 16]) = 28,
+        /// Requests the denial, advertisement and lease of each relay whose ID follows `after`, in key order.
+        GetRoster { after: Option<RelayId> } = 29,
+        /// Answers `GetRoster` with one page.
+        Roster {
+            records: Vec<ControlRecord>,
+            is_last: bool,
+            is_synchronized: bool,
+        } = 30,
+        /// Answered by `Health`.
+        GetHealth = 31,
+        /// What the relay's status page shows.
+        Health(Box<RelayHealth>) = 32,
     }
 }
 

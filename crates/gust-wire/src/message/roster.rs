@@ -51,3 +51,24 @@ pub enum DialBackOutcome {
     /// No verdict: either side was busy, or the roster has no such relay.
     Declined,
 }
+
+/// A relay's own account of its condition, at most a few seconds old.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayHealth {
+    /// The labels of `/readyz`.
+    pub problems: Vec<String>,
+    /// The egress up to which it admits subscriptions.
+    pub capacity_bytes_per_second: u64,
+    /// Its present egress.
+    pub sent_bytes_per_second: u64,
+    /// The share of its CPU that established connections take.
+    pub cpu_percent: u8,
+    /// Viewers that receive payloads.
+    pub viewer_count: u64,
+    /// Channels that it carries.
+    pub channel_count: u64,
+    /// The size of its segments and shards.
+    pub stored_bytes: u64,
+    /// The quota for those.
+    pub disk_limit_bytes: u64,
+}

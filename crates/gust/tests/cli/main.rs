@@ -16,6 +16,7 @@ mod leases;
 mod library;
 mod membership;
 mod network;
+mod network_status;
 mod output_files;
 mod publish;
 mod publish_signals;

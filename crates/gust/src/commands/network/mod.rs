@@ -1,4 +1,4 @@
-//! `gust network`: the authority's commands.
+//! `gust network`: the authority's commands, and the view of the whole network.
 
 mod authority_options;
 mod certify;
@@ -7,6 +7,7 @@ mod ledger;
 mod list;
 mod record_file;
 mod snapshot;
+mod status;
 mod unlisted;
 
 use std::path::PathBuf;
@@ -48,6 +49,8 @@ pub enum NetworkCommand {
     Reissue(certify::ReissueArgs),
     /// Save the certificates, grants and denials that the relays hold, for an offline `reissue`. Needs no key
     Snapshot(snapshot::SnapshotArgs),
+    /// Show which relays are up, with their versions, capacity, load, storage and problems. Needs no key
+    Status(status::StatusArgs),
     /// Send grants, denials or tier sizes that were signed offline
     Submit {
         /// The record file
@@ -107,6 +110,7 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
         }
         NetworkCommand::Reissue(args) => certify::reissue_records(args).await,
         NetworkCommand::Snapshot(args) => snapshot::write_snapshot(args).await,
+        NetworkCommand::Status(args) => status::report_status(args).await,
         NetworkCommand::Submit { file, network } => issue::submit_file(&file, &network).await,
     }
 }
