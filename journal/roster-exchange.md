@@ -31,4 +31,10 @@ These three were not measured singly.
 
 The start is bound by CPU, at about 0.28 s for each relay. No function of the exchange takes 1% of it. About 15% is the TLS library's seeding of its random generator.
 
-A renewal, a new address and a new version leave `Roster::generation`, and so every cached order, alone. A relay that joins or lapses still invalidates all orders.
+A renewal, a new address and a new version leave `Roster::generation`, and so every cached order, alone.
+
+## Cached orders
+
+A relay that joined or lapsed still invalidated all orders. The roster now keeps its last 256 changes, and each order its worst score. A change with a worse score only shifts the
+order's indices. The exception is a group of five that lacked a third domain, which a relay of any score may enter. Merging the changed relay into the order was rejected:
+a removal needs the next candidate, and so a pass over the roster anyway. With 2,000 relays and orders of up to 20 ranks, under 3% of the updates compute an order again, where all did (simulated).

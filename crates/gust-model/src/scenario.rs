@@ -2,6 +2,9 @@
 
 use gust_testnet::{Behaviour, NetworkConfig};
 
+/// This seed and all later ones are of [`Family::Volunteers`].
+const FIRST_VOLUNTEERS_SEED: u64 = 1_000_000_000;
+
 /// A kind of scenario. The seed's remainder selects it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Family {
@@ -13,12 +16,15 @@ pub enum Family {
     Absent,
     /// A fifth of the relays colluding and 5% absent, for availability.
     Colluding,
+    /// Hours of churn among 200 relays, of which a fifth collude. A seed takes minutes.
+    Volunteers,
 }
 
 impl Family {
     /// Returns the family of `seed`.
     pub fn from_seed(seed: u64) -> Self {
         match seed % 10 {
+            _ if seed >= FIRST_VOLUNTEERS_SEED => Self::Volunteers,
             0 => Self::Absent,
             1 => Self::Colluding,
             2 | 3 => Self::Leases,

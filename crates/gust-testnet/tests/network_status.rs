@@ -122,12 +122,12 @@ fn status_of_6000_relays_of_which_a_fifth_are_silent_takes_under_30_seconds() {
         records.push(ControlRecord::Advertisement(relay));
         records.push(ControlRecord::Lease(Signed::sign(lease, &key)));
     }
-    for index in 0..5 {
-        network.update_relay(index, |host, _| host.disk.write_records(records.clone()));
-        network.start_relay(index);
-    }
+    network.update_relay(4, |host, _| host.disk.write_records(records));
+    network.start_relay(4);
     network.wait_until(Duration::from_secs(60), |network| {
-        (0..5).all(|index| network.get_relay(index).is_ready(network.now()))
+        (0..5)
+            .map(|index| network.get_relay(index))
+            .all(|relay| relay.is_ready(network.now()) && relay.records().roster().len() == 6000)
     });
     let started_at = network.now().instant;
     let relays = query_status(&mut network);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::interval::IntervalSet;
-use crate::{Fault, MILLISECOND, Setup, Time};
+use crate::{Fault, FaultKind, MILLISECOND, Setup, Time};
 
 /// The resolution of the recovery time.
 const STEP: Time = 100 * MILLISECOND;
@@ -32,11 +32,16 @@ impl Audience {
         }
     }
 
-    /// Returns the seconds from the end of the last timed event to the recovery. It is infinite if
-    /// the load ends first, and `None` if no event ends during the load.
+    /// Returns the seconds from the end of the last timed event, or else from the last crash, to the recovery. It is
+    /// infinite if the load ends first, and `None` if the load has neither.
     pub fn measure_recovery(&self, setup: &Setup, faults: &[(Time, Fault)]) -> Option<f64> {
         let end_times = faults.iter().filter_map(|(_, fault)| fault.end_time);
-        let event_end_time = end_times.filter(|&time| time < setup.load_end_time).max()?;
+        let crashes = faults.iter().filter(|(_, fault)| {
+            fault.end_time.is_none() && matches!(fault.kind, FaultKind::Crash { .. })
+        });
+        let is_in_load = |&time: &Time| time < setup.load_end_time;
+        let event_end_time = (end_times.filter(is_in_load).max())
+            .or(crashes.map(|&(time, _)| time).filter(is_in_load).max())?;
         let counts = self.0.iter().scan([0, 0], |total, [present, live]| {
             *total = [total[0] + present, total[1] + live];
             Some(*total)

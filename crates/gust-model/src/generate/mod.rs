@@ -3,6 +3,7 @@
 mod availability;
 mod faults;
 mod leases;
+mod volunteers;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -45,6 +46,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let (network, channel_keys) = match family {
         Family::Faults => faults::add_steps(&mut builder),
         Family::Leases => leases::add_steps(&mut builder),
+        Family::Volunteers => volunteers::add_steps(&mut builder),
         Family::Absent | Family::Colluding => availability::add_steps(&mut builder, family),
     };
     let part_duration_ms = match family {
@@ -56,7 +58,11 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         family,
         network: NetworkConfig { seed, ..network },
         channel_keys,
-        lease_seconds: (family == Family::Leases).then_some(leases::LEASE_SECONDS),
+        lease_seconds: match family {
+            Family::Leases => Some(leases::LEASE_SECONDS),
+            Family::Volunteers => Some(volunteers::LEASE_SECONDS),
+            _ => None,
+        },
         part_duration_ms,
         steps: builder.steps,
     }

@@ -125,7 +125,9 @@ fn check_exit(log: &ChannelLog, run_index: usize, report: &mut impl FnMut(Class,
         return;
     };
     let due_ms = match history.scenario.family {
-        Family::Absent | Family::Colluding => Some(finished_ms + SAVE_TIMEOUT_MS),
+        Family::Absent | Family::Colluding | Family::Volunteers => {
+            Some(finished_ms + SAVE_TIMEOUT_MS)
+        }
         _ => history
             .recovered_ms
             .map(|time_ms| time_ms.max(finished_ms) + EXIT_TIMEOUT_MS),
