@@ -115,7 +115,6 @@ impl Class {
     pub const FREQUENT: &[Self] = &[
         Self::FalseAbandonment,
         Self::FetchFailsAfterRecovery,
-        Self::StatusFailsAfterRecovery,
         Self::ViewerFailsAfterRecovery,
     ];
     /// The classes of [`Expectation::Rare`].
@@ -128,7 +127,6 @@ impl Class {
         Self::ViewerDeniesSavedVideo,
         Self::ViewerSkipsPendingVideo,
         Self::RewindEndsEarly,
-        Self::FalseOfflineReason,
         Self::UnreportedSegment,
         Self::CommandTimeout,
     ];

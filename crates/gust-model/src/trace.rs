@@ -171,8 +171,8 @@ fn describe_read(read: &Read) -> Vec<Line> {
         Outcome::Status(Ok(status)) => {
             let head = status.head.as_ref().map(|head| head.position.to_string());
             format!(
-                "says {:?} {:?} at head {head:?}",
-                status.state, status.reason
+                "says {:?} {:?} at head {head:?}, {:?}",
+                status.state, status.reason, status.confirmation
             )
         }
         Outcome::Shows(Ok(listing)) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_net::client::query_status;
+use gust_net::client::{StatusError, query_status};
 use gust_publisher::{Credentials, PublisherConfig};
 use gust_testnet::{Client, NetworkConfig, Spool, Streamer, TestNetwork, Zone, create_channel};
 use gust_viewer::StallReason;
@@ -223,7 +223,11 @@ fn only_a_relay_with_an_upstream_shows_that_a_channel_was_never_live() {
         }
         let config = (network.configure_viewer()).with_only_relay(network.get_contact(index));
         let status = network.run_task(query_status(config, create_channel(0).1));
-        let reason = status.ok().and_then(|status| status.reason);
+        let reason = match status {
+            Ok(status) => panic!("one relay confirmed {status:?}"),
+            Err(StatusError::UnconfirmedOffline { status, .. }) => status.reason,
+            Err(_) => None,
+        };
         assert_eq!(reason, (!lacks_upstream).then_some(StallReason::NotLiveYet));
     }
 }

@@ -14,4 +14,4 @@ pub use event::{
 };
 pub use omission::OmissionTracker;
 pub use record_query::{RecordQuery, create_record_round};
-pub use viewer::{ChannelState, ChannelStatus, StatusQuery, Viewer};
+pub use viewer::{ChannelState, ChannelStatus, StatusDoubt, StatusQuery, Viewer};

@@ -41,6 +41,7 @@ pub struct RecordQuery {
     round: RegistrarRound,
     phase: Phase,
     started_at: Instant,
+    retry_duration: Duration,
     rng: Rng,
 }
 
@@ -58,7 +59,17 @@ impl RecordQuery {
             round: create_record_round(now, config, channel, &mut rng),
             phase: Phase::Reading,
             started_at: now,
+            retry_duration: RETRY_DURATION,
             rng,
+        }
+    }
+
+    /// Repeats the round for `retry_duration` instead of 3 s.
+    #[must_use]
+    pub fn with_retry_duration(self, retry_duration: Duration) -> Self {
+        Self {
+            retry_duration,
+            ..self
         }
     }
 
@@ -110,7 +121,7 @@ impl RecordQuery {
             self.phase = match self.round.advance_round(now, outbox) {
                 None => Phase::Reading,
                 Some(Err(error))
-                    if error.is_transient() && now - self.started_at < RETRY_DURATION =>
+                    if error.is_transient() && now - self.started_at < self.retry_duration =>
                 {
                     let retry_at = now + RETRY_DELAY.mul_f64(0.5 + self.rng.f64());
                     Phase::Waiting { retry_at }

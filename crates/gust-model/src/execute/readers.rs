@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::ChannelId;
-use gust_net::client::{query_shows, query_status};
+use gust_net::client::{StatusError, query_shows, query_status};
 use gust_net::{Clock, SystemClock};
 use gust_testnet::{run_fetch, run_watch};
 use gust_viewer::fetch::Bound;
@@ -67,11 +67,10 @@ pub async fn run_read(
             let [from, to] = [*sequences.start(), *sequences.end()].map(Bound::Sequence);
             Outcome::Fetch(run_fetch(config, channel, from, Some(to)).await)
         }
-        Request::Status => Outcome::Status(
-            query_status(config, channel)
-                .await
-                .map_err(|error| error.to_string()),
-        ),
+        Request::Status => Outcome::Status(match query_status(config, channel).await {
+            Err(StatusError::UnconfirmedOffline { status, .. }) => Ok(*status),
+            result => result.map_err(|error| error.to_string()),
+        }),
         Request::Shows => Outcome::Shows(
             query_shows(&config, channel)
                 .await

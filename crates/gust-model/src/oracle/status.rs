@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use gust_log::Part;
-use gust_viewer::{ChannelState, ChannelStatus, StallReason};
+use gust_viewer::{ChannelState, ChannelStatus, StallReason, StatusDoubt};
 
 use super::log::{ChannelLog, Segment};
 use super::read::ReadCheck;
@@ -17,16 +17,24 @@ const SAVE_WINDOW_SEGMENTS: usize = 4;
 const PROMPT_SAVE_MS: u64 = 3_000;
 
 pub fn check_status(check: &mut ReadCheck, result: &Result<ChannelStatus, String>) {
-    if check.read.phase == Phase::Measured {
-        check.verdict.samples.push((Metric::Status, result.is_ok()));
-    }
     let (log, times) = (check.log, check.get_times());
-    let status = match result {
-        Ok(status) => status,
-        Err(error) if check.must_succeed() => {
-            return check.report(Class::StatusFailsAfterRecovery, None, error);
-        }
-        Err(_) => return,
+    let error = match result {
+        Ok(status) => (status.confirmation.err())
+            .filter(|&doubt| !is_doubt_expected(check, doubt))
+            .map(|doubt| format!("exits 4 ({:?}): {doubt}", status.reason)),
+        Err(error) => Some(error.clone()),
+    };
+    if check.read.phase == Phase::Measured {
+        check
+            .verdict
+            .samples
+            .push((Metric::Status, error.is_none()));
+    }
+    if let Some(error) = error.filter(|_| check.must_succeed()) {
+        check.report(Class::StatusFailsAfterRecovery, None, error);
+    }
+    let Ok(status) = result else {
+        return;
     };
     if let Some(head) = status
         .head
@@ -55,18 +63,44 @@ pub fn check_status(check: &mut ReadCheck, result: &Result<ChannelStatus, String
             "says compromised without a fork",
         ),
         ChannelState::Compromised => check.verdict.add_coverage("compromised statuses", 1),
-        ChannelState::Offline => check_offline(check, status),
+        ChannelState::Offline if status.confirmation.is_ok() => check_offline(check, status),
+        ChannelState::Offline => {
+            check.verdict.add_coverage("unconfirmed statuses", 1);
+            check_pinned_reason(check, status);
+        }
+    }
+}
+
+/// Returns whether no honest query could do better: its one relay is no quorum, or the publisher of the newest
+/// show neither streams nor has signed an end.
+fn is_doubt_expected(check: &ReadCheck, doubt: StatusDoubt) -> bool {
+    let (log, times) = (check.log, check.get_times());
+    let is_live = find_live_run(log, &times).is_some();
+    match doubt {
+        StatusDoubt::NoQuorum(_) => check.read.kind == ReadKind::PinnedStatus && !is_live,
+        StatusDoubt::OpenShow => {
+            let segments = (log.segments.iter())
+                .filter(|segment| !log.is_revoked_thief(segment.run_index, *times.start()));
+            let newest = segments.max_by_key(|segment| segment.parts[0].1.header.broadcast);
+            !is_live
+                && newest
+                    .is_some_and(|segment| !log.is_closed_by(segment.run_index, *times.start()))
+        }
+    }
+}
+
+/// One honest relay that no partition has cut off does not deny a saved show, also without a quorum.
+fn check_pinned_reason(check: &mut ReadCheck, status: &ChannelStatus) {
+    let (times, relays) = (0..=check.read.ended_ms, &check.log.history.relays);
+    if check.read.kind == ReadKind::PinnedStatus && relays.iter_partitions(&times).next().is_none()
+    {
+        check_reason(check, status);
     }
 }
 
 fn check_offline(check: &mut ReadCheck, status: &ChannelStatus) {
     let (log, times, relays) = (check.log, check.get_times(), &check.log.history.relays);
     check.verdict.add_coverage("offline statuses", 1);
-    // One relay speaks only for itself.
-    let is_pinned = check.read.kind == ReadKind::PinnedStatus;
-    if is_pinned && relays.iter_partitions(&(0..=*times.end())).next().is_some() {
-        return;
-    }
     let limit = check.find_hiding_limit(*times.start());
     if let Some(run_index) = find_live_run(log, &times) {
         let side = log.get_run(run_index).machine.side;
@@ -97,28 +131,47 @@ fn check_offline(check: &mut ReadCheck, status: &ChannelStatus) {
             ),
         );
     }
-    let Some(start) = log
-        .find_newest_show(*times.start())
-        .filter(|start| log.is_trusted(start, &times) && !log.is_lost(start))
-    else {
-        return;
-    };
-    let head_sequence = status.head.as_ref().map(|head| head.position.sequence);
-    let is_false = match status.reason {
-        Some(StallReason::NotLiveYet) => true,
-        Some(StallReason::Ended) => head_sequence.is_some_and(|sequence| sequence < start.sequence),
-        Some(StallReason::Revoked) => log.history.revocations.is_empty(),
-        _ => false,
-    };
-    if is_false {
-        check.report(
-            Class::FalseOfflineReason,
-            limit,
-            format!(
-                "says {:?} at head {head_sequence:?}, but a show from sequence {} is saved",
-                status.reason, start.sequence
-            ),
-        );
+    check_reason(check, status);
+}
+
+/// The reason must account for every saved show. One that a partition kept from being registered is an accepted limit.
+fn check_reason(check: &mut ReadCheck, status: &ChannelStatus) {
+    let (log, times) = (check.log, check.get_times());
+    let head_sequence = status.find_head_sequence();
+    for (run_index, _) in log.iter_runs().filter(|(_, run)| run.role != Role::Thief) {
+        let is_start = |segment: &&Segment| {
+            segment.run_index == run_index && segment.is_saved_by(*times.start())
+        };
+        let Some(start) = (log.segments.iter().find(is_start))
+            .filter(|start| log.is_trusted(start, &times) && !log.is_lost(start))
+        else {
+            continue;
+        };
+        let is_false = match status.reason {
+            Some(StallReason::NotLiveYet) => true,
+            Some(StallReason::Ended) => head_sequence < Some(start.sequence),
+            Some(StallReason::Revoked) => log.history.revocations.is_empty(),
+            _ => false,
+        };
+        if is_false {
+            let is_unregistered = !log.is_registered_by(run_index, *times.start())
+                && log
+                    .history
+                    .relays
+                    .iter_partitions(&(0..=*times.end()))
+                    .next()
+                    .is_some();
+            let limit = (check.find_hiding_limit(*times.start()))
+                .or(is_unregistered.then_some(Limit::UnregisteredShow));
+            check.report(
+                Class::FalseOfflineReason,
+                limit,
+                format!(
+                    "says {:?} at head {head_sequence:?}, but a show from sequence {} is saved",
+                    status.reason, start.sequence
+                ),
+            );
+        }
     }
 }
 

@@ -58,7 +58,7 @@ use self::context::Context;
 use self::events::EventQueue;
 use self::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use self::session::Session;
-pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
+pub use self::status::{ChannelState, ChannelStatus, StatusDoubt, StatusQuery};
 use self::timeline::Timeline;
 use crate::{
     AvailableRange, RenditionChoice, StallReason, StartAt, ViewerConfig, ViewerEvent, ViewerState,

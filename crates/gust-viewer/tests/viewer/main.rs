@@ -24,6 +24,5 @@ mod relay;
 mod renditions;
 mod stall_reasons;
 mod starvation;
-mod status;
 mod thinning;
 mod witness;

@@ -4,7 +4,7 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use gust_log::{NetworkId, RaidNotice, SessionKey, VerifiedHeader, delegate_key, restrict_key};
 use gust_net::DriverOptions;
-use gust_net::client::{query_status, send_raid_notice};
+use gust_net::client::{StatusError, query_status, send_raid_notice};
 use gust_net::files::generate_secret_key;
 use gust_publisher::{Credentials, PublishError};
 use gust_viewer::{ChannelState, StallReason, ViewerConfig};
@@ -50,7 +50,10 @@ pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
             )
         })?;
     }
-    let status = query_status(ViewerConfig::new(&link.network), channel).await?;
+    let status = match query_status(ViewerConfig::new(&link.network), channel).await {
+        Err(StatusError::UnconfirmedOffline { status, .. }) => *status,
+        result => result?,
+    };
     // A broadcast runs on, and keeps its viewers, while its encoder is disconnected.
     let is_broadcasting =
         status.state == ChannelState::Live || status.reason == Some(StallReason::EncoderStopped);

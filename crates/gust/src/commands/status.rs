@@ -3,12 +3,14 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use clap::Args;
-use gust_net::client::{StatusError, append_silent_relays, query_status};
+use gust_log::Show;
+use gust_net::client::{StatusError, query_status};
 use gust_viewer::StallReason;
 use serde_json::json;
 
+use crate::exit::UnconfirmedError;
 use crate::options::ViewerOptions;
 use crate::output_file::{OutputKind, check_replaceable};
 
@@ -30,15 +32,14 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let (link, config) = args.viewer.resolve_config().await?;
-    let status = query_status(config, link.channel)
-        .await
-        .map_err(|error| match &error {
-            StatusError::SilentRelays(relays) => {
-                anyhow!(append_silent_relays(&error.to_string(), relays))
-            }
-            _ => error.into(),
-        })?;
-    let head_sequence = status.head.as_ref().map(|head| head.position.sequence);
+    let status = match query_status(config, link.channel).await {
+        Err(StatusError::UnconfirmedOffline { status, .. }) => *status,
+        result => result?,
+    };
+    let head_sequence = status.find_head_sequence();
+    let show = status.show.as_ref();
+    let show_id = show.map(|show| show.id().to_string());
+    let title = (status.profile.title()).or_else(|| show.and_then(Show::title));
     let first_sequence = status.available_range.map(|range| range.first_sequence);
     let conflict_sequence = status
         .proof
@@ -52,27 +53,31 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
     let mut stdout = std::io::stdout();
     if args.json {
         let report = json!({
-                   "channel": link.channel,
-                   "state": status.state.as_str(),
-                   "reason": status.reason.map(StallReason::as_str),
-                   "name": status.profile.name(),
-        "title": status.profile.title(),
-                   "renditions": renditions,
+            "channel": link.channel,
+            "state": status.state.as_str(),
+            "confirmed": status.confirmation.is_ok(),
+            "reason": status.reason.map(StallReason::as_str),
+            "name": status.profile.name(),
+            "title": title,
+            "show": show_id,
+            "renditions": renditions,
             "first_sequence": first_sequence,
-                   "head_sequence": head_sequence,
-                   "key_serial": status.head.as_ref().map(|head| head.serial()),
-                   "revocation_floor": status.revocation_floor,
-                   "conflict_sequence": conflict_sequence,
-               });
+            "head_sequence": head_sequence,
+            "key_serial": status.head.as_ref().map(|head| head.serial()),
+            "revocation_floor": status.revocation_floor,
+            "conflict_sequence": conflict_sequence,
+        });
         writeln!(stdout, "{report}")?;
     } else {
-        writeln!(stdout, "state: {}", status.state.as_str())?;
+        let suffix = status.confirmation.map_or(" (unconfirmed)", |()| "");
+        writeln!(stdout, "state: {}{suffix}", status.state.as_str())?;
         if let Some(reason) = status.reason {
             writeln!(stdout, "reason: {reason}")?;
         }
         for (name, text) in [
             ("name", status.profile.name()),
-            ("title", status.profile.title()),
+            ("title", title),
+            ("show", show_id.as_deref()),
         ] {
             if let Some(text) = text {
                 writeln!(stdout, "{name}: {text}")?;
@@ -99,5 +104,6 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         std::fs::write(&path, proof.to_file_bytes())
             .with_context(|| format!("cannot write the proof to {}", path.display()))?;
     }
-    Ok(())
+    (status.confirmation)
+        .map_err(|doubt| UnconfirmedError(format!("no relay shows live video, but {doubt}")).into())
 }

@@ -193,7 +193,7 @@ fn an_exported_seed_list_replaces_the_bootstrap_relays_of_every_command() {
 }
 
 #[test]
-fn a_status_that_waited_for_a_silent_relay_reports_a_current_head() {
+fn a_status_with_a_silent_relay_reports_a_current_head() {
     let cluster = Cluster::start(4, 4);
     let publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
     publisher.wait_for_events("saved", 1);
@@ -205,9 +205,6 @@ fn a_status_that_waited_for_a_silent_relay_reports_a_current_head() {
         .bootstrap
         .push(silent.local_addr().unwrap().to_string().parse().unwrap());
     network.write_file(&cluster.path("client.toml")).unwrap();
-    let sequence = publisher.wait_for_events("published", 1)["sequence"]
-        .as_u64()
-        .unwrap();
     let output = cluster.run(&[
         "status",
         &cluster.channel,
@@ -216,9 +213,12 @@ fn a_status_that_waited_for_a_silent_relay_reports_a_current_head() {
         "--json",
     ]);
     let status: serde_json::Value = serde_json::from_str(&assert_success(output)).unwrap();
-    // The wait lasts at least 3 s.
+    let published = publisher.read_events("published").pop().unwrap();
     assert!(
-        status["head_sequence"].as_u64() >= Some(sequence + 2),
+        status["head_sequence"]
+            .as_u64()
+            .map(|sequence| sequence + 1)
+            >= published["sequence"].as_u64(),
         "{status}"
     );
 }

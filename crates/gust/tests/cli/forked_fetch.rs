@@ -502,7 +502,7 @@ fn status_fails_while_three_domains_are_silent() {
     (0..2).for_each(|index| cluster.kill_relay(index));
     assert!(assert_success(run_status()).contains("offline"));
     cluster.kill_relay(2);
-    assert_failure(run_status(), 1, "cannot tell");
+    assert_failure(run_status(), 4, "a newer show may exist");
 }
 
 #[test]

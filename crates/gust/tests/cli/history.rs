@@ -501,8 +501,11 @@ fn default_fetch_and_status_name_three_departed_relays_and_work_once_one_is_deni
         "--output",
         "recording",
     ];
-    for command in [&status[..], &fetch] {
-        let output = cluster.run(command);
+    assert!(assert_success(cluster.run(&status)).contains("ended the broadcast"));
+    // No later show can exist in the first seconds after an end.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    {
+        let output = cluster.run(&fetch);
         let message = String::from_utf8_lossy(&output.stderr);
         for (index, relay) in cluster.relays.iter().enumerate() {
             assert_eq!(

@@ -94,7 +94,7 @@ async fn status_query_does_not_say_offline_while_three_domains_are_silent() {
     );
     let result = tokio::spawn(query).await.unwrap();
     assert!(
-        matches!(result, Err(StatusError::SilentRelays(_))),
+        matches!(result, Err(StatusError::UnconfirmedOffline { .. })),
         "{result:?}"
     );
 }

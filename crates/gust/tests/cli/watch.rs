@@ -11,6 +11,10 @@ use crate::harness::{
 };
 
 fn query_status(cluster: &Cluster) -> Value {
+    query_status_with_exit_code(cluster, 0)
+}
+
+fn query_status_with_exit_code(cluster: &Cluster, exit_code: i32) -> Value {
     let output = cluster.run(&[
         "status",
         &cluster.channel,
@@ -18,7 +22,8 @@ fn query_status(cluster: &Cluster) -> Value {
         "network.toml",
         "--json",
     ]);
-    serde_json::from_str(&assert_success(output)).unwrap()
+    assert_eq!(output.status.code(), Some(exit_code), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
 }
 
 #[test]
@@ -109,9 +114,14 @@ fn status_follows_the_channel() {
     assert_eq!(status["state"], "live");
     assert!(status["head_sequence"].as_u64() >= saved["sequence"].as_u64());
     drop(publisher);
-    assert_eq!(query_status(&cluster)["state"], "offline");
+    // The killed publisher has signed no end.
+    let status = query_status_with_exit_code(&cluster, 4);
+    assert_eq!(
+        (&status["state"], &status["confirmed"]),
+        (&"offline".into(), &false.into())
+    );
     assert_success(cluster.run(REVOKE));
-    assert!(query_status(&cluster)["revocation_floor"].as_u64() > Some(0));
+    assert!(query_status_with_exit_code(&cluster, 4)["revocation_floor"].as_u64() > Some(0));
 }
 
 #[test]
