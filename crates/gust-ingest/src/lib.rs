@@ -3,19 +3,23 @@
 //! ```text
 //! rtmp              -> source (frames; keyframe requests) -> pipeline (transmuxer, transcoder) -> event
 //! pipe -> container ->
+//! srt  -> mpegts    ->
 //! ```
 //!
 //! A protocol only authenticates an encoder and yields its frames. Timing, renditions, replacement by a
 //! newer encoder and the end of a stream are the same for all.
 
 mod container;
+mod datagram;
 mod event;
 pub mod mpegts;
 mod pipe;
 mod pipeline;
+mod queue;
 pub mod rtmp;
 mod server;
 mod source;
+mod srt;
 mod transcoder;
 
 pub use container::ContainerDemuxer;
@@ -23,4 +27,5 @@ pub use event::{ConnectionError, IngestEvent, MediaConfig};
 pub use pipe::spawn_repackager;
 pub use server::{Listener, spawn_ingest};
 pub use source::Input;
+pub use srt::SrtPassphrase;
 pub use transcoder::check_ffmpeg;

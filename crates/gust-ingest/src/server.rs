@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UdpSocket};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 
@@ -13,6 +13,7 @@ use crate::event::{EVENT_QUEUE_CAPACITY, IngestEvent, MediaConfig};
 use crate::pipeline::Pipeline;
 use crate::rtmp;
 use crate::source::{Admission, FrameSource};
+use crate::srt::{SrtPassphrase, serve_srt};
 
 /// Authenticated encoders that wait for the previous one's stream to end.
 const ENCODER_QUEUE_CAPACITY: usize = 4;
@@ -21,6 +22,8 @@ const ENCODER_QUEUE_CAPACITY: usize = 4;
 pub enum Listener {
     /// The stream name is the stream key.
     Rtmp(TcpListener),
+    /// The stream ID is the stream key.
+    Srt(UdpSocket, Option<SrtPassphrase>),
 }
 
 /// Serves `listeners` until `stop` completes or the returned receiver is dropped. After `stop`, the receiver
@@ -41,6 +44,9 @@ pub fn spawn_ingest(
         };
         match listener {
             Listener::Rtmp(listener) => tokio::spawn(rtmp::serve_rtmp(listener, admission)),
+            Listener::Srt(socket, passphrase) => {
+                tokio::spawn(serve_srt(socket, passphrase, admission))
+            }
         };
     }
     let server = Server {

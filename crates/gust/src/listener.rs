@@ -12,17 +12,39 @@ pub const EPHEMERAL_ADDRESS: &str = "127.0.0.1:0";
 pub async fn bind_listener(option: &str, address: &str) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address.trim())
         .await
-        .with_context(|| format!("cannot listen on {address:?} ({option} HOST:PORT)"))
+        .with_context(|| describe_bind_failure(option, address))
+}
+
+pub fn describe_bind_failure(option: &str, address: &str) -> String {
+    format!("cannot listen on {address:?} ({option} HOST:PORT)")
+}
+
+/// Returns at least one address at which `bound_address` is reached. For a wildcard, those of other machines come first.
+pub fn list_reachable_addresses(bound_address: SocketAddr) -> Vec<SocketAddr> {
+    if !bound_address.ip().is_unspecified() {
+        return vec![bound_address];
+    }
+    let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+    let usable = interfaces.filter(|interface| {
+        interface.is_oper_up() && !interface.is_loopback() && !interface.is_link_local()
+    });
+    let addresses = usable.map(|interface| SocketAddr::new(interface.ip(), bound_address.port()));
+    (addresses.filter(|address| address.is_ipv4() == bound_address.is_ipv4()))
+        .chain([replace_wildcard(bound_address)])
+        .collect()
 }
 
 /// Returns the address at which this machine reaches `listener`.
 pub fn get_local_address(listener: &TcpListener) -> std::io::Result<SocketAddr> {
-    let address = listener.local_addr()?;
-    Ok(match address {
+    listener.local_addr().map(replace_wildcard)
+}
+
+fn replace_wildcard(address: SocketAddr) -> SocketAddr {
+    match address {
         _ if !address.ip().is_unspecified() => address,
         SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, address.port()).into(),
         SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, address.port()).into(),
-    })
+    }
 }
 
 /// Serves `router` until the process exits, and returns its base URL.

@@ -47,7 +47,7 @@ impl Movie {
     pub fn push_part(&mut self, part: PlayedPart) -> Result<(), Mp4Error> {
         if !part.needs_init && !part.payload.is_empty() {
             return Err(Mp4Error::Unsupported(
-                "the stream was not published with --rtmp",
+                "the stream was published as plain bytes, without --repackage",
             ));
         }
         for fragment in self.assembler.push_part(part)? {

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 use crate::harness::*;
-use crate::video::{decode_frames, run_ffmpeg};
+use crate::video::{decode_frames, run_ffmpeg, wait_for_setting};
 
 /// Returns a cluster whose directory has `source.ts`, with 300 pictures.
 fn start_cluster() -> Cluster {
@@ -85,4 +85,65 @@ fn a_signal_ends_a_repackaged_pipe_that_stays_open() {
         decode_frames(&cluster.path("."), "viewer.out -an").len(),
         300
     );
+}
+
+/// Streams `source.ts` with the output options that `format_output` returns for a publisher with `options`.
+fn assert_published(options: &str, format_output: impl FnOnce(&Process) -> String) {
+    let cluster = start_cluster();
+    let mut viewer = cluster.spawn_viewer("viewer", &[]);
+    let mut publisher = cluster.spawn_publisher("publisher", &Vec::from_iter(options.split(' ')));
+    viewer.wait_for_events("play", 1);
+    let arguments = format!("-re -i source.ts -c copy {}", format_output(&publisher));
+    assert_success(run_ffmpeg(&cluster.path("."), &arguments));
+    wait_for_setting(&publisher, "encoder disconnected");
+    send_signal(publisher.child.id(), Signal::INT);
+    for process in [&mut publisher, &mut viewer] {
+        assert_eq!(process.wait_for_exit(), Some(0));
+    }
+    let [actual, expected] =
+        ["viewer.out", "source.ts"].map(|name| decode_frames(&cluster.path("."), name));
+    assert!(
+        actual == expected,
+        "{} of {} frames",
+        actual.len(),
+        expected.len()
+    );
+}
+
+#[test]
+fn srt_reaches_a_viewer_through_the_address_printed_for_a_wildcard() {
+    assert_published(
+        "--srt 0.0.0.0:0 --srt-passphrase a-long-passphrase",
+        |publisher| {
+            let url = wait_for_setting(publisher, "Server:");
+            assert!(
+                !url.contains("0.0.0.0") && !publisher.read_stderr().contains("a-long-passphrase")
+            );
+            format!(
+                "-f mpegts {}&linger=10",
+                url.replace("PASSPHRASE", "a-long-passphrase")
+            )
+        },
+    );
+}
+
+#[test]
+fn listener_options_that_conflict_or_are_invalid_are_usage_errors() {
+    for (options, expected) in [
+        ("--srt --srt-passphrase short", "10 to 79 bytes"),
+        ("--srt --input -", "cannot be used with"),
+        ("--rtmp --srt --synthetic", "cannot be used with"),
+        ("--input - --synthetic", "cannot be used with"),
+        ("--srt --duration 1s", "cannot be used with"),
+        ("--stream-key key", "required arguments"),
+    ] {
+        let command = format!("publish {options}");
+        assert_failure(
+            create_command(&Vec::from_iter(command.split(' ')))
+                .output()
+                .unwrap(),
+            2,
+            expected,
+        );
+    }
 }

@@ -1,31 +1,25 @@
 //! The options that select the input of `gust publish`.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args};
-use gust_ingest::{Listener, MediaConfig, check_ffmpeg, spawn_ingest, spawn_repackager};
+use gust_ingest::{MediaConfig, check_ffmpeg, spawn_ingest, spawn_repackager};
 use gust_log::ChannelId;
 use gust_media::transmux::{DEFAULT_RENDITION_TIMEOUT, MAX_TRANSCODED_COUNT};
 
 use super::encoder::{Origin, start_encoder_source};
+use super::listeners::ListenerOptions;
 use super::source::{self, Source};
-use super::stream_key::{load_stream_key, parse_stream_key};
 use crate::exit::UsageError;
-use crate::listener::{bind_listener, get_local_address};
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("source").required(true))]
+#[command(group = ArgGroup::new("source").required(true).multiple(true))]
 pub struct InputOptions {
-    /// Accept an encoder such as OBS at rtmp://ADDRESS/live/KEY [default: 127.0.0.1:1935]
-    #[arg(long, group = "source", value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:1935")]
-    rtmp: Option<String>,
-    /// Stream key of --rtmp [default: a random key, saved in the state directory]
-    #[arg(long, env = "GUST_STREAM_KEY", hide_env_values = true, value_name = "KEY", value_parser = parse_stream_key)]
-    stream_key: Option<String>,
+    #[command(flatten)]
+    listeners: ListenerOptions,
     /// Add these lower qualities of the video with a local ffmpeg, such as 720p,360p
     #[arg(long, conflicts_with = "synthetic", value_name = "HEIGHTS", value_delimiter = ',', value_parser = parse_rendition)]
     renditions: Vec<u16>,
@@ -33,16 +27,16 @@ pub struct InputOptions {
     #[arg(long, group = "source", value_name = "FILE")]
     input: Option<PathBuf>,
     /// Turn the MPEG-TS or FLV of --input into video that browsers play
-    #[arg(long, requires = "input", conflicts_with_all = ["rtmp", "synthetic"])]
+    #[arg(long, requires = "input", conflicts_with = "synthetic")]
     repackage: bool,
     /// Publish random bytes
-    #[arg(long, group = "source")]
+    #[arg(long, group = "source", conflicts_with = "input")]
     synthetic: bool,
     /// Bits per second of --synthetic, such as 800k or 2.5M
-    #[arg(long, default_value = "2M", conflicts_with_all = ["input", "rtmp"], value_parser = source::parse_bitrate)]
+    #[arg(long, default_value = "2M", conflicts_with = "input", value_parser = source::parse_bitrate)]
     bitrate: u64,
     /// Length of the --synthetic stream [default: until interrupted]
-    #[arg(long, conflicts_with_all = ["input", "rtmp"], value_parser = humantime::parse_duration)]
+    #[arg(long, conflicts_with = "input", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
     /// Media per signed part, from 20ms to 1s. Shorter parts lower the delay and cost relays more
     #[arg(long, default_value = "200ms", value_name = "DURATION", value_parser = parse_part_duration)]
@@ -69,19 +63,6 @@ impl InputOptions {
             transcoded_heights: check_renditions(&self.renditions).await?,
             rendition_timeout: DEFAULT_RENDITION_TIMEOUT,
         };
-        if let Some(address) = &self.rtmp {
-            let stream_key = match &self.stream_key {
-                Some(stream_key) => stream_key.clone(),
-                None => load_stream_key(state_directory, channel)?,
-            };
-            let listener = bind_listener("--rtmp", address).await?;
-            print_settings(get_local_address(&listener)?, &stream_key);
-            return Ok(start_encoder_source(Origin::Listeners, move |stop| {
-                spawn_ingest(vec![Listener::Rtmp(listener)], &stream_key, config, async {
-                    drop(stop.await)
-                })
-            }));
-        }
         match &self.input {
             Some(path) if self.repackage => {
                 let (file, kept_up_at) = source::open_file(path).await?;
@@ -94,6 +75,13 @@ impl InputOptions {
                 ))
             }
             Some(path) => source::open_input(path, self.part_duration).await,
+            None if !self.synthetic => {
+                let stream_key = self.listeners.select_stream_key(state_directory, channel)?;
+                let listeners = self.listeners.bind_listeners(&stream_key).await?;
+                Ok(start_encoder_source(Origin::Listeners, move |stop| {
+                    spawn_ingest(listeners, &stream_key, config, async { drop(stop.await) })
+                }))
+            }
             None => Ok(source::start_synthetic(
                 self.bitrate,
                 self.part_duration,
@@ -101,14 +89,6 @@ impl InputOptions {
             )),
         }
     }
-}
-
-fn print_settings(address: SocketAddr, stream_key: &str) {
-    eprintln!(
-        "In OBS, open Settings > Stream and select the service \"Custom\":\n  \
-         Server:     rtmp://{address}/live\n  \
-         Stream key: {stream_key}"
-    );
 }
 
 /// Parses the height of a rendition, such as `720p`.

@@ -4,6 +4,7 @@ mod capture_time;
 mod encoder;
 mod input;
 mod link;
+mod listeners;
 mod record;
 mod report;
 mod source;

@@ -79,7 +79,9 @@ impl HlsOutput {
                 if let Err(error) = self.gateway.push_play(play)
                     && !std::mem::replace(&mut self.has_warned, true)
                 {
-                    tracing::warn!("--hls needs a stream that is published with --rtmp: {error}");
+                    tracing::warn!(
+                        "--hls needs video from an encoder or from --repackage: {error}"
+                    );
                 }
             }
             ViewerEvent::Gap(_) => self.gateway.handle_gap(),

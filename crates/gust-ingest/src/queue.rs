@@ -1,0 +1,151 @@
+//! Carries the frames of a protocol over UDP, which cannot hold its encoder back, to the pipeline.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use futures_util::future::BoxFuture;
+use tokio::sync::{Notify, mpsc};
+
+use crate::event::ConnectionError;
+use crate::source::{FrameSource, Input, StreamState};
+
+/// Four minutes at 2 Mbit/s, and 10 s at the publisher's highest rate. Past it, frames are dropped.
+const MAX_QUEUED_SIZE: usize = 60 << 20;
+/// Bounds the work of one read, so that the pipeline can apply its own limits in between.
+const MAX_READ_COUNT: usize = 64;
+
+/// Dropping it ends the stream.
+pub struct FrameSender {
+    inputs: mpsc::UnboundedSender<Result<Input, ConnectionError>>,
+    shared: Arc<Shared>,
+    /// By track kind and ID: the tracks whose last frame was dropped.
+    lossy_tracks: Vec<(usize, u8)>,
+}
+
+pub struct QueuedSource {
+    inputs: mpsc::UnboundedReceiver<Result<Input, ConnectionError>>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    queued_size: AtomicUsize,
+    needs_keyframe: AtomicBool,
+    waker: Arc<Notify>,
+}
+
+/// `waker` is notified of a keyframe request, and when the source is closed.
+pub fn create_queue(waker: Arc<Notify>) -> (FrameSender, QueuedSource) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let shared = Arc::new(Shared {
+        queued_size: 0.into(),
+        needs_keyframe: false.into(),
+        waker,
+    });
+    (
+        FrameSender {
+            inputs: sender,
+            shared: shared.clone(),
+            lossy_tracks: Vec::new(),
+        },
+        QueuedSource {
+            inputs: receiver,
+            shared,
+        },
+    )
+}
+
+impl FrameSender {
+    pub fn send_input(&mut self, mut input: Input) {
+        let size = input.measure_size();
+        let is_full = self.shared.queued_size.load(Ordering::Relaxed) + size > MAX_QUEUED_SIZE;
+        if let Input::Frame(frame) = &mut input {
+            let track = (frame.kind as usize, frame.track_id);
+            frame.follows_loss |= self
+                .lossy_tracks
+                .extract_if(.., |lossy| *lossy == track)
+                .count()
+                > 0;
+            self.lossy_tracks.extend(is_full.then_some(track));
+        }
+        if !is_full {
+            self.shared.queued_size.fetch_add(size, Ordering::Relaxed);
+            let _ = self.inputs.send(Ok(input));
+        }
+    }
+
+    /// Ends the stream, after the queued frames, with `result`.
+    pub fn finish(self, result: Result<(), ConnectionError>) {
+        if let Err(error) = result {
+            let _ = self.inputs.send(Err(error));
+        }
+    }
+
+    /// Returns whether the pipeline has closed the source, because it failed, was replaced or was stopped.
+    pub fn is_closed(&self) -> bool {
+        self.inputs.is_closed()
+    }
+
+    pub fn take_keyframe_request(&self) -> bool {
+        self.shared.needs_keyframe.swap(false, Ordering::Relaxed)
+    }
+}
+
+impl FrameSource for QueuedSource {
+    fn read_frames<'a>(
+        &'a mut self,
+        inputs: &'a mut Vec<Input>,
+    ) -> BoxFuture<'a, Result<StreamState, ConnectionError>> {
+        Box::pin(async {
+            let mut results = Vec::new();
+            if self.inputs.recv_many(&mut results, MAX_READ_COUNT).await == 0 {
+                return Ok(StreamState::Ended);
+            }
+            for result in results {
+                let input = result?;
+                self.shared
+                    .queued_size
+                    .fetch_sub(input.measure_size(), Ordering::Relaxed);
+                inputs.push(input);
+            }
+            Ok(StreamState::Open)
+        })
+    }
+
+    fn request_keyframe(&mut self) {
+        self.shared.needs_keyframe.store(true, Ordering::Relaxed);
+        self.shared.waker.notify_one();
+    }
+}
+
+impl Drop for QueuedSource {
+    fn drop(&mut self) {
+        self.inputs.close();
+        self.shared.waker.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_media::transmux::{Codec, Frame, TrackKind};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_queue_drops_frames_and_marks_the_next_one_of_their_track() {
+        let (mut sender, mut source) = create_queue(Arc::default());
+        let data = bytes::Bytes::from(vec![0; 1 << 20]);
+        let create_input = |kind| Input::Frame(Frame::new(kind, Codec::H264, 0, data.clone()));
+        (0..70).for_each(|_| sender.send_input(create_input(TrackKind::Video)));
+        let mut inputs = Vec::new();
+        source.read_frames(&mut inputs).await.unwrap();
+        assert_eq!(inputs.drain(..).count(), 59);
+        for kind in [TrackKind::Audio, TrackKind::Video, TrackKind::Video] {
+            sender.send_input(create_input(kind));
+        }
+        source.read_frames(&mut inputs).await.unwrap();
+        let flags = inputs
+            .iter()
+            .map(|input| matches!(input, Input::Frame(frame) if frame.follows_loss));
+        assert!(flags.eq([false, true, false]));
+    }
+}

@@ -1,0 +1,100 @@
+//! The options with which `gust publish` accepts an encoder, and the settings that it prints for one.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::Context;
+use clap::{ArgGroup, Args};
+use gust_ingest::{Listener, SrtPassphrase};
+use gust_log::ChannelId;
+use tokio::net::UdpSocket;
+
+use super::stream_key::{load_stream_key, parse_stream_key};
+use crate::listener::{bind_listener, describe_bind_failure, list_reachable_addresses};
+
+/// Several protocols may be given. The newest encoder on any of them is published.
+#[derive(Args)]
+#[command(group = ArgGroup::new("listener").multiple(true).conflicts_with_all(["input", "repackage", "synthetic", "bitrate", "duration"]))]
+pub struct ListenerOptions {
+    /// Accept an encoder such as OBS at rtmp://ADDRESS/live/KEY [default: 127.0.0.1:1935]
+    #[arg(long, groups = ["source", "listener"], value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:1935")]
+    rtmp: Option<String>,
+    /// Accept MPEG-TS at srt://ADDRESS?streamid=KEY [default: 127.0.0.1:8890]
+    #[arg(long, groups = ["source", "listener"], value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:8890")]
+    srt: Option<String>,
+    /// Require --srt to be encrypted with this text of 10 to 79 bytes
+    #[arg(long, env = "GUST_SRT_PASSPHRASE", hide_env_values = true, value_name = "TEXT", value_parser = parse_passphrase)]
+    srt_passphrase: Option<SrtPassphrase>,
+    /// The KEY that an encoder must present [default: a random key, saved in the state directory]
+    #[arg(long, env = "GUST_STREAM_KEY", hide_env_values = true, value_name = "KEY", value_parser = parse_stream_key)]
+    stream_key: Option<String>,
+}
+
+impl ListenerOptions {
+    pub fn select_stream_key(
+        &self,
+        state_directory: &Path,
+        channel: ChannelId,
+    ) -> anyhow::Result<String> {
+        (self.stream_key.clone()).map_or_else(|| load_stream_key(state_directory, channel), Ok)
+    }
+
+    /// Binds the listeners, and then prints what to enter in the encoder for each.
+    pub async fn bind_listeners(&self, stream_key: &str) -> anyhow::Result<Vec<Listener>> {
+        let (mut listeners, mut settings) = (Vec::new(), String::new());
+        if let Some(address) = &self.rtmp {
+            let listener = bind_listener("--rtmp", address).await?;
+            settings += &format_settings("Custom", listener.local_addr()?, |address| {
+                vec![
+                    ("Server", format!("rtmp://{address}/live")),
+                    ("Stream key", stream_key.into()),
+                ]
+            });
+            listeners.push(Listener::Rtmp(listener));
+        }
+        if let Some(address) = &self.srt {
+            let socket = bind_socket("--srt", address).await?;
+            let passphrase = self
+                .srt_passphrase
+                .as_ref()
+                .map_or("", |_| "&passphrase=PASSPHRASE");
+            settings += &format_settings("Custom", socket.local_addr()?, |address| {
+                vec![(
+                    "Server",
+                    format!("srt://{address}?streamid={stream_key}{passphrase}"),
+                )]
+            });
+            listeners.push(Listener::Srt(socket, self.srt_passphrase.clone()));
+        }
+        eprint!("{settings}");
+        Ok(listeners)
+    }
+}
+
+async fn bind_socket(option: &str, address: &str) -> anyhow::Result<UdpSocket> {
+    (UdpSocket::bind(address.trim()).await).with_context(|| describe_bind_failure(option, address))
+}
+
+/// `list_fields` returns the label and the value of each field for an address at which `bound_address` is reached.
+fn format_settings(
+    service: &str,
+    bound_address: SocketAddr,
+    list_fields: impl FnOnce(SocketAddr) -> Vec<(&'static str, String)>,
+) -> String {
+    let addresses = list_reachable_addresses(bound_address);
+    let mut fields = list_fields(addresses[0]);
+    if addresses.len() > 1 {
+        let others = Vec::from_iter(addresses[1..].iter().map(SocketAddr::to_string));
+        fields.push(("Also at", others.join(", ")));
+    }
+    let lines =
+        (fields.iter()).map(|(label, value)| format!("  {:<13} {value}\n", format!("{label}:")));
+    format!(
+        "In OBS, open Settings > Stream and select the service \"{service}\":\n{}",
+        String::from_iter(lines)
+    )
+}
+
+fn parse_passphrase(text: &str) -> anyhow::Result<SrtPassphrase> {
+    SrtPassphrase::new(text).context("an SRT passphrase has 10 to 79 bytes")
+}
