@@ -4,11 +4,13 @@
 //! rtmp              -> source (frames; keyframe requests) -> pipeline (transmuxer, transcoder) -> event
 //! pipe -> container ->
 //! srt  -> mpegts    ->
+//! whip              ->
 //! ```
 //!
 //! A protocol only authenticates an encoder and yields its frames. Timing, renditions, replacement by a
 //! newer encoder and the end of a stream are the same for all.
 
+mod accept;
 mod container;
 mod datagram;
 mod event;
@@ -21,6 +23,7 @@ mod server;
 mod source;
 mod srt;
 mod transcoder;
+mod whip;
 
 pub use container::ContainerDemuxer;
 pub use event::{ConnectionError, IngestEvent, MediaConfig};
@@ -29,3 +32,4 @@ pub use server::{Listener, spawn_ingest};
 pub use source::Input;
 pub use srt::SrtPassphrase;
 pub use transcoder::check_ffmpeg;
+pub use whip::WHIP_PATH;

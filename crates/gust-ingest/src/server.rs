@@ -14,6 +14,7 @@ use crate::pipeline::Pipeline;
 use crate::rtmp;
 use crate::source::{Admission, FrameSource};
 use crate::srt::{SrtPassphrase, serve_srt};
+use crate::whip::serve_whip;
 
 /// Authenticated encoders that wait for the previous one's stream to end.
 const ENCODER_QUEUE_CAPACITY: usize = 4;
@@ -24,6 +25,8 @@ pub enum Listener {
     Rtmp(TcpListener),
     /// The stream ID is the stream key.
     Srt(UdpSocket, Option<SrtPassphrase>),
+    /// For HTTP and for media, at one IP address. The bearer token is the stream key.
+    Whip(TcpListener, UdpSocket),
 }
 
 /// Serves `listeners` until `stop` completes or the returned receiver is dropped. After `stop`, the receiver
@@ -44,6 +47,9 @@ pub fn spawn_ingest(
         };
         match listener {
             Listener::Rtmp(listener) => tokio::spawn(rtmp::serve_rtmp(listener, admission)),
+            Listener::Whip(listener, socket) => {
+                tokio::spawn(serve_whip(listener, socket, admission))
+            }
             Listener::Srt(socket, passphrase) => {
                 tokio::spawn(serve_srt(socket, passphrase, admission))
             }

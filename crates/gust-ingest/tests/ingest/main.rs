@@ -9,3 +9,4 @@ mod srt;
 #[allow(dead_code, reason = "the tests of gust-media use the rest")]
 #[path = "../../../gust-media/tests/media/support.rs"]
 mod support;
+mod whip;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use clap::{ArgGroup, Args};
-use gust_ingest::{Listener, SrtPassphrase};
+use gust_ingest::{Listener, SrtPassphrase, WHIP_PATH};
 use gust_log::ChannelId;
 use tokio::net::UdpSocket;
 
@@ -25,6 +25,9 @@ pub struct ListenerOptions {
     /// Require --srt to be encrypted with this text of 10 to 79 bytes
     #[arg(long, env = "GUST_SRT_PASSPHRASE", hide_env_values = true, value_name = "TEXT", value_parser = parse_passphrase)]
     srt_passphrase: Option<SrtPassphrase>,
+    /// Accept WebRTC at http://ADDRESS/whip, with KEY as the bearer token. Media uses the same port over UDP [default: 127.0.0.1:8889]
+    #[arg(long, groups = ["source", "listener"], value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:8889")]
+    whip: Option<String>,
     /// The KEY that an encoder must present [default: a random key, saved in the state directory]
     #[arg(long, env = "GUST_STREAM_KEY", hide_env_values = true, value_name = "KEY", value_parser = parse_stream_key)]
     stream_key: Option<String>,
@@ -65,6 +68,28 @@ impl ListenerOptions {
                 )]
             });
             listeners.push(Listener::Srt(socket, self.srt_passphrase.clone()));
+        }
+        if let Some(address) = &self.whip {
+            let listener = bind_listener("--whip", address).await?;
+            let bound_address = listener.local_addr()?;
+            // The UDP port of a number that the system chose may be taken.
+            let media_port = if address.trim().ends_with(":0") {
+                0
+            } else {
+                bound_address.port()
+            };
+            let socket = bind_socket(
+                "--whip",
+                &SocketAddr::new(bound_address.ip(), media_port).to_string(),
+            )
+            .await?;
+            settings += &format_settings("WHIP", bound_address, |address| {
+                vec![
+                    ("Server", format!("http://{address}{WHIP_PATH}")),
+                    ("Bearer token", stream_key.into()),
+                ]
+            });
+            listeners.push(Listener::Whip(listener, socket));
         }
         eprint!("{settings}");
         Ok(listeners)
