@@ -28,6 +28,7 @@ mod whip;
 pub use container::ContainerDemuxer;
 pub use event::{ConnectionError, IngestEvent, MediaConfig};
 pub use pipe::spawn_repackager;
+pub use rtmp::{TlsIdentity, TlsIdentityError};
 pub use server::{Listener, spawn_ingest};
 pub use source::Input;
 pub use srt::SrtPassphrase;

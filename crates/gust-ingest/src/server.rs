@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 
 use crate::event::{EVENT_QUEUE_CAPACITY, IngestEvent, MediaConfig};
 use crate::pipeline::Pipeline;
-use crate::rtmp;
+use crate::rtmp::{TlsIdentity, serve_rtmp, serve_rtmps};
 use crate::source::{Admission, FrameSource};
 use crate::srt::{SrtPassphrase, serve_srt};
 use crate::whip::serve_whip;
@@ -23,6 +23,8 @@ const ENCODER_QUEUE_CAPACITY: usize = 4;
 pub enum Listener {
     /// The stream name is the stream key.
     Rtmp(TcpListener),
+    /// RTMP over TLS.
+    Rtmps(TcpListener, TlsIdentity),
     /// The stream ID is the stream key.
     Srt(UdpSocket, Option<SrtPassphrase>),
     /// For HTTP and for media, at one IP address. The bearer token is the stream key.
@@ -46,7 +48,10 @@ pub fn spawn_ingest(
             events: events.downgrade(),
         };
         match listener {
-            Listener::Rtmp(listener) => tokio::spawn(rtmp::serve_rtmp(listener, admission)),
+            Listener::Rtmp(listener) => tokio::spawn(serve_rtmp(listener, admission)),
+            Listener::Rtmps(listener, identity) => {
+                tokio::spawn(serve_rtmps(listener, identity, admission))
+            }
             Listener::Whip(listener, socket) => {
                 tokio::spawn(serve_whip(listener, socket, admission))
             }

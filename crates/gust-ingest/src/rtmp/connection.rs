@@ -76,7 +76,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Connection<S> {
     /// Writes the pending output, and then reads once. Cancel-safe.
     async fn exchange_bytes(&mut self) -> std::io::Result<StreamState> {
         self.write_output().await?;
-        let length = self.socket.read(&mut self.read_buffer).await?;
+        let length = match self.socket.read(&mut self.read_buffer).await {
+            // Encoders close without the alert that TLS asks for. An incomplete message is never yielded.
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => 0,
+            result => result?,
+        };
         self.session.push_input(&self.read_buffer[..length]);
         Ok(match length {
             0 => StreamState::Ended,

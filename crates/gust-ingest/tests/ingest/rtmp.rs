@@ -1,12 +1,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gust_ingest::IngestEvent;
 use gust_ingest::rtmp::{Session, SessionEvent};
+use gust_ingest::{IngestEvent, Listener, TlsIdentity};
 use gust_media::transmux::Tag;
 use rtmp_rs::client::{ClientConfig, RtmpConnector};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::server::*;
 use crate::support::*;
@@ -227,4 +227,46 @@ async fn a_replaced_connection_is_read_to_its_end() {
         server.receive_event().await,
         IngestEvent::Connected(_)
     ));
+}
+
+#[tokio::test]
+async fn rtmps_carries_consecutive_encoders_and_refuses_a_wrong_key_or_plain_rtmp() {
+    let certified = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let [chain, key] = [certified.cert.pem(), certified.signing_key.serialize_pem()];
+    let identity = TlsIdentity::from_pem(chain.as_bytes(), key.as_bytes()).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut server = Server::start_listeners(
+        vec![Listener::Rtmps(listener, identity)],
+        address,
+        create_config(),
+    );
+    // Sent at full speed, 5 MB are in flight when the encoder exits.
+    let clip = encode_clip("-t 10 -b:v 4M -maxrate 4M -bufsize 4M -x264-params nal-hrd=cbr");
+    let publish_clip = |scheme: &str, key: &str| {
+        spawn_ffmpeg(
+            format!("-i - -c copy -f flv {scheme}://{address}/live/{key}"),
+            clip.clone(),
+        )
+    };
+    for _ in 0..2 {
+        let encoder = publish_clip("rtmps", STREAM_KEY);
+        let actual = decode_timed_chunks(&server.receive_stream().await.unwrap());
+        assert_synchronized(&actual, &decode_timed_frames("-i -", &clip));
+        assert_eq!(encoder.await.unwrap(), "");
+    }
+    let encoder = publish_clip("rtmps", "correct-kez");
+    assert_eq!(
+        server.receive_stream().await.unwrap_err(),
+        "wrong stream key"
+    );
+    assert!(encoder.await.unwrap().contains("wrong stream key"));
+    publish_clip("rtmp", STREAM_KEY);
+    assert!(
+        server
+            .receive_stream()
+            .await
+            .unwrap_err()
+            .contains("rtmps://")
+    );
 }

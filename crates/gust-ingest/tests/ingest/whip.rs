@@ -317,8 +317,10 @@ async fn a_keyframe_is_requested_at_the_start_and_after_two_seconds() {
             .unwrap(),
     );
     let client = publish_frames(server.address, frames, Box::new(|_, _| false));
+    // A file can gain a track that starts late.
+    let file = save_file(&write_file(&split_into_parts(&server.receive_stream().await.unwrap())).0);
     assert_eq!(
-        decode_chunks(&server.receive_stream().await.unwrap())
+        decode_input(&format!("-i {}", file.path().display()), &[])
             .video
             .len(),
         120

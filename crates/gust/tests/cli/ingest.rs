@@ -1,6 +1,7 @@
 //! The routes other than RTMP by which video reaches `gust publish`, through relays to `gust watch`.
 
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 
 use crate::harness::*;
@@ -143,6 +144,76 @@ fn listener_options_that_conflict_or_are_invalid_are_usage_errors() {
                 .output()
                 .unwrap(),
             2,
+            expected,
+        );
+    }
+}
+
+#[test]
+fn rtmps_reaches_a_viewer_from_an_encoder_that_verifies_the_generated_certificate() {
+    assert_published("--rtmps 0.0.0.0:0", |publisher| {
+        let [server, key, certificate] = ["Server:", "Stream key:", "Certificate:"]
+            .map(|label| wait_for_setting(publisher, label));
+        let output = format!("-f flv -tls_verify 1 {server}/{key}");
+        assert!(
+            !run_ffmpeg(
+                ".".as_ref(),
+                &format!("-f lavfi -i sine=d=1 -c:a aac {output}")
+            )
+            .status
+            .success()
+        );
+        wait_for_setting(publisher, "the TLS handshake failed");
+        format!("-ca_file {certificate} {output}")
+    });
+}
+
+#[test]
+fn the_generated_certificate_survives_a_restart_and_a_given_one_is_checked() {
+    let cluster = Cluster::start(3, 3);
+    let [first, second] = [(); 2].map(|()| {
+        let publisher = cluster.spawn_publisher(
+            "publisher",
+            &["--rtmps", "127.0.0.1:0", "--state-directory", "own"],
+        );
+        std::fs::read_to_string(cluster.path(&wait_for_setting(&publisher, "Certificate:")))
+            .unwrap()
+    });
+    assert!(first == second && !first.contains("PRIVATE"));
+    assert_eq!(
+        cluster.path("own/rtmps/key.pem").metadata().unwrap().mode() & 0o777,
+        0o600
+    );
+    std::fs::write(
+        cluster.path("windows.pem"),
+        format!("\u{feff}{}", first.replace('\n', "\r\n")),
+    )
+    .unwrap();
+    let options = "--rtmps 127.0.0.1:0 --tls-certificate windows.pem --tls-key own/rtmps/key.pem";
+    wait_for_setting(
+        &cluster.spawn_publisher("publisher", &Vec::from_iter(options.split(' '))),
+        "Stream key:",
+    );
+    std::fs::write(
+        cluster.path("other.pem"),
+        rcgen::KeyPair::generate().unwrap().serialize_pem(),
+    )
+    .unwrap();
+    for (options, expected) in [
+        ("missing.pem", "cannot read missing.pem"),
+        ("other.pem", "no valid certificate"),
+        ("windows.pem", "no valid unencrypted private key"),
+        (
+            "windows.pem --tls-key other.pem",
+            "does not fit the certificate",
+        ),
+    ] {
+        let command = format!(
+            "publish --network network.toml --identity identity.key --rtmps 127.0.0.1:0 --tls-certificate {options}"
+        );
+        assert_failure(
+            cluster.run(&Vec::from_iter(command.split(' '))),
+            1,
             expected,
         );
     }

@@ -77,7 +77,10 @@ impl InputOptions {
             Some(path) => source::open_input(path, self.part_duration).await,
             None if !self.synthetic => {
                 let stream_key = self.listeners.select_stream_key(state_directory, channel)?;
-                let listeners = self.listeners.bind_listeners(&stream_key).await?;
+                let listeners = self
+                    .listeners
+                    .bind_listeners(&stream_key, state_directory)
+                    .await?;
                 Ok(start_encoder_source(Origin::Listeners, move |stop| {
                     spawn_ingest(listeners, &stream_key, config, async { drop(stop.await) })
                 }))

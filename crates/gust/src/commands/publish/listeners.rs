@@ -1,7 +1,7 @@
 //! The options with which `gust publish` accepts an encoder, and the settings that it prints for one.
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::{ArgGroup, Args};
@@ -9,6 +9,7 @@ use gust_ingest::{Listener, SrtPassphrase, WHIP_PATH};
 use gust_log::ChannelId;
 use tokio::net::UdpSocket;
 
+use super::certificate::{load_self_signed, read_identity};
 use super::stream_key::{load_stream_key, parse_stream_key};
 use crate::listener::{bind_listener, describe_bind_failure, list_reachable_addresses};
 
@@ -19,6 +20,15 @@ pub struct ListenerOptions {
     /// Accept an encoder such as OBS at rtmp://ADDRESS/live/KEY [default: 127.0.0.1:1935]
     #[arg(long, groups = ["source", "listener"], value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:1935")]
     rtmp: Option<String>,
+    /// Accept RTMP over TLS at rtmps://ADDRESS/live/KEY [default: 127.0.0.1:1936]
+    #[arg(long, groups = ["source", "listener"], value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:1936")]
+    rtmps: Option<String>,
+    /// PEM certificate chain of --rtmps [default: a self-signed one, saved in the state directory]
+    #[arg(long, requires = "rtmps", value_name = "FILE")]
+    tls_certificate: Option<PathBuf>,
+    /// PEM private key of --tls-certificate [default: the certificate's file]
+    #[arg(long, requires = "tls_certificate", value_name = "FILE")]
+    tls_key: Option<PathBuf>,
     /// Accept MPEG-TS at srt://ADDRESS?streamid=KEY [default: 127.0.0.1:8890]
     #[arg(long, groups = ["source", "listener"], value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:8890")]
     srt: Option<String>,
@@ -43,7 +53,11 @@ impl ListenerOptions {
     }
 
     /// Binds the listeners, and then prints what to enter in the encoder for each.
-    pub async fn bind_listeners(&self, stream_key: &str) -> anyhow::Result<Vec<Listener>> {
+    pub async fn bind_listeners(
+        &self,
+        stream_key: &str,
+        state_directory: &Path,
+    ) -> anyhow::Result<Vec<Listener>> {
         let (mut listeners, mut settings) = (Vec::new(), String::new());
         if let Some(address) = &self.rtmp {
             let listener = bind_listener("--rtmp", address).await?;
@@ -54,6 +68,27 @@ impl ListenerOptions {
                 ]
             });
             listeners.push(Listener::Rtmp(listener));
+        }
+        if let Some(address) = &self.rtmps {
+            let listener = bind_listener("--rtmps", address).await?;
+            let (identity, generated_path) = match &self.tls_certificate {
+                Some(path) => (
+                    read_identity(path, self.tls_key.as_ref().unwrap_or(path))?,
+                    None,
+                ),
+                None => load_self_signed(state_directory, listener.local_addr()?)
+                    .map(|(identity, path)| (identity, Some(path)))?,
+            };
+            settings += &format_settings("Custom", listener.local_addr()?, |address| {
+                let mut fields = vec![
+                    ("Server", format!("rtmps://{address}/live")),
+                    ("Stream key", stream_key.into()),
+                ];
+                fields
+                    .extend(generated_path.map(|path| ("Certificate", path.display().to_string())));
+                fields
+            });
+            listeners.push(Listener::Rtmps(listener, identity));
         }
         if let Some(address) = &self.srt {
             let socket = bind_socket("--srt", address).await?;

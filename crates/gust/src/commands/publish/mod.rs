@@ -1,6 +1,7 @@
 //! `gust publish`: signs a stream and delivers it to the channel's relays.
 
 mod capture_time;
+mod certificate;
 mod encoder;
 mod input;
 mod link;
