@@ -1,5 +1,6 @@
 //! Valid inputs that the fuzz targets share.
 
+pub mod ingest;
 pub mod media;
 pub mod network;
 
