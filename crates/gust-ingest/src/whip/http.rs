@@ -134,7 +134,8 @@ impl Endpoint {
             (&Method::POST, None) => self.create_session(&head.headers, body),
             (&Method::DELETE, Some(id)) => {
                 match lock_server(&self.sessions).delete_session(id, Instant::now()) {
-                    true => create_response(StatusCode::OK, String::new()),
+                    // ffmpeg reports an empty body as a failure.
+                    true => create_response(StatusCode::OK, "deleted".into()),
                     false => create_response(StatusCode::NOT_FOUND, "no such WHIP session".into()),
                 }
             }

@@ -121,7 +121,7 @@ fn srt_reaches_a_viewer_through_the_address_printed_for_a_wildcard() {
                 !url.contains("0.0.0.0") && !publisher.read_stderr().contains("a-long-passphrase")
             );
             format!(
-                "-f mpegts {}&linger=10",
+                "-f mpegts {}",
                 url.replace("PASSPHRASE", "a-long-passphrase")
             )
         },

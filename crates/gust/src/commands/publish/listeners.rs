@@ -13,6 +13,9 @@ use super::certificate::{load_self_signed, read_identity};
 use super::stream_key::{load_stream_key, parse_stream_key};
 use crate::listener::{bind_listener, describe_bind_failure, list_reachable_addresses};
 
+/// Without it, libsrt discards the end of a stream when it is closed.
+const SRT_LINGER: &str = "linger=3";
+
 /// Several protocols may be given. The newest encoder on any of them is published.
 #[derive(Args)]
 #[command(group = ArgGroup::new("listener").multiple(true).conflicts_with_all(["input", "repackage", "synthetic", "bitrate", "duration"]))]
@@ -99,7 +102,7 @@ impl ListenerOptions {
             settings += &format_settings("Custom", socket.local_addr()?, |address| {
                 vec![(
                     "Server",
-                    format!("srt://{address}?streamid={stream_key}{passphrase}"),
+                    format!("srt://{address}?streamid={stream_key}&{SRT_LINGER}{passphrase}"),
                 )]
             });
             listeners.push(Listener::Srt(socket, self.srt_passphrase.clone()));
