@@ -176,9 +176,9 @@ impl Host {
             deferred_events: Vec::new(),
             disk: None,
             attack: None,
-            probe: world
-                .is_diagnosed
-                .then(|| Box::new(Probe::new(party, host))),
+            probe: (world.is_diagnosed)
+                .then(|| Probe::new(plan, party, host).map(Box::new))
+                .flatten(),
         }
     }
 

@@ -127,6 +127,19 @@ fn diagnosis_names_the_delaying_relays_and_leaves_the_result_unchanged() {
     assert!(read_file("sessions.log").contains("Subscribe"));
     assert!(read_file("late-parts.log").contains(" ms m-hold: Streamer("));
     assert!(read_file("summary.txt").contains("\n1 malicious hops"));
+    // The columns of milliseconds and percentages start with capture, and the seventh is the attackers' delay.
+    let read_percentages = |row_name: &str| -> Vec<u32> {
+        let summary = read_file("summary.txt");
+        let row = summary.lines().find(|line| line.starts_with(row_name));
+        let cells = row
+            .unwrap()
+            .split_whitespace()
+            .filter_map(|cell| cell.split_once('/'));
+        cells.map(|(_, percent)| percent.parse().unwrap()).collect()
+    };
+    let (typical, slowest) = (read_percentages("typical"), read_percentages("slowest 1%"));
+    assert!(typical[0] > 50 && typical[6] == 0, "{typical:?}");
+    assert!(slowest[6] > 50, "{slowest:?}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use gust_check::{MILLISECOND, Time};
 
+use super::shares::{Cause, CauseTimes};
 use crate::simulator::World;
 use crate::simulator::topology::HostId;
 
@@ -25,8 +26,12 @@ pub(in crate::simulator) struct Hop {
     /// When the last byte left.
     pub sent_time: Time,
     pub arrival_time: Time,
-    /// When it had passed the receiver's downlink.
+    /// When it had passed the receiver's downlink, and after [`Self::record_input`] when the receiver handled it.
     pub delivery_time: Time,
+    /// The part of `queued_time..delivery_time` in which it waited for the sender's or the receiver's CPU.
+    pub cpu_wait: Time,
+    /// The time of its own bytes at the path's rate.
+    pub transmit_duration: Time,
 }
 
 /// Where a part can spend time. [`STAGE_NAMES`] explains each.
@@ -69,7 +74,10 @@ pub(super) const STAGE_NAMES: [(&str, &str); 13] = [
         "r-conn",
         "slow start, earlier frames and transmission on a connection between relays",
     ),
-    ("r-down", "a relay's downlink"),
+    (
+        "r-down",
+        "a relay's downlink, or its CPU before it read the part",
+    ),
     (
         "v-hold",
         "the last relay held the part until the viewer asked for it",
@@ -107,6 +115,34 @@ impl Hop {
             previous: Some(previous),
             ..Self::default()
         }
+    }
+
+    /// Records that the receiver handles the part at `now`.
+    pub(super) fn record_input(&mut self, now: Time) {
+        self.cpu_wait += now - std::mem::replace(&mut self.delivery_time, now);
+    }
+
+    /// Like [`Self::split_latency`], but by resource instead of by sender.
+    pub(super) fn attribute_latency(&self, play_time: Time) -> CauseTimes {
+        let mut times = CauseTimes::default();
+        let mut add_time = |cause: Cause, time| times[cause as usize] += time;
+        add_time(Cause::Order, play_time - self.delivery_time);
+        for (hop, previous) in self.iter_backward() {
+            let [hold, uplink, connection, wire, downlink] = hop.list_times(previous);
+            if hop.count == 1 {
+                add_time(Cause::Capture, previous.delivery_time - hop.capture_time);
+            }
+            match hop.malicious_count > previous.malicious_count {
+                true => add_time(Cause::Malicious, hold),
+                false => add_time(Cause::Request, hold),
+            }
+            add_time(Cause::Propagation, wire);
+            add_time(Cause::Serialization, hop.transmit_duration);
+            add_time(Cause::Cpu, hop.cpu_wait);
+            let attributed = hop.transmit_duration + hop.cpu_wait;
+            add_time(Cause::Queues, uplink + connection + downlink - attributed);
+        }
+        times
     }
 
     /// Divides the time from capture to `play_time`, for a route that ends with this hop.

@@ -2,6 +2,7 @@
 
 mod hop;
 mod session;
+mod shares;
 mod summary;
 
 use std::fs::File;
@@ -25,6 +26,9 @@ use crate::workload::{Party, Plan};
 
 /// A sender remembers how a part reached it for at least this long.
 const ROUTE_RETENTION: Time = 6 * SECOND;
+
+/// In a larger run only a sample of the viewers has a probe, which takes several KB.
+const MAX_UNSAMPLED_SESSION_COUNT: usize = 250_000;
 
 /// Text for one of the files that grow during the run.
 pub(super) enum Finding {
@@ -58,10 +62,13 @@ pub(super) struct SenderProbe {
 }
 
 impl Probe {
-    pub fn new(party: Party, host: HostId) -> Self {
+    /// Returns `None` for a viewer that is not in the sample.
+    pub fn new(plan: &Plan, party: Party, host: HostId) -> Option<Self> {
         match party {
-            Party::Viewer(_) => Self::Viewer(SessionProbe::new(host)),
-            _ => Self::Sender(SenderProbe::default()),
+            Party::Viewer(client) => (client as usize)
+                .is_multiple_of(compute_probe_stride(plan))
+                .then(|| Self::Viewer(SessionProbe::new(host))),
+            _ => Some(Self::Sender(SenderProbe::default())),
         }
     }
 
@@ -74,9 +81,12 @@ impl Probe {
         hop: Option<Box<Hop>>,
     ) {
         let route = match (input, hop) {
-            (Input::Message { message, .. }, Some(hop)) => get_part(message)
-                .filter(|part| part.payload.hash() == part.header.payload_hash)
-                .map(|part| (digest_header(part), hop)),
+            (Input::Message { message, .. }, Some(mut hop)) => {
+                hop.record_input(time);
+                get_part(message)
+                    .filter(|part| part.payload.hash() == part.header.payload_hash)
+                    .map(|part| (digest_header(part), hop))
+            }
             _ => None,
         };
         match (self, route) {
@@ -141,6 +151,14 @@ impl SenderProbe {
         if self.find_route(header).is_none() {
             self.routes[0].insert(header, Arc::new(hop));
         }
+    }
+}
+
+/// Returns the number of clients for each one that has a probe.
+fn compute_probe_stride(plan: &Plan) -> usize {
+    match plan.sessions.len() {
+        ..=MAX_UNSAMPLED_SESSION_COUNT => 1,
+        count => count.div_ceil(session::SAMPLED_SESSION_COUNT),
     }
 }
 

@@ -25,7 +25,7 @@ const MIN_INCIDENT_DURATION: Time = 2 * SECOND;
 /// Incidents of this length are always traced. Shorter ones are sampled.
 const SEVERE_INCIDENT_DURATION: Time = 4500 * MILLISECOND;
 /// About this many sessions have their shorter incidents and their late parts written.
-const SAMPLED_SESSION_COUNT: usize = 50_000;
+pub(super) const SAMPLED_SESSION_COUNT: usize = 50_000;
 /// How much of the time before an incident is traced.
 const CONTEXT_DURATION: Time = 600 * MILLISECOND;
 /// A trace ends after this many entries.
@@ -226,6 +226,8 @@ impl SessionProbe {
             hop_count: hop.count,
             malicious_count: hop.malicious_count,
             latency,
+            weight: planned.weight,
+            cause_times: hop.attribute_latency(time),
             stage_times: (latency > LATE_LATENCY).then(|| hop.split_latency(time)),
         };
         diagnosis.summary.add_play(&sample);

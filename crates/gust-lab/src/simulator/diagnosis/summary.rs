@@ -7,6 +7,8 @@ use gust_check::{ChannelRank, MILLISECOND, RelayIndex, SECOND, SiteIndex, Time};
 use rustc_hash::FxHashMap;
 
 use super::hop::{STAGE_NAMES, StageTimes};
+use super::shares::{CauseTimes, Shares};
+use crate::scenario::convert_seconds;
 use crate::workload::Plan;
 
 /// The design's latency goal over all viewers.
@@ -26,6 +28,9 @@ pub(super) struct PlaySample {
     pub hop_count: u8,
     pub malicious_count: u8,
     pub latency: Time,
+    /// The number of viewers that the session stands for.
+    pub weight: u8,
+    pub cause_times: CauseTimes,
     /// Present if the latency exceeds [`LATE_LATENCY`].
     pub stage_times: Option<StageTimes>,
 }
@@ -44,6 +49,7 @@ pub(in crate::simulator) struct RelaySample {
 #[derive(Default)]
 pub(in crate::simulator) struct Summary {
     plays: FxHashMap<Group, Tally>,
+    shares: Shares,
     pub relay_samples: Vec<RelaySample>,
 }
 
@@ -89,6 +95,7 @@ impl Summary {
             is_raider,
             ..
         } = *sample;
+        self.shares.add_play(&sample.cause_times, sample.weight);
         for group in [
             Group::Audience {
                 is_raider,
@@ -123,11 +130,12 @@ impl Summary {
             add_elements(&mut tally.late_counts, &added.late_counts);
             add_elements(&mut tally.stage_times, &added.stage_times);
         }
+        self.shares.merge(other.shares);
         self.relay_samples.append(&mut other.relay_samples);
     }
 
     pub(super) fn render(&self, plan: &Plan) -> String {
-        self.render_latency(plan) + &self.render_load(plan)
+        self.shares.render() + &self.render_latency(plan) + &self.render_load(plan)
     }
 
     fn render_latency(&self, plan: &Plan) -> String {
@@ -176,17 +184,29 @@ impl Summary {
                 if sample.is_malicious { 0 } else { mbit_s },
             );
             let second = sample.time / (PERIOD_SECONDS * SECOND) * PERIOD_SECONDS;
-            classes.entry((class, second)).or_default().push(sample);
+            classes
+                .entry((Some(class), Some(second)))
+                .or_default()
+                .push(sample);
+            if !sample.is_malicious
+                && sample.time >= convert_seconds(plan.scenario.warmup_s)
+                && sample.time < convert_seconds(plan.scenario.duration_s)
+            {
+                for class in [None, Some(class)] {
+                    classes.entry((class, None)).or_default().push(sample);
+                }
+            }
         }
         let mut text = format!(
-            "\n\nLOAD of honest relays by capacity, and of malicious ones: p10/p50/p90/p99 of one-second samples.\n\n\
+            "\n\nLOAD of honest relays by capacity, and of malicious ones: p10/p50/p90/p99 of one-second samples. \
+             The rows named load cover the time from the warm-up to the drain.\n\n\
              {:18}{:>24}{:>24}{:>24}{:>24}\n",
             "", "uplink %", "downlink %", "CPU, % of a core", "connections",
         );
         let compute_percent = |sample: &RelaySample, byte_count: u64| {
             (byte_count as f64 * 8e-4 / plan.relays[sample.relay as usize].mbit_s) as u64
         };
-        for (((is_malicious, mbit_s), second), samples) in classes {
+        for ((class, second), samples) in classes {
             let format_percentiles = |measure: &dyn Fn(&RelaySample) -> u64| {
                 let mut values: Vec<_> = samples.iter().map(|sample| measure(sample)).collect();
                 values.sort_unstable();
@@ -196,12 +216,13 @@ impl Summary {
             };
             _ = writeln!(
                 text,
-                "{:13}{second:>3} s{:>24}{:>24}{:>24}{:>24}",
-                if is_malicious {
-                    "malicious".into()
-                } else {
-                    format!("{mbit_s} Mbit/s")
+                "{:13}{:>5}{:>24}{:>24}{:>24}{:>24}",
+                match class {
+                    None => "honest".into(),
+                    Some((true, _)) => "malicious".into(),
+                    Some((false, mbit_s)) => format!("{mbit_s} Mbit/s"),
                 },
+                second.map_or("load".into(), |second| format!("{second} s")),
                 format_percentiles(&|sample| compute_percent(sample, sample.sent_bytes)),
                 format_percentiles(&|sample| compute_percent(sample, sample.received_bytes)),
                 format_percentiles(&|sample| (100 * sample.cpu_time / SECOND) as u64),

@@ -257,6 +257,7 @@ impl Transport {
             connection.record_media_write(scheduler.now);
         }
         let first_start = self.egress_idle_time.max(self.cpu.get_idle_time());
+        let is_cpu_bound = first_start > self.egress_idle_time;
         let link = scheduler.topology.get_link(scheduler.host);
         // The copies for a weighted peer leave one after the other, and it gets the mean of their times.
         let (duration, weight) = (
@@ -279,6 +280,10 @@ impl Transport {
             connection.uplink_wait += (start - ready_time.max(hop.queued_time)).max(0);
             hop.uplink_wait =
                 (hop.uplink_wait + connection.uplink_wait).min(start - hop.queued_time);
+            // The whole wait goes to the resource that was the last to become free.
+            hop.cpu_wait = if is_cpu_bound { hop.uplink_wait } else { 0 };
+            hop.transmit_duration =
+                ((frame.length as f32 / path.bytes_per_micro) as Time).min(sent_time - start);
             (hop.sent_time, hop.arrival_time) = (sent_time, arrival_time);
         }
         connection.send_packet(scheduler, id, arrival_time, Packet::Data(frame));

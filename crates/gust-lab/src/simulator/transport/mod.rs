@@ -445,10 +445,7 @@ impl Transport {
                         CloseReason::InvalidFrame(error.into()),
                     );
                 }
-                if let Some(mut hop) = frame.hop {
-                    hop.delivery_time = scheduler.now;
-                    self.received_hop = Some(hop);
-                }
+                self.received_hop = frame.hop;
                 let (message, record_tags) = Arc::unwrap_or_clone(frame.content);
                 receive_record_copies(record_tags);
                 Some(Input::Message {

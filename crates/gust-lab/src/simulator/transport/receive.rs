@@ -125,9 +125,14 @@ impl Transport {
         scheduler: &mut Scheduler,
         environment: &Environment,
         id: ConnectionId,
-        packet: Packet,
+        mut packet: Packet,
     ) -> Option<Input> {
         let now = scheduler.now;
+        if let Packet::Data(frame) = &mut packet
+            && let Some(hop) = &mut frame.hop
+        {
+            hop.delivery_time = now;
+        }
         let class = match self.is_relay {
             true => self.connections.get_mut(&id)?.classify_read(scheduler),
             false => CpuClass::Live,
