@@ -277,13 +277,16 @@ fn list_fault_messages() -> Vec<Message> {
     let (key, header) = (&FIXTURE.session_key, FIXTURE.parts[0].header.clone());
     let delegation_hash = key.delegation.hash();
     let target = FIXTURE.relays[0].0.public_key().into();
-    let reference = OfferedHeader::Reference {
-        channel,
-        position: header.position,
-        digest: compute_digest(&header),
-    };
-    let entries = [reference, OfferedHeader::Whole(header.clone())]
-        .map(|header| OfferEntry { rank: 0, header });
+    let reference = HeaderReference::new(&header);
+    let entries = [
+        OfferedHeader::Reference(reference.clone()),
+        OfferedHeader::Whole(header.clone()),
+        OfferedHeader::Query {
+            witness: 0,
+            reference,
+        },
+    ]
+    .map(|header| OfferEntry { rank: 0, header });
     vec![
         LiveMessage::Raid(key.sign_record(RaidNotice {
             channel,
@@ -294,8 +297,16 @@ fn list_fault_messages() -> Vec<Message> {
         .into(),
         ArchiveMessage::Statement(Statement::sign_seal(key, header.link())).into(),
         ArchiveMessage::Statement(Statement::sign_vouches(key, &[header.link()]).remove(0)).into(),
-        CheckpointMessage::Offer(entries.into()).into(),
-        CheckpointMessage::Want(vec![0, 1]).into(),
+        CheckpointMessage::Offer {
+            id: 1,
+            entries: entries.into(),
+        }
+        .into(),
+        CheckpointMessage::Want {
+            id: 1,
+            indices: vec![0, 1],
+        }
+        .into(),
         SessionMessage::Draining.into(),
         SessionMessage::Load { percent: u8::MAX }.into(),
         ControlMessage::Query { session: 0, query }.into(),

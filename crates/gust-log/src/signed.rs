@@ -159,7 +159,8 @@ impl<T> Signed<T> {
         }
     }
 
-    pub(crate) fn is_verified(&self) -> bool {
+    /// Returns whether this copy has passed [`Self::verify_signature`], so that another check is free.
+    pub fn is_verified(&self) -> bool {
         #[cfg(feature = "fixtures")]
         if crate::fixtures::is_signing_elided() {
             return crate::fixtures::is_copy_verified(&self.0.hash);
@@ -168,7 +169,7 @@ impl<T> Signed<T> {
     }
 
     /// Copies the verification result of `other` if both content and signature are identical.
-    pub(crate) fn copy_verification(&self, other: &Self) {
+    pub fn copy_verification(&self, other: &Self) {
         #[cfg(feature = "fixtures")]
         if crate::fixtures::is_signing_elided() {
             if Arc::ptr_eq(&self.0, &other.0) {

@@ -58,12 +58,12 @@ pub fn get_header(message: &Message) -> Option<&SignedHeader> {
 /// Returns the header of `message`, or the whole headers of an offer or a batch.
 pub fn iter_headers(message: &Message) -> impl Iterator<Item = &SignedHeader> {
     let entries = match message {
-        Message::Checkpoint(CheckpointMessage::Offer(entries)) => entries.as_slice(),
+        Message::Checkpoint(CheckpointMessage::Offer { entries, .. }) => entries.as_slice(),
         _ => &[],
     };
     let offered = entries.iter().filter_map(|entry| match &entry.header {
         OfferedHeader::Whole(header) => Some(header),
-        OfferedHeader::Reference { .. } => None,
+        OfferedHeader::Reference(_) | OfferedHeader::Query { .. } => None,
     });
     let shown = match message {
         Message::Live(LiveMessage::ShowBatch { headers, .. }) => headers.as_slice(),

@@ -11,6 +11,8 @@ use gust_wire::{Instant, LocalHealth, RetryBudget, TokenBucket};
 const MAX_OPERATION_RATE: u64 = 2000;
 /// Operations a second that a class always gets, so that none starves.
 const MIN_OPERATION_RATE: u64 = 50;
+/// The same for fork comparison, which has a deadline: the checkpoints of 2,000 control links.
+const MIN_FORK_COMPARISON_RATE: u64 = 400;
 /// What an operation of a download brings in, on average.
 const DOWNLOAD_BYTES_PER_OPERATION: u64 = 25_000;
 /// A class's rate falls from the maximum to the minimum over this many points of CPU load.
@@ -206,15 +208,18 @@ impl Budgets {
     }
 
     fn compute_rate(&self, now: Instant, class: WorkClass) -> u64 {
+        let min_rate = match class {
+            WorkClass::ForkComparison => MIN_FORK_COMPARISON_RATE,
+            _ => MIN_OPERATION_RATE,
+        };
         // Fork comparison has a deadline, and adds no lasting work.
         if self.is_late(now) || self.is_recovering(now) && class != WorkClass::ForkComparison {
-            return MIN_OPERATION_RATE;
+            return min_rate;
         }
         let spare_percent = class
             .get_cutoff_percent()
             .saturating_sub(self.cpu_percent.into());
-        (MAX_OPERATION_RATE * spare_percent / RAMP_PERCENT)
-            .clamp(MIN_OPERATION_RATE, MAX_OPERATION_RATE)
+        (MAX_OPERATION_RATE * spare_percent / RAMP_PERCENT).clamp(min_rate, MAX_OPERATION_RATE)
     }
 }
 

@@ -136,6 +136,7 @@ impl Context {
             control: &mut self.control,
             archive: &mut self.archive,
             links: &mut self.links,
+            silent_relays: &self.silent_relays,
             budgets: &mut self.budgets,
         }
     }

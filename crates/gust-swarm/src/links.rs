@@ -67,6 +67,7 @@ struct Suspicion {
     expires_at: Instant,
     /// A successful handshake does not clear it.
     outlasts_dial: bool,
+    is_misbehaviour: bool,
 }
 
 /// Why a link ends.
@@ -136,12 +137,18 @@ impl Links {
         self.suspicions.contains_key(&relay)
     }
 
+    /// Returns whether `relay` has lately sent something that no honest relay would.
+    pub fn has_misbehaved(&self, relay: RelayId) -> bool {
+        (self.suspicions.get(&relay)).is_some_and(|suspicion| suspicion.is_misbehaviour)
+    }
+
     /// Records that `relay` left a feed without the parts that other upstreams delivered.
     pub fn suspect_relay(&mut self, now: Instant, relay: RelayId) {
         self.suspicions.entry(relay).or_insert(Suspicion {
             redial_at: now,
             expires_at: now + SILENCE_MEMORY,
             outlasts_dial: true,
+            is_misbehaviour: false,
         });
     }
 
@@ -302,6 +309,7 @@ impl Links {
             redial_at: link.heard_at + interval,
             expires_at: now + memory,
             outlasts_dial: failure == LinkFailure::Misbehaviour,
+            is_misbehaviour: failure == LinkFailure::Misbehaviour,
         };
         self.suspicions.insert(link.relay, suspicion);
         link.channels

@@ -377,14 +377,19 @@ impl Relay {
         }
         match message {
             Message::Session(message) => self.handle_session_message(peer, message),
-            Message::Checkpoint(CheckpointMessage::Offer(entries)) if peer.relay.is_some() => {
+            Message::Checkpoint(CheckpointMessage::Offer { id, entries })
+                if peer.relay.is_some() =>
+            {
                 let environment = &mut self.context.borrow_for_witness();
-                let result = self.witness.handle_offer(environment, connection, &entries);
+                let result = self
+                    .witness
+                    .handle_offer(environment, connection, id, &entries);
                 self.context.record_result(connection, result);
             }
-            Message::Checkpoint(CheckpointMessage::Want(indices)) => {
+            Message::Checkpoint(CheckpointMessage::Want { id, indices }) => {
+                let environment = &mut self.context.borrow_for_witness();
                 self.witness
-                    .handle_want(self.context.now.instant, connection, &indices)
+                    .handle_want(environment, connection, id, &indices)
             }
             Message::Checkpoint(CheckpointMessage::Undelivered(entries)) if is_link => {
                 let environment = &mut self.context.borrow_for_witness();

@@ -26,7 +26,7 @@ const REQUEST_COST: u64 = 20;
 const BACKLOG_REQUEST_COST: u64 = 50;
 /// Ten a second of a request that checks up to 16 signatures, or whose answer fills a frame.
 const REGISTRAR_REQUEST_COST: u64 = 200;
-/// A relay may offer 4,000 headers a second on one connection: four times what an honest one can.
+/// A relay may offer 4,000 headers a second on one connection: twice what an honest hop can.
 const OFFER_ENTRY_COST: u64 = 100;
 /// Shortest interval between repeated announcements to a connection whose queue overflows. They
 /// are never dropped, so they must not pile up behind a peer that has stopped reading.
@@ -223,7 +223,7 @@ fn compute_cost(message: &Message) -> u64 {
         {
             BACKLOG_REQUEST_COST
         }
-        Message::Checkpoint(CheckpointMessage::Offer(entries)) => {
+        Message::Checkpoint(CheckpointMessage::Offer { entries, .. }) => {
             OFFER_ENTRY_COST * entries.len().max(1) as u64
         }
         _ => REQUEST_COST,

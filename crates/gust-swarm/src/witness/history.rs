@@ -7,7 +7,7 @@ use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, Position, Rejection, SessionRecord, SignedHeader,
     is_conflict,
 };
-use gust_wire::{Instant, Now};
+use gust_wire::{HeaderReference, Instant, Now, compute_digest, is_anchor};
 use rustc_hash::FxHashMap;
 
 use crate::growth::ReserveOne;
@@ -39,8 +39,11 @@ struct Entry {
     header: SignedHeader,
     /// The witnesses for which it has been queued.
     offered_ranks: Ranks,
-    /// The homes that have failed to acknowledge it.
-    silent_ranks: Ranks,
+    /// The witnesses at which its lanes have failed.
+    failed_ranks: u16,
+    is_verified: bool,
+    /// It has been held with its verified predecessors, back to an anchor.
+    has_chain: bool,
 }
 
 impl History {
@@ -56,9 +59,36 @@ impl History {
     }
 
     /// Returns whether a valid held header links to `header`, and so stands for it.
-    pub fn has_successor(&self, header: &SignedHeader) -> bool {
-        self.get_header(header.channel, header.next_position())
-            .is_some_and(|next| next.previous == Some(header.link()) && is_valid(next))
+    pub fn has_successor(&mut self, header: &SignedHeader) -> bool {
+        let next = self.get_header(header.channel, header.next_position());
+        (next
+            .filter(|next| next.previous == Some(header.link()))
+            .cloned())
+        .is_some_and(|next| self.is_valid(&next))
+    }
+
+    /// Returns whether `header` has been held with every header that it stands for.
+    pub fn has_chain(&self, header: &SignedHeader) -> bool {
+        self.get_entry(header.channel, header.position)
+            .is_some_and(|entry| entry.has_chain && entry.header == *header)
+    }
+
+    /// Returns the valid held header that `reference` names.
+    pub fn resolve_reference(&mut self, reference: &HeaderReference) -> Option<SignedHeader> {
+        let held = self.get_header(reference.channel, reference.position)?;
+        let held = (compute_digest(held) == reference.digest).then(|| held.clone())?;
+        self.is_valid(&held).then_some(held)
+    }
+
+    pub fn verify_header(&mut self, header: &SignedHeader) -> Result<(), Rejection> {
+        match self.channels.get_mut(&header.channel) {
+            Some(history) => history.verify_header(header),
+            None => header.verify(header.channel),
+        }
+    }
+
+    pub fn is_valid(&mut self, header: &SignedHeader) -> bool {
+        self.verify_header(header).is_ok()
     }
 
     /// Returns the held header that `header` links to, which may be unverified.
@@ -81,12 +111,18 @@ impl History {
         }
     }
 
-    /// Records that the home of `rank` has not acknowledged `header`, and returns how many have not.
-    pub fn add_silent_rank(&mut self, header: &SignedHeader, rank: usize) -> usize {
-        self.find_entry_mut(header).map_or(0, |entry| {
-            entry.silent_ranks |= 1 << rank;
-            entry.silent_ranks.count_ones() as usize
-        })
+    /// Returns the ranks at which the lanes of `header` have failed.
+    pub fn get_failed_ranks(&self, header: &SignedHeader) -> Ranks {
+        self.get_entry(header.channel, header.position)
+            .filter(|entry| entry.header == *header)
+            .map_or(0, |entry| entry.failed_ranks.into())
+    }
+
+    /// `rank` is at most 15.
+    pub fn add_failed_rank(&mut self, header: &SignedHeader, rank: usize) {
+        if let Some(entry) = self.find_entry_mut(header) {
+            entry.failed_ranks |= 1 << rank;
+        }
     }
 
     fn find_entry_mut(&mut self, header: &SignedHeader) -> Option<&mut Entry> {
@@ -145,27 +181,79 @@ impl ChannelHistory {
         let mut rivals = Vec::new();
         if self.iter_sequence(sequence).any(is_disputed) {
             header.verify(header.channel)?;
-            self.entries
-                .retain(|held| !is_disputed(&held.header) || is_valid(&held.header));
+            self.entries.retain(|held| {
+                !is_disputed(&held.header) || held.is_verified || is_valid(&held.header)
+            });
             let held = self.iter_sequence(sequence);
             rivals.extend(held.filter(|held| is_conflict(held, header)).cloned());
         }
-        let entry = Entry {
+        let mut entry = Entry {
             header: header.clone(),
             offered_ranks: 0,
-            silent_ranks: 0,
+            failed_ranks: 0,
+            is_verified: header.record.is_verified() && is_valid(header),
+            has_chain: false,
         };
-        match self.find_index(header.position) {
-            Ok(index) if self.entries[index].header.serial() < header.serial() => {
-                self.entries[index] = entry;
-            }
-            Ok(_) => {}
-            Err(index) => {
-                self.entries.reserve_one();
-                self.entries.insert(index, entry);
+        let found = self.find_index(header.position);
+        let (Ok(index) | Err(index)) = found;
+        // One copy of a delegation halves the memory, and is verified once.
+        if let Some(held) = self.get_previous(index).map(|held| &held.header.delegation)
+            && *held == header.delegation
+            && held.signature() == header.delegation.signature()
+        {
+            entry.header.delegation = held.clone();
+        }
+        if found.is_err() {
+            self.entries.reserve_one();
+            self.entries.insert(index, entry);
+        } else if self.entries[index].header.serial() < header.serial() {
+            self.entries[index] = entry;
+        }
+        self.mark_chain(index);
+        for index in index + 1..self.entries.len() {
+            if !self.mark_chain(index) {
+                break;
             }
         }
         Ok(rivals)
+    }
+
+    /// Sets `has_chain` of the entry at `index` if it holds, and returns whether that is new.
+    fn mark_chain(&mut self, index: usize) -> bool {
+        let entry = &self.entries[index];
+        let is_linked = |previous: &Entry| {
+            previous.is_verified
+                && (previous.has_chain || is_anchor(&previous.header))
+                && entry.header.previous == Some(previous.header.link())
+        };
+        let is_new = !entry.has_chain
+            && entry.is_verified
+            && (entry.header.is_broadcast_start()
+                || self.get_previous(index).is_some_and(is_linked));
+        self.entries[index].has_chain |= is_new;
+        is_new
+    }
+
+    /// Verifies `header`, without repeating what has been checked for the held ones.
+    fn verify_header(&mut self, header: &SignedHeader) -> Result<(), Rejection> {
+        let found = self.find_index(header.position);
+        let (Ok(index) | Err(index)) = found;
+        let is_held = found.is_ok() && is_identical(&self.entries[index].header, header);
+        if is_held && self.entries[index].is_verified {
+            return Ok(());
+        }
+        if let Some(previous) = self.get_previous(index).filter(|held| held.is_verified) {
+            (header.delegation).copy_verification(&previous.header.delegation);
+        }
+        header.verify(header.channel)?;
+        if is_held {
+            self.entries[index].is_verified = true;
+        }
+        Ok(())
+    }
+
+    fn get_previous(&self, index: usize) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(1)?)
     }
 
     /// Almost every header is at or above the last, and needs no search.
@@ -202,7 +290,7 @@ impl ChannelHistory {
     }
 }
 
-pub(super) fn is_valid(header: &SignedHeader) -> bool {
+fn is_valid(header: &SignedHeader) -> bool {
     header.verify(header.channel).is_ok()
 }
 

@@ -2,14 +2,17 @@
 //!
 //! Every received header is compared with those in memory and on disk. Checkpoints and chain ends
 //! also join a grow-only set, which each channel's witnesses merge: a header stays queued until the
-//! next hop acknowledges it, so a partition, an outage and a restart are one case.
-//! While most homes are silent, the header is gossiped too.
+//! next hop acknowledges it, so a partition, an outage and a restart are one case. A witness nearly
+//! always holds the header already, so a contact asks it by reference before taking the header over.
+//! While most homes are newly silent, or their substitutes too, the header is gossiped too.
 
 mod environment;
 mod fair_queue;
 mod gossip;
 mod history;
 mod offers;
+mod placement;
+mod queries;
 mod routes;
 mod tips;
 
@@ -18,17 +21,19 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ConflictProof, ControlRecord, HOME_COUNT, Rejection, SignedHeader};
 use gust_wire::{
-    CHECKPOINT_INTERVAL, ChainEnds, CheckpointMessage, ConnectionId, Instant, LiveMessage,
-    MAX_OFFER_LENGTH, OfferEntry, OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest,
-    is_anchor, is_checkpoint,
+    CHECKPOINT_INTERVAL, ChainEnds, ConnectionId, HeaderReference, Instant, LiveMessage,
+    MAX_OFFER_LENGTH, OfferEntry, OfferedHeader, Priority, SUCCESSOR_TIMEOUT, is_anchor,
+    is_checkpoint,
 };
 use rustc_hash::FxHashMap;
 
 pub(crate) use environment::Environment;
 use fair_queue::FairQueue;
 use gossip::Gossip;
-use history::{History, Ranks, is_valid};
-use routes::{GOSSIP_RANK, RANK_COUNT, Routes};
+use history::{History, Ranks};
+use placement::get_salt;
+use queries::{EntryStatus, Origin};
+use routes::{GOSSIP_RANK, RANK_COUNT, REPORTED_RANK_COUNT, Routes};
 use tips::Tips;
 
 const HOME_RANKS: Ranks = (1 << HOME_COUNT) - 1;
@@ -38,8 +43,6 @@ const VERIFICATION_SAMPLE_PERIOD: u32 = 16;
 const FULL_VERIFICATION_DURATION: Duration = Duration::from_secs(10);
 /// Operations charged for reading a stored segment of 250 KB and checking it.
 const READ_COST: u64 = 10;
-/// An older header has left its witnesses' memory, so offering it can cost each of them a read.
-const MAX_CURRENT_AGE_SECONDS: u64 = 30;
 /// Tips, and the peers that may need them, are remembered for one to two such periods.
 const TIP_LIFETIME: Duration = Duration::from_secs(60);
 
@@ -141,7 +144,7 @@ impl Witness {
     ) -> Result<(), Rejection> {
         self.compare_header(environment, sender, header)?;
         if environment.try_acquire(1) {
-            header.verify(header.channel)?;
+            self.history.verify_header(header)?;
             self.spread_tip(environment, Some(sender), header);
         }
         Ok(())
@@ -151,59 +154,52 @@ impl Witness {
         &mut self,
         environment: &mut Environment,
         sender: ConnectionId,
+        id: u32,
         entries: &[OfferEntry],
     ) -> Result<(), Rejection> {
         if entries.len() > MAX_OFFER_LENGTH {
             return Err(Rejection::Oversized);
         }
-        let mut wanted_indices = Vec::new();
-        for (index, OfferEntry { rank, header }) in (0..).zip(entries) {
-            let header = match header {
-                OfferedHeader::Whole(header) => {
-                    header
-                        .delegation
-                        .check_network(environment.control.network_id())?;
-                    self.compare_header(environment, sender, header)?;
-                    Some(header.clone())
-                }
-                reference => self.resolve_reference(reference),
+        let (mut indices, mut query_count) = (Vec::new(), 0);
+        for (index, entry) in (0..).zip(entries) {
+            let origin = Origin {
+                connection: sender,
+                offer_id: id,
+                index,
             };
-            match header {
-                Some(header) if usize::from(*rank) == GOSSIP_RANK => {
-                    self.start_offer(environment, sender, header, 1 << GOSSIP_RANK);
-                }
-                Some(header) if usize::from(*rank) < RANK_COUNT => {
-                    self.accept_entry(environment, sender, &header, 1 << rank);
-                    if usize::from(*rank) < HOME_COUNT {
-                        self.routes
-                            .record_sender(environment, sender, &header, *rank);
-                    }
-                }
-                Some(_) => {}
-                None => wanted_indices.push(index),
-            }
+            let status = self.handle_entry(environment, origin, entry)?;
+            indices.extend((status != EntryStatus::Acknowledged).then_some(index));
+            query_count += usize::from(status == EntryStatus::Queried);
         }
-        let answer = CheckpointMessage::Want(wanted_indices);
-        environment.outbox.send_control(sender, answer);
+        self.routes
+            .answer_offer(environment, sender, id, indices, query_count);
         Ok(())
     }
 
-    pub fn handle_want(&mut self, now: Instant, sender: ConnectionId, indices: &[u16]) {
-        self.routes.handle_want(now, sender, indices);
+    pub fn handle_want(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        id: u32,
+        indices: &[u16],
+    ) {
+        self.routes.handle_want(environment, sender, id, indices);
     }
 
-    /// Handles a contact's report that the homes of `entries` are silent.
+    /// Handles a contact's report that the lanes of `entries` have failed.
     pub fn handle_undelivered(&mut self, environment: &mut Environment, entries: &[OfferEntry]) {
         for OfferEntry { rank, header } in entries.iter().take(MAX_OFFER_LENGTH) {
-            if usize::from(*rank) < HOME_COUNT
-                && let Some(header) = self.resolve_reference(header)
+            if usize::from(*rank) < REPORTED_RANK_COUNT
+                && let OfferedHeader::Reference(reference) = header
+                && let Some(header) = self.history.resolve_reference(reference)
             {
-                self.record_silent_home(environment, &header, usize::from(*rank));
+                self.record_failed_lane(environment, &header, usize::from(*rank));
             }
         }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.routes.remove_connection(connection);
         self.waiting
             .iter_mut()
             .for_each(|queue| queue.remove_connection(connection));
@@ -225,10 +221,11 @@ impl Witness {
             self.waiting[index] = queue;
         }
         self.gossip.queue_headers(environment, &mut self.routes);
-        self.routes.send_offers(environment);
+        self.routes.handle_tick(environment);
         for (header, rank) in self.routes.take_undelivered() {
-            self.record_silent_home(environment, &header, rank);
+            self.record_failed_lane(environment, &header, rank);
         }
+        self.routes.send_reports(environment);
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + TIP_LIFETIME;
             self.tips.remove_older(now - TIP_LIFETIME);
@@ -236,28 +233,78 @@ impl Witness {
         }
     }
 
-    /// Returns the valid held header that `reference` names.
-    fn resolve_reference(&self, reference: &OfferedHeader) -> Option<SignedHeader> {
-        let OfferedHeader::Reference {
-            channel,
-            position,
-            digest,
-        } = reference
-        else {
-            return None;
+    /// Handles one entry of an offer.
+    fn handle_entry(
+        &mut self,
+        environment: &mut Environment,
+        origin: Origin,
+        OfferEntry { rank, header }: &OfferEntry,
+    ) -> Result<EntryStatus, Rejection> {
+        let held = match header {
+            OfferedHeader::Whole(header) => {
+                header
+                    .delegation
+                    .check_network(environment.control.network_id())?;
+                self.compare_header(environment, origin.connection, header)?;
+                Some(header.clone())
+            }
+            OfferedHeader::Reference(reference) => self.history.resolve_reference(reference),
+            OfferedHeader::Query { witness, reference } => {
+                if *witness == get_salt(environment.control.advertisement()) {
+                    return Ok(self.answer_query(*rank, reference));
+                }
+                let HeaderReference {
+                    channel, position, ..
+                } = *reference;
+                if self.history.get_header(channel, position).is_none() {
+                    let routes = &mut self.routes;
+                    return Ok(routes.queue_query(environment, *witness, *rank, reference, origin));
+                }
+                self.history.resolve_reference(reference)
+            }
         };
-        let held = self.history.get_header(*channel, *position)?;
-        (compute_digest(held) == *digest && is_valid(held)).then(|| held.clone())
+        let Some(header) = held else {
+            return Ok(EntryStatus::Wanted);
+        };
+        let sender = origin.connection;
+        if usize::from(*rank) == GOSSIP_RANK {
+            self.start_offer(environment, sender, header, 1 << GOSSIP_RANK);
+        } else if usize::from(*rank) < RANK_COUNT {
+            self.accept_entry(environment, sender, &header, 1 << rank);
+            if self.history.get_failed_ranks(&header) >> rank & 1 == 1 {
+                self.routes.queue_report(sender, &header, *rank);
+            } else if usize::from(*rank) < REPORTED_RANK_COUNT {
+                self.routes
+                    .record_sender(environment, sender, &header, *rank);
+            }
+        }
+        Ok(EntryStatus::Acknowledged)
     }
 
-    /// Gossips a verified `header` once most homes are silent, since the others may be malicious.
-    fn record_silent_home(
+    /// Nobody remembers who sent a confirmed query, so no tip can reach its origin. A home therefore
+    /// confirms only a header whose chain it has received, and can compare with any tip itself.
+    fn answer_query(&mut self, rank: u8, reference: &HeaderReference) -> EntryStatus {
+        match self.history.resolve_reference(reference) {
+            Some(header) if usize::from(rank) >= HOME_COUNT || self.history.has_chain(&header) => {
+                EntryStatus::Acknowledged
+            }
+            _ => EntryStatus::Wanted,
+        }
+    }
+
+    /// Gossips a verified `header` once most lanes have failed, since the others may be malicious.
+    fn record_failed_lane(
         &mut self,
         environment: &mut Environment,
         header: &SignedHeader,
         rank: usize,
     ) {
-        if self.history.add_silent_rank(header, rank) > HOME_COUNT / 2
+        for rank in (rank % HOME_COUNT..=rank).step_by(HOME_COUNT) {
+            self.history.add_failed_rank(header, rank);
+            self.routes.report_to_senders(environment, header, rank);
+        }
+        let lane_count = (self.history.get_failed_ranks(header) & HOME_RANKS).count_ones();
+        if lane_count as usize > HOME_COUNT / 2
             && self.history.get_offered_ranks(header) >> GOSSIP_RANK == 0
         {
             self.offer_header(environment, header, 1 << GOSSIP_RANK);
@@ -276,8 +323,8 @@ impl Witness {
         }
         let now = environment.now.instant;
         if self.rng.u32(..VERIFICATION_SAMPLE_PERIOD) == 0 || now < self.full_verification_until {
-            header
-                .verify(header.channel)
+            self.history
+                .verify_header(header)
                 .inspect_err(|_| self.full_verification_until = now + FULL_VERIFICATION_DURATION)?;
         }
         for first in self.history.insert_header(environment.now, header)? {
@@ -308,18 +355,30 @@ impl Witness {
             return;
         };
         let header = if held == header { held } else { header }.clone();
-        let (now, channel) = (environment.now.instant, header.channel);
-        let is_advancing = self.is_advancing(channel);
+        // With the chain, this relay can compare any tip in place of `sender`.
+        if !self.history.has_chain(&header) {
+            self.record_holder(environment, sender, &header);
+        }
+        self.start_offer(environment, sender, header, ranks);
+    }
+
+    /// Sends `holder` the tips that `header` has passed, now and later.
+    fn record_holder(
+        &mut self,
+        environment: &mut Environment,
+        holder: ConnectionId,
+        header: &SignedHeader,
+    ) {
+        let is_advancing = self.is_advancing(header.channel);
         for tip in self
             .tips
-            .advance_holder(now, sender, channel, header.position)
+            .advance_holder(holder, header.channel, header.position)
         {
             if !is_advancing && !self.history.has_successor(tip) {
                 let message = LiveMessage::Compare(tip.clone());
-                environment.outbox.send_control(sender, message);
+                environment.outbox.send_control(holder, message);
             }
         }
-        self.start_offer(environment, sender, header, ranks);
     }
 
     fn start_offer(
@@ -343,7 +402,7 @@ impl Witness {
     fn start_task(&mut self, environment: &mut Environment, sender: ConnectionId, task: Task) {
         let index = match &task {
             Task::CompareWithArchive(_) => 0,
-            Task::Offer(header, _) if is_current(environment, header) => 1,
+            Task::Offer(header, _) if environment.is_current(header) => 1,
             Task::Offer(..) => 2,
         };
         if !(self.waiting.iter().all(FairQueue::is_empty) && self.try_run_task(environment, &task))
@@ -359,11 +418,12 @@ impl Witness {
                 !(environment.archive.needs_comparison(header)
                     && environment.can_improve_proof(header))
                     || environment.try_acquire(READ_COST)
-                        && (!is_valid(header) || environment.archive.compare_header(header))
+                        && (!self.history.is_valid(header)
+                            || environment.archive.compare_header(header))
             }
             Task::Offer(header, ranks) => {
                 let ranks = ranks & !self.history.get_offered_ranks(header);
-                let needs_reads = !is_current(environment, header)
+                let needs_reads = !environment.is_current(header)
                     && (is_anchor(header)
                         || self
                             .history
@@ -372,7 +432,7 @@ impl Witness {
                 // Old headers leave no faster than one witness can read.
                 let cost = if needs_reads { READ_COST } else { 1 };
                 let is_done = ranks == 0 || environment.try_acquire(cost);
-                if is_done && ranks != 0 && is_valid(header) {
+                if is_done && ranks != 0 && self.history.is_valid(header) {
                     self.offer_header(environment, header, ranks);
                 }
                 is_done
@@ -389,12 +449,12 @@ impl Witness {
         }
         for mut header in due {
             // A forged successor must not hide the true end.
-            while !is_valid(&header)
+            while !self.history.is_valid(&header)
                 && let Some(previous) = self.history.get_predecessor(&header)
             {
                 header = previous.clone();
             }
-            if is_valid(&header) {
+            if self.history.is_valid(&header) {
                 let ranks =
                     select_ranks(environment, &header) & !self.history.get_offered_ranks(&header);
                 self.offer_header(environment, &header, ranks);
@@ -434,7 +494,7 @@ impl Witness {
         let stored_end = environment.archive.head(header.channel, floor).cloned();
         let stored_end = stored_end.filter(|end| end.position.sequence < ended_sequence);
         // The successor of an old header has left memory, so a replay would look like an end.
-        let offered_end = is_current(environment, header).then_some(header);
+        let offered_end = environment.is_current(header).then_some(header);
         for tip in stored_end.iter().chain(offered_end) {
             self.spread_tip(environment, None, tip);
         }
@@ -471,10 +531,6 @@ impl Witness {
 /// checkpoint also goes to one of the next five ranks, in turn.
 fn select_ranks(environment: &Environment, header: &SignedHeader) -> Ranks {
     let turn = (header.position.sequence / CHECKPOINT_INTERVAL) as usize % HOME_COUNT;
-    let has_extra_witness = is_checkpoint(header) && is_current(environment, header);
+    let has_extra_witness = is_checkpoint(header) && environment.is_current(header);
     HOME_RANKS | Ranks::from(has_extra_witness) << (HOME_COUNT + turn)
-}
-
-fn is_current(environment: &Environment, header: &SignedHeader) -> bool {
-    (environment.now.unix_ms / 1000).abs_diff(header.position.sequence) <= MAX_CURRENT_AGE_SECONDS
 }

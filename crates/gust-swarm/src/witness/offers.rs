@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{ChannelId, SignedHeader};
-use gust_wire::{Instant, MAX_OFFER_LENGTH, OfferEntry, OfferedHeader};
+use gust_wire::{HeaderReference, Instant, MAX_OFFER_LENGTH, OfferEntry, OfferedHeader};
 use rustc_hash::FxHashMap;
 
 use crate::growth::ReserveOne;
@@ -21,96 +21,117 @@ const MAX_LENGTH: usize = 16_384;
 pub(super) struct Item {
     pub header: SignedHeader,
     pub rank: u8,
+    pub form: Form,
     pub queued_at: Instant,
     /// The header may be one of a flood of replays.
     pub is_old: bool,
 }
 
+/// The [`OfferedHeader`] that an item is sent as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Form {
+    Reference,
+    /// For the witness with this salt, in little-endian bytes, which keep an [`Item`] at 32 bytes.
+    Query([u8; 4]),
+    Whole,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct OfferQueue {
-    items: VecDeque<Item>,
-    /// Leading items that the hop asked for whole.
-    wanted_count: usize,
-    /// Leading items in the unanswered offer.
-    offered_count: usize,
-    /// The length after the last [`Self::thin_backlog`].
+    /// The items of the unanswered offer.
+    offered: Vec<Item>,
+    /// The whole headers first.
+    waiting: VecDeque<Item>,
+    /// The length of `waiting` after the last [`Self::thin_backlog`].
     thinned_length: usize,
 }
 
 impl OfferQueue {
-    pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+    pub fn count_items(&self) -> usize {
+        self.offered.len() + self.waiting.len()
     }
 
-    /// Returns whether the next offer should follow the last answer at once.
+    /// Returns whether the next offer should not wait for the usual interval.
     pub fn is_urgent(&self) -> bool {
-        self.wanted_count > 0 || self.items.len() >= MAX_OFFER_LENGTH
+        self.waiting.len() >= MAX_OFFER_LENGTH
+            || (self.waiting.front()).is_some_and(|item| item.form == Form::Whole)
+    }
+
+    /// Returns how long the first item has waited.
+    pub fn measure_delay(&self, now: Instant) -> Duration {
+        (self.iter_items().next()).map_or(Duration::ZERO, |item| now - item.queued_at)
     }
 
     pub fn iter_items(&self) -> impl Iterator<Item = &Item> {
-        self.items.iter()
+        self.offered.iter().chain(&self.waiting)
     }
 
-    /// A current header overtakes the old ones of the next offer.
+    /// A whole header overtakes the references of the next offer, and a current one the old ones.
     pub fn push_item(&mut self, item: Item) {
-        let indices = self.offered_count.max(self.wanted_count)..self.items.len();
-        let index = (indices.take(MAX_OFFER_LENGTH))
-            .find(|&index| !item.is_old && self.items[index].is_old);
-        self.items.reserve_one();
-        self.items.insert(index.unwrap_or(self.items.len()), item);
-        self.items.truncate(MAX_LENGTH);
-    }
-
-    pub fn build_offer(&mut self) -> Vec<OfferEntry> {
-        self.offered_count = self.items.len().min(MAX_OFFER_LENGTH);
-        let items = self.items.range(..self.offered_count).enumerate();
-        let entries = items.map(|(index, Item { header, rank, .. })| OfferEntry {
-            rank: *rank,
-            header: if index < self.wanted_count {
-                OfferedHeader::Whole(header.clone())
-            } else {
-                OfferedHeader::create_reference(header)
-            },
+        let index = (self.waiting.iter().take(MAX_OFFER_LENGTH)).position(|other| {
+            other.form != Form::Whole && (item.form == Form::Whole || other.is_old && !item.is_old)
         });
-        entries.collect()
+        self.waiting.reserve_one();
+        self.waiting
+            .insert(index.unwrap_or(self.waiting.len()), item);
+        self.waiting.truncate(MAX_LENGTH);
     }
 
-    /// Removes the offered items, except the references at `indices`.
-    pub fn handle_want(&mut self, indices: &[u16]) {
-        let mut is_wanted = [false; MAX_OFFER_LENGTH];
-        for index in indices.iter().map(|&index| usize::from(index)) {
-            if (self.wanted_count..self.offered_count).contains(&index) {
-                is_wanted[index] = true;
-            }
-        }
-        self.wanted_count = is_wanted.iter().filter(|&&is_wanted| is_wanted).count();
-        let mut flags = is_wanted[..std::mem::take(&mut self.offered_count)].iter();
-        self.items.retain(|_| *flags.next().unwrap_or(&true));
-        self.items.shrink_to(2 * self.items.len() + BRACKET_LENGTH);
+    /// Fills the offer that starts with `entries`.
+    pub fn extend_offer(&mut self, entries: &mut Vec<OfferEntry>) {
+        let count = self.waiting.len().min(MAX_OFFER_LENGTH - entries.len());
+        self.offered = self.waiting.drain(..count).collect();
+        self.waiting.shrink_to(self.waiting.len() * 5 / 4);
+        entries.extend(self.offered.iter().map(|item| OfferEntry {
+            rank: item.rank,
+            header: match item.form {
+                Form::Reference => OfferedHeader::Reference(HeaderReference::new(&item.header)),
+                Form::Query(witness) => OfferedHeader::Query {
+                    witness: u32::from_le_bytes(witness),
+                    reference: HeaderReference::new(&item.header),
+                },
+                Form::Whole => OfferedHeader::Whole(item.header.clone()),
+            },
+        }));
+    }
+
+    /// Removes the offered items, except the references that are wanted. `is_wanted` has a flag for each.
+    pub fn handle_want(&mut self, is_wanted: &[bool]) {
+        let mut flags = is_wanted.iter();
+        self.offered.retain_mut(|item| {
+            let form = std::mem::replace(&mut item.form, Form::Whole);
+            flags.next() == Some(&true) && form != Form::Whole
+        });
+        self.cancel_offer();
         self.thinned_length = 0;
     }
 
-    /// Reduces the backlog of a silent hop to its brackets, whenever it has doubled.
+    /// Returns the offered items to the front of the queue.
+    pub fn cancel_offer(&mut self) {
+        self.waiting.reserve_exact(self.offered.len());
+        for item in std::mem::take(&mut self.offered).into_iter().rev() {
+            self.waiting.push_front(item);
+        }
+    }
+
+    /// Reduces the backlog of a stalled hop to its brackets, whenever it has doubled.
     pub fn thin_backlog(&mut self, now: Instant) {
-        if self.items.len() < MAX_LENGTH.min(2 * (self.thinned_length + BRACKET_LENGTH)) {
+        let backlog = &mut self.waiting;
+        if backlog.len() < MAX_LENGTH.min(2 * (self.thinned_length + BRACKET_LENGTH)) {
             return;
         }
-        let mut backlog = self
-            .items
-            .split_off(self.offered_count.max(self.wanted_count));
         backlog.retain(|item| now - item.queued_at < LIFETIME);
         // The items of each witness of a channel that are behind and ahead of the scan.
         let mut counts: FxHashMap<(ChannelId, u8), [usize; 2]> = FxHashMap::default();
-        for item in &backlog {
+        for item in backlog.iter() {
             counts.entry((item.header.channel, item.rank)).or_default()[1] += 1;
         }
         backlog.retain(|item| {
             let [behind, ahead] = counts.entry((item.header.channel, item.rank)).or_default();
             (*behind, *ahead) = (*behind + 1, *ahead - 1);
-            *behind <= BRACKET_LENGTH || *ahead < BRACKET_LENGTH
+            *behind <= BRACKET_LENGTH || *ahead < BRACKET_LENGTH || item.form == Form::Whole
         });
-        let excess_count = backlog.len().saturating_sub(MAX_LENGTH / 2);
-        self.items.extend(backlog.drain(excess_count..));
-        self.thinned_length = self.items.len();
+        backlog.drain(..backlog.len().saturating_sub(MAX_LENGTH / 2));
+        self.thinned_length = backlog.len();
     }
 }

@@ -1,85 +1,98 @@
 //! Delivers headers to witnesses, in batches and over few links.
 //!
 //! The witness of rank `r` is that relay of the channel's storage order. While it is silent, rank
-//! `r + 5` is offered its headers too. In a large network the certified salts divide the relays
-//! into groups, and a witness in another group is reached through a contact in that group.
+//! `r + 5` is offered its headers too. Those ranks form a lane, which has failed for a header if its
+//! first two relays are silent, or if the home may have received a rival before it fell silent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SignedHeader};
+use gust_log::{ChannelId, HOME_COUNT, RelayId, SignedHeader};
 use gust_wire::{
-    Backoff, CheckpointMessage, ConnectionId, Instant, MAX_OFFER_LENGTH, OfferEntry, OfferedHeader,
+    Backoff, CHECKPOINT_INTERVAL, CheckpointMessage, ConnectionId, HeaderReference, Instant,
+    MAX_OFFER_LENGTH, OfferEntry, OfferedHeader, compute_digest,
 };
 use rustc_hash::FxHashMap;
 
 use super::environment::Environment;
-use super::is_current;
-use super::offers::{Item, OfferQueue};
-use crate::control::{CachedOrder, OrderKind};
+use super::offers::{Form, Item, OfferQueue};
+use super::placement::{HopId, Placement, get_salt};
+use super::queries::{Answers, EntryStatus, Origin, QueryQueue};
 
 /// Ranks that can be witnesses: the homes, and three substitutes for each.
 pub(super) const RANK_COUNT: usize = 4 * HOME_COUNT;
 /// The rank of an entry that is for the receiving neighbour and its own neighbours.
 pub(super) const GOSSIP_RANK: usize = RANK_COUNT;
-/// Entries of other relays that a hop remembers, to report if its witness is silent.
-const MAX_FORWARDED_COUNT: usize = 4096;
-/// Up to this size a network is one group.
-const MAX_GROUP_SIZE: usize = 64;
-/// Shortest interval between offers to one hop, apart from those that complete or continue one.
+/// The ranks whose silence can make a lane fail: the homes and their first substitutes.
+pub(super) const REPORTED_RANK_COUNT: usize = 2 * HOME_COUNT;
+/// A silent home is replaced for the headers that were signed at least this long after it fell silent.
+const SILENCE_MARGIN: Duration = Duration::from_secs(2 * CHECKPOINT_INTERVAL);
+/// The newest entries of other relays that a hop remembers, to report if their lane fails.
+const MAX_SENDER_COUNT: usize = 128;
+/// Interval between offers to one hop.
 const OFFER_INTERVAL: Duration = Duration::from_millis(750);
+/// The same for an offer that completes or continues one. It is within the peer's rate limit.
+const URGENT_OFFER_INTERVAL: Duration = Duration::from_millis(125);
 /// Covers a dial and an answer on the longest path.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Further time for a busy peer, to which offers are the lowest class of work.
+/// A contact that answers pings and no offer is replaced after this long.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(4);
+/// The backlog of such a hop is thinned after this long. Offers are a relay's lowest class of work.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A contact is chosen again after this many offers on average, since it may drop them.
-const MEAN_OFFERS_PER_CONTACT: u32 = 128;
-/// Cached storage orders. A relay serves about 1,400 channels at the target scale.
-const MAX_ORDER_COUNT: usize = 8192;
+const MEAN_OFFERS_PER_CONTACT: u32 = 96;
 
 #[derive(Debug)]
 pub(super) struct Routes {
-    /// The bits of a salt that name its group.
-    group_mask: u32,
-    orders: FxHashMap<ChannelId, CachedOrder>,
+    placement: Placement,
     hops: FxHashMap<HopId, Hop>,
-    /// The hop of each connection with an unanswered offer.
-    pending: FxHashMap<ConnectionId, HopId>,
-    /// Headers whose home of that rank is silent, until [`Self::take_undelivered`].
+    /// The hop of each unanswered offer, by its ID.
+    pending: FxHashMap<u32, HopId>,
+    last_offer_id: u32,
+    answers: Answers,
+    /// Headers whose lane has failed at that rank, until [`Self::take_undelivered`].
     undelivered: Vec<(SignedHeader, usize)>,
+    /// The next `Undelivered` for each sender.
+    reports: BTreeMap<ConnectionId, Vec<OfferEntry>>,
     rng: fastrand::Rng,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum HopId {
-    Witness(RelayId),
-    Group(u32),
 }
 
 #[derive(Debug)]
 struct Hop {
     queue: OfferQueue,
-    /// What other relays have offered for this home since it last answered.
-    forwarded: Vec<(ConnectionId, OfferEntry)>,
+    queries: QueryQueue,
+    /// What other relays have handed over for this witness since it last answered.
+    senders: VecDeque<(ConnectionId, SignedHeader, u8)>,
     /// The witness, or the current contact.
     relay: Option<RelayId>,
-    /// The link of the unanswered offer.
-    connection: Option<ConnectionId>,
-    /// When the offer times out, or the next one may be sent.
+    /// The link and the ID of the unanswered offer.
+    offer: Option<(ConnectionId, u32)>,
+    sent_at: Instant,
+    /// When the next offer may be sent.
     due_at: Instant,
-    /// Its last offer was not answered in time.
-    is_silent: bool,
+    /// Since when its relay has answered neither an offer nor a ping.
+    silent_since: Option<Instant>,
     backoff: Backoff,
+}
+
+/// What an entry asks of a contact that lacks the header.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Request {
+    Query,
+    /// The witness probably lacks it too.
+    HandOver,
 }
 
 impl Routes {
     pub fn new(seed: u64) -> Self {
         Self {
-            group_mask: 0,
-            orders: FxHashMap::default(),
+            placement: Placement::default(),
             hops: FxHashMap::default(),
             pending: FxHashMap::default(),
+            last_offer_id: 0,
+            answers: Answers::default(),
             undelivered: Vec::new(),
+            reports: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -87,62 +100,84 @@ impl Routes {
     /// Queues `header` for the witness of `rank`, and returns whether that is this relay.
     pub fn queue_header(
         &mut self,
-        environment: &Environment,
+        environment: &mut Environment,
         header: &SignedHeader,
         rank: usize,
     ) -> bool {
-        let own = environment.control.advertisement();
-        for rank in (rank..RANK_COUNT).step_by(HOME_COUNT) {
-            let Some(witness) = self.find_witness(environment, header.channel, rank) else {
-                break;
-            };
-            if witness.id() == own.id() {
-                return true;
-            }
-            let id = match get_salt(&witness) & self.group_mask {
-                group if group == get_salt(own) & self.group_mask => HopId::Witness(witness.id()),
-                group => HopId::Group(group),
-            };
-            let hop = self.hops.entry(id).or_insert_with(Hop::new);
-            hop.queue.push_item(Item {
-                header: header.clone(),
-                rank: rank as u8,
-                queued_at: environment.now.instant,
-                is_old: !is_current(environment, header),
-            });
-            if !hop.is_silent {
-                break;
-            }
-            if rank < HOME_COUNT {
-                self.undelivered.push((header.clone(), rank));
-            }
-        }
-        false
+        // The homes supply the further witness, before the queries of other relays reach it.
+        let is_expected = environment.is_current(header)
+            && (rank < HOME_COUNT || !self.is_home(environment, header.channel));
+        let request = match is_expected {
+            true => Request::Query,
+            false => Request::HandOver,
+        };
+        self.queue_in_lane(environment, header, rank, request)
     }
 
-    /// Queues `headers` for `neighbour`, and returns false if it has earlier ones to acknowledge.
+    /// Returns whether `neighbour` has acknowledged all that was gossiped to it.
+    pub fn is_ready_for_gossip(&self, neighbour: RelayId) -> bool {
+        let items = self.hops.get(&HopId::Relay(neighbour)).into_iter();
+        !(items.flat_map(|hop| hop.queue.iter_items()))
+            .any(|item| usize::from(item.rank) == GOSSIP_RANK)
+    }
+
     pub fn queue_gossip<'a>(
         &mut self,
         now: Instant,
         neighbour: RelayId,
         headers: impl Iterator<Item = &'a SignedHeader>,
-    ) -> bool {
-        let hop = (self.hops.entry(HopId::Witness(neighbour))).or_insert_with(Hop::new);
-        if hop.queue.iter_items().nth(MAX_OFFER_LENGTH).is_some() {
-            return false;
-        }
+    ) {
+        let hop = (self.hops.entry(HopId::Relay(neighbour))).or_insert_with(Hop::new);
         for header in headers {
             hop.queue.push_item(Item {
                 header: header.clone(),
                 rank: GOSSIP_RANK as u8,
+                form: Form::Reference,
                 queued_at: now,
                 is_old: false,
             });
         }
-        true
     }
 
-    /// Remembers that `sender` relies on this relay to deliver `header` to the home of `rank`.
+    /// Queues a query for the member of this group with the salt `witness`, if a timely answer can be expected.
+    pub fn queue_query(
+        &mut self,
+        environment: &Environment,
+        witness: u32,
+        rank: u8,
+        reference: &HeaderReference,
+        origin: Origin,
+    ) -> EntryStatus {
+        let Some(relay) = self.placement.find_member(environment, witness) else {
+            return EntryStatus::Wanted;
+        };
+        if environment.links.has_misbehaved(relay) {
+            return EntryStatus::Acknowledged;
+        }
+        let hop = (self.hops.entry(HopId::Relay(relay))).or_insert_with(Hop::new);
+        match !hop.is_stalled(environment.now.instant)
+            && hop.queries.push_query(rank, reference, origin)
+        {
+            true => EntryStatus::Queried,
+            false => EntryStatus::Wanted,
+        }
+    }
+
+    /// Answers an offer with `indices`, once its `query_count` queries have their results.
+    pub fn answer_offer(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        id: u32,
+        indices: Vec<u16>,
+        query_count: usize,
+    ) {
+        let (now, outbox) = (environment.now.instant, &mut *environment.outbox);
+        self.answers
+            .start_answer(now, outbox, sender, id, indices, query_count);
+    }
+
+    /// Remembers that `sender` relies on this relay to deliver `header` to the witness of `rank`.
     pub fn record_sender(
         &mut self,
         environment: &Environment,
@@ -150,119 +185,280 @@ impl Routes {
         header: &SignedHeader,
         rank: u8,
     ) {
-        if let Some(home) = self.find_witness(environment, header.channel, rank.into())
-            && let Some(hop) = self.hops.get_mut(&HopId::Witness(home.id()))
-            && !hop.queue.is_empty()
-            && hop.forwarded.len() < MAX_FORWARDED_COUNT
+        if let Some(hop) = self.find_direct_hop(environment, header.channel, rank.into())
+            && hop.queue.count_items() > 0
         {
-            let header = OfferedHeader::create_reference(header);
-            hop.forwarded.push((sender, OfferEntry { rank, header }));
+            if hop.senders.len() == MAX_SENDER_COUNT {
+                hop.senders.pop_front();
+            }
+            hop.senders.push_back((sender, header.clone(), rank));
         }
     }
 
-    /// Returns the headers that a home has newly failed to acknowledge, each with that home's rank.
-    pub fn take_undelivered(&mut self) -> Vec<(SignedHeader, usize)> {
-        std::mem::take(&mut self.undelivered)
-    }
-
-    pub fn is_home(&mut self, environment: &Environment, channel: ChannelId) -> bool {
-        let own = environment.control.advertisement().id();
-        let mut homes =
-            (0..HOME_COUNT).filter_map(|rank| self.find_witness(environment, channel, rank));
-        homes.any(|home| home.id() == own)
-    }
-
-    pub fn handle_want(&mut self, now: Instant, connection: ConnectionId, indices: &[u16]) {
-        if let Some(id) = self.pending.remove(&connection)
-            && let Some(hop) = self.hops.get_mut(&id)
-        {
-            hop.queue.handle_want(indices);
-            hop.due_at = if hop.queue.is_urgent() {
-                now
-            } else {
-                hop.due_at - ANSWER_TIMEOUT + OFFER_INTERVAL
-            };
-            (hop.connection, hop.is_silent) = (None, false);
-            hop.forwarded = Vec::new();
-            hop.backoff.reset();
-        }
-    }
-
-    /// Sends the offers that are due, and passes those of newly silent hops to the next ranks.
-    pub fn send_offers(&mut self, environment: &mut Environment) {
-        let now = environment.now.instant;
-        let mut undelivered = Vec::new();
-        let mut reports: BTreeMap<ConnectionId, Vec<OfferEntry>> = BTreeMap::new();
-        self.hops.retain(|&id, hop| {
-            if hop.has_failed(environment) {
-                if !std::mem::replace(&mut hop.is_silent, true) {
-                    undelivered.extend(hop.queue.iter_items().cloned());
-                }
-                // A witness answers once it runs again, so its offer stands as long as its link.
-                if let Some(connection) = hop.connection.take_if(|connection| {
-                    matches!(id, HopId::Group(_)) || !environment.is_link_open(*connection)
-                }) {
-                    self.pending.remove(&connection);
-                    hop.relay = None;
-                    hop.due_at = now + hop.backoff.draw_delay(&mut self.rng);
-                }
-            }
-            if hop.is_silent {
-                hop.queue.thin_backlog(now);
-                for (sender, entry) in std::mem::take(&mut hop.forwarded) {
-                    reports.entry(sender).or_default().push(entry);
-                }
-            }
-            if hop.connection.is_some() || hop.queue.is_empty() || now < hop.due_at {
-                return true;
-            }
-            if hop.relay.is_none() || self.rng.u32(..MEAN_OFFERS_PER_CONTACT) == 0 {
-                hop.relay = choose_relay(environment, id, self.group_mask, &mut self.rng);
-            }
-            let link = hop
-                .relay
-                .and_then(|relay| environment.open_link(relay, hop.is_silent));
-            if let Some(connection) = link.filter(|link| !self.pending.contains_key(link)) {
-                let offer = CheckpointMessage::Offer(hop.queue.build_offer());
-                environment.outbox.send_control(connection, offer);
-                self.pending.insert(connection, id);
-                (hop.connection, hop.due_at) = (link, now + ANSWER_TIMEOUT);
-                return true;
-            }
-            if !std::mem::replace(&mut hop.is_silent, true) {
-                undelivered.extend(hop.queue.iter_items().cloned());
-            }
-            hop.due_at = now + hop.backoff.draw_delay(&mut self.rng);
-            hop.relay.take().is_some()
+    /// Tells the relays that rely on this one that the lane of `header` has failed at `rank`.
+    pub fn report_to_senders(
+        &mut self,
+        environment: &Environment,
+        header: &SignedHeader,
+        rank: usize,
+    ) {
+        let Some(hop) = self.find_direct_hop(environment, header.channel, rank) else {
+            return;
+        };
+        let mut senders = Vec::new();
+        hop.senders.retain(|(sender, other, _)| {
+            senders.extend((other == header).then_some(*sender));
+            other != header
         });
-        for Item { header, rank, .. } in undelivered {
-            self.queue_header(environment, &header, usize::from(rank) + HOME_COUNT);
-            if usize::from(rank) < HOME_COUNT {
-                self.undelivered.push((header, rank.into()));
-            }
+        for sender in senders {
+            self.queue_report(sender, header, rank as u8);
         }
-        for (sender, mut entries) in reports {
-            entries.truncate(MAX_OFFER_LENGTH);
+    }
+
+    /// Tells `sender` at the next tick that the lane of `header` has failed at `rank`.
+    pub fn queue_report(&mut self, sender: ConnectionId, header: &SignedHeader, rank: u8) {
+        let entries = self.reports.entry(sender).or_default();
+        if entries.len() < MAX_OFFER_LENGTH {
+            let header = OfferedHeader::Reference(HeaderReference::new(header));
+            entries.push(OfferEntry { rank, header });
+        }
+    }
+
+    pub fn send_reports(&mut self, environment: &mut Environment) {
+        for (sender, entries) in std::mem::take(&mut self.reports) {
             let report = CheckpointMessage::Undelivered(entries);
             environment.outbox.send_control(sender, report);
         }
     }
 
-    fn find_witness(
+    /// Returns the headers whose lanes have newly failed, each with the rank of the silent witness.
+    pub fn take_undelivered(&mut self) -> Vec<(SignedHeader, usize)> {
+        std::mem::take(&mut self.undelivered)
+    }
+
+    pub fn is_home(&mut self, environment: &Environment, channel: ChannelId) -> bool {
+        self.placement.is_home(environment, channel)
+    }
+
+    pub fn handle_want(
+        &mut self,
+        environment: &mut Environment,
+        connection: ConnectionId,
+        offer_id: u32,
+        indices: &[u16],
+    ) {
+        let Some(&id) = self.pending.get(&offer_id) else {
+            return;
+        };
+        let Some(hop) =
+            (self.hops.get_mut(&id)).filter(|hop| hop.offer == Some((connection, offer_id)))
+        else {
+            return;
+        };
+        self.pending.remove(&offer_id);
+        let mut is_wanted = [false; MAX_OFFER_LENGTH];
+        for &index in indices {
+            if let Some(flag) = is_wanted.get_mut(usize::from(index)) {
+                *flag = true;
+            }
+        }
+        let is_wanted =
+            (hop.queries).handle_want(&is_wanted, &mut self.answers, environment.outbox);
+        hop.queue.handle_want(is_wanted);
+        (hop.offer, hop.silent_since) = (None, None);
+        hop.senders = VecDeque::new();
+        hop.backoff.reset();
+        if hop.queue.is_urgent() {
+            self.send_offer(environment, id);
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.answers.remove_connection(connection);
+    }
+
+    /// Sends the offers and answers that are due.
+    pub fn handle_tick(&mut self, environment: &mut Environment) {
+        let now = environment.now.instant;
+        if !environment.budgets.is_late(now) {
+            self.answers.send_overdue(now, environment.outbox);
+        }
+        let is_active = |hop: &Hop| hop.offer.is_some() || hop.has_entries();
+        let active = self.hops.iter().filter(|(_, hop)| is_active(hop));
+        for id in Vec::from_iter(active.map(|(&id, _)| id)) {
+            self.drop_misbehaving_relay(environment, id);
+            self.check_offer(environment, id);
+            self.send_offer(environment, id);
+        }
+        for hop in self.hops.values_mut() {
+            if hop.is_silent() || hop.queue.measure_delay(now) >= BUSY_TIMEOUT {
+                hop.queue.thin_backlog(now);
+            }
+        }
+    }
+
+    /// Returns the hop of the witness of `rank`, unless a contact leads to it.
+    fn find_direct_hop(
         &mut self,
         environment: &Environment,
         channel: ChannelId,
         rank: usize,
-    ) -> Option<Advertisement> {
-        let roster = environment.control.records().roster();
-        self.group_mask = count_groups(roster.len()) - 1;
-        if self.orders.len() > MAX_ORDER_COUNT {
-            self.orders.clear();
+    ) -> Option<&mut Hop> {
+        let witness = self.placement.find_witness(environment, channel, rank)?;
+        self.hops.get_mut(&HopId::Relay(witness.id()))
+    }
+
+    /// Queues `header` for `first_rank`, and for every fifth rank after it up to one that is not silent.
+    fn queue_in_lane(
+        &mut self,
+        environment: &mut Environment,
+        header: &SignedHeader,
+        first_rank: usize,
+        request: Request,
+    ) -> bool {
+        for rank in (first_rank..RANK_COUNT).step_by(HOME_COUNT) {
+            let Some(witness) = (self.placement).find_witness(environment, header.channel, rank)
+            else {
+                break;
+            };
+            if witness.id() == environment.control.advertisement().id() {
+                return true;
+            }
+            // It would drop the header, and its absence is no sign of an outage.
+            if environment.links.has_misbehaved(witness.id()) {
+                break;
+            }
+            let id = self.placement.select_hop(environment, &witness);
+            let hop = self.hops.entry(id).or_insert_with(Hop::new);
+            let form = match id {
+                HopId::Group(_) if request == Request::Query && rank == first_rank => {
+                    Form::Query(get_salt(&witness).to_le_bytes())
+                }
+                _ if hop.queries.take_wanted(&compute_digest(header)) => Form::Whole,
+                _ => Form::Reference,
+            };
+            hop.queue.push_item(Item {
+                header: header.clone(),
+                rank: rank as u8,
+                form,
+                queued_at: environment.now.instant,
+                is_old: !environment.is_current(header),
+            });
+            let Some(silent_since) = hop.silent_since else {
+                if form == Form::Whole {
+                    self.send_offer(environment, id);
+                }
+                break;
+            };
+            // A rival of a header that is newer than the home's silence goes to the substitute too.
+            let is_replaced = rank < HOME_COUNT
+                && environment.now.instant - silent_since
+                    > environment.measure_age(header) + SILENCE_MARGIN;
+            if rank < REPORTED_RANK_COUNT && !is_replaced {
+                self.undelivered.push((header.clone(), rank));
+            }
         }
-        let order = self.orders.entry(channel).or_default();
-        let count = (rank + 1).next_multiple_of(HOME_COUNT);
-        order.update(roster, channel, OrderKind::Storage, count);
-        order.get_relay(roster, rank).cloned()
+        false
+    }
+
+    /// Forgets a witness that has misbehaved, and replaces such a contact.
+    fn drop_misbehaving_relay(&mut self, environment: &Environment, id: HopId) {
+        let Some(hop) = self.hops.get_mut(&id) else {
+            return;
+        };
+        match id {
+            HopId::Relay(relay) if environment.links.has_misbehaved(relay) => {
+                hop.cancel_offer(&mut self.pending);
+                self.hops.remove(&id);
+            }
+            HopId::Group(_)
+                if hop
+                    .relay
+                    .is_some_and(|relay| environment.links.has_misbehaved(relay)) =>
+            {
+                hop.cancel_offer(&mut self.pending)
+            }
+            _ => {}
+        }
+    }
+
+    /// Cancels the hop's offer if no answer will come. A peer that answers pings is only busy, or
+    /// malicious, and neither is a reason for substitutes or gossip.
+    fn check_offer(&mut self, environment: &mut Environment, id: HopId) {
+        let Some(hop) = self.hops.get_mut(&id) else {
+            return;
+        };
+        let Some((connection, _)) = hop.offer else {
+            return;
+        };
+        let now = environment.now.instant;
+        let is_late = environment.budgets.is_late(now);
+        let has_waited = |timeout| now - hop.sent_at >= timeout && !is_late;
+        let is_open = environment.is_link_open(connection);
+        let is_silent = !is_open
+            || has_waited(ANSWER_TIMEOUT) && environment.links.is_unresponsive(now, connection);
+        // A witness answers once it runs again, so its offer stands as long as its link.
+        let is_cancelled = match id {
+            HopId::Relay(_) => !is_open,
+            HopId::Group(_) => {
+                is_silent
+                    || has_waited(CONTACT_TIMEOUT) && environment.budgets.try_speculative_retry(now)
+            }
+        };
+        if is_cancelled {
+            hop.cancel_offer(&mut self.pending);
+            if is_silent {
+                hop.due_at = now + hop.backoff.draw_delay(&mut self.rng);
+            }
+        }
+        if is_silent {
+            self.record_silence(environment, id);
+        }
+    }
+
+    /// Sends the hop's next offer if it is due.
+    fn send_offer(&mut self, environment: &mut Environment, id: HopId) {
+        let now = environment.now.instant;
+        let Some(hop) = self.hops.get_mut(&id).filter(|hop| hop.is_due(now)) else {
+            return;
+        };
+        if hop.relay.is_none() || self.rng.u32(..MEAN_OFFERS_PER_CONTACT) == 0 {
+            hop.relay = self.placement.choose_relay(environment, id, &mut self.rng);
+        }
+        let link = (hop.relay).and_then(|relay| environment.open_link(relay, hop.is_silent()));
+        if let Some((connection, relay)) = link {
+            let mut entries = hop.queries.build_entries(get_salt(&relay));
+            hop.queue.extend_offer(&mut entries);
+            self.last_offer_id = self.last_offer_id.wrapping_add(1);
+            self.pending.insert(self.last_offer_id, id);
+            hop.offer = Some((connection, self.last_offer_id));
+            (hop.sent_at, hop.due_at) = (now, now + OFFER_INTERVAL);
+            let id = self.last_offer_id;
+            let offer = CheckpointMessage::Offer { id, entries };
+            return environment.outbox.send_control(connection, offer);
+        }
+        hop.queries = QueryQueue::default();
+        hop.due_at = now + hop.backoff.draw_delay(&mut self.rng);
+        let has_left_roster = hop.relay.take().is_none();
+        self.record_silence(environment, id);
+        if has_left_roster {
+            self.hops.remove(&id);
+        }
+    }
+
+    /// Passes the headers of a newly silent hop to the next ranks.
+    fn record_silence(&mut self, environment: &mut Environment, id: HopId) {
+        let Some(hop) = self.hops.get_mut(&id).filter(|hop| !hop.is_silent()) else {
+            return;
+        };
+        hop.silent_since = Some(environment.now.instant);
+        for Item { header, rank, .. } in Vec::from_iter(hop.queue.iter_items().cloned()) {
+            let rank = usize::from(rank);
+            self.queue_in_lane(environment, &header, rank + HOME_COUNT, Request::HandOver);
+            if rank < REPORTED_RANK_COUNT {
+                self.undelivered.push((header, rank));
+            }
+        }
     }
 }
 
@@ -270,52 +466,43 @@ impl Hop {
     fn new() -> Self {
         Self {
             queue: OfferQueue::default(),
-            forwarded: Vec::new(),
+            queries: QueryQueue::default(),
+            senders: VecDeque::new(),
             relay: None,
-            connection: None,
+            offer: None,
+            sent_at: Instant::default(),
             due_at: Instant::default(),
-            is_silent: false,
+            silent_since: None,
             backoff: Backoff::new(OFFER_INTERVAL, OFFER_INTERVAL * 8),
         }
     }
 
-    /// Returns whether the unanswered offer has timed out or lost its link. A peer that answers
-    /// pings is only busy, and is given longer.
-    fn has_failed(&self, environment: &mut Environment) -> bool {
-        let now = environment.now.instant;
-        self.connection.is_some_and(|connection| {
-            let is_unresponsive = environment.links.is_unresponsive(now, connection);
-            let deadline = self.due_at + BUSY_TIMEOUT * u32::from(!is_unresponsive);
-            !environment.is_link_open(connection)
-                || now >= deadline && !environment.budgets.is_late(now)
-        })
+    /// Keeps the entries for another relay or another link. The origins of the queries time out.
+    fn cancel_offer(&mut self, pending: &mut FxHashMap<u32, HopId>) {
+        if let Some((_, offer_id)) = self.offer.take() {
+            pending.remove(&offer_id);
+        }
+        (self.relay, self.queries) = (None, QueryQueue::default());
+        self.queue.cancel_offer();
     }
-}
 
-/// Returns the hop's witness or a random member of its group, unless it has left the roster.
-fn choose_relay(
-    environment: &Environment,
-    id: HopId,
-    group_mask: u32,
-    rng: &mut fastrand::Rng,
-) -> Option<RelayId> {
-    let roster = environment.control.records().roster();
-    let relay = match id {
-        HopId::Witness(relay) => roster.get(relay),
-        HopId::Group(group) => rng.choice(roster.iter_group(group_mask, group).collect::<Vec<_>>()),
-    };
-    relay.map(|relay| relay.id())
-}
-
-/// Returns a power of two near the square root, which minimizes the links of a relay.
-fn count_groups(relay_count: usize) -> u32 {
-    if relay_count <= MAX_GROUP_SIZE {
-        return 1;
+    fn is_silent(&self) -> bool {
+        self.silent_since.is_some()
     }
-    (relay_count as u32 / 2).isqrt().next_power_of_two()
-}
 
-/// The authority chooses it, so a relay cannot choose its group.
-fn get_salt(relay: &Advertisement) -> u32 {
-    relay.certificate.rank_salt as u32
+    fn has_entries(&self) -> bool {
+        self.queue.count_items() > 0 || !self.queries.is_empty()
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        let is_urgent = self.queue.is_urgent() && !self.is_silent();
+        self.offer.is_none()
+            && self.has_entries()
+            && (now >= self.due_at || is_urgent && now - self.sent_at >= URGENT_OFFER_INTERVAL)
+    }
+
+    /// Returns whether the hop is silent, or has left an offer unanswered for too long.
+    fn is_stalled(&self, now: Instant) -> bool {
+        self.is_silent() || self.offer.is_some() && now - self.sent_at >= ANSWER_TIMEOUT
+    }
 }

@@ -27,12 +27,30 @@ struct ChannelTips {
     holders: Vec<Holder>,
 }
 
-/// The highest position that a peer has shown or offered, and when. Each tip is passed once.
+/// The highest position that a peer has shown or offered. Each tip is passed once.
 #[derive(Debug)]
 struct Holder {
     connection: ConnectionId,
-    position: Position,
-    shown_at: Instant,
+    // The fields of a `Position`, whose padding has room for the flag.
+    sequence: u64,
+    part: u16,
+    /// The position has risen since the last [`Tips::remove_older`].
+    has_advanced: bool,
+}
+
+impl Holder {
+    fn new(connection: ConnectionId, Position { sequence, part }: Position) -> Self {
+        Self {
+            connection,
+            sequence,
+            part,
+            has_advanced: true,
+        }
+    }
+
+    fn get_position(&self) -> Position {
+        Position::new(self.sequence, self.part)
+    }
 }
 
 #[derive(Debug)]
@@ -47,7 +65,6 @@ impl Tips {
     /// Records that `holder` has a header at `position`, and returns the tips that it has just passed.
     pub fn advance_holder(
         &mut self,
-        now: Instant,
         holder: ConnectionId,
         channel: ChannelId,
         position: Position,
@@ -56,19 +73,13 @@ impl Tips {
         let earliest = Position::new(position.sequence.saturating_sub(2 * CHECKPOINT_INTERVAL), 0);
         let index = holders.binary_search_by_key(&holder, |entry| entry.connection);
         let index = index.unwrap_or_else(|index| {
-            let entry = Holder {
-                connection: holder,
-                position: earliest,
-                shown_at: now,
-            };
             holders.reserve_one();
-            holders.insert(index, entry);
+            holders.insert(index, Holder::new(holder, earliest));
             index
         });
-        let highest = &mut holders[index];
-        let passed = highest.position.max(earliest)..position;
+        let passed = holders[index].get_position().max(earliest)..position;
         if !passed.is_empty() {
-            (highest.position, highest.shown_at) = (position, now);
+            holders[index] = Holder::new(holder, position);
         }
         let headers = tips.iter().map(|tip| &tip.header);
         headers.filter(move |header| passed.contains(&header.position))
@@ -102,14 +113,15 @@ impl Tips {
         });
         let passed = holders
             .iter()
-            .filter(|entry| entry.position > header.position);
+            .filter(|entry| entry.get_position() > header.position);
         passed.map(|entry| entry.connection).collect()
     }
 
-    /// Forgets the peers that have been silent, and the tips that were added, before `cutoff`.
+    /// Forgets the tips that were added before `cutoff`, and the peers that have not advanced since the previous call.
     pub fn remove_older(&mut self, cutoff: Instant) {
         self.0.retain(|_, ChannelTips { tips, holders }| {
-            holders.retain(|entry| entry.shown_at >= cutoff);
+            holders.retain_mut(|entry| std::mem::take(&mut entry.has_advanced));
+            holders.shrink_to_fit();
             tips.retain(|tip| tip.added_at >= cutoff);
             !(holders.is_empty() && tips.is_empty())
         });

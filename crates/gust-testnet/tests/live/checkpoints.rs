@@ -13,7 +13,7 @@ use gust_wire::{
 use super::fixture::{Encoder, FIRST_SEQUENCE, LiveNetwork};
 
 /// Returns a running encoder, and the checkpoints of the first 20 s of a rival branch.
-fn start_fork(network: &mut LiveNetwork) -> (Encoder, Vec<SignedHeader>) {
+pub fn start_fork(network: &mut LiveNetwork) -> (Encoder, Vec<SignedHeader>) {
     let mut thief = network.add_encoder([], 1);
     let headers = (0..100).map(|_| thief.sign_part(network.now()).header);
     let checkpoints = headers.filter(|header| is_checkpoint(header)).collect();
@@ -135,11 +135,24 @@ fn deliver_message(
     })
 }
 
-/// Runs the relay at rank 11 alone for a second, and returns its offers with their links.
+/// Returns the link, the entries and the ID of each offer in `commands`.
+fn extract_offers(commands: Vec<Command>) -> Vec<(ConnectionId, Vec<OfferEntry>, u32)> {
+    let offers = commands.into_iter().filter_map(|command| match command {
+        Command::Send {
+            connection,
+            message: Message::Checkpoint(CheckpointMessage::Offer { id, entries }),
+            ..
+        } => Some((connection, entries, id)),
+        _ => None,
+    });
+    offers.collect()
+}
+
+/// Runs the relay at rank 11 alone for a second, and returns its offers with their links and IDs.
 fn collect_offers(
     network: &mut LiveNetwork,
     answers: bool,
-) -> Vec<(ConnectionId, Vec<OfferEntry>)> {
+) -> Vec<(ConnectionId, Vec<OfferEntry>, u32)> {
     let mut offers = Vec::new();
     for _ in 0..10 {
         network.skip_time(Duration::from_millis(100));
@@ -148,19 +161,16 @@ fn collect_offers(
             Vec::from_iter(std::iter::from_fn(|| relay.poll_command()))
         });
         let first = offers.len();
-        for command in commands {
-            if let Command::Send {
-                connection,
-                message,
-                ..
-            } = command
-                && let Message::Checkpoint(CheckpointMessage::Offer(entries)) = message
-            {
-                offers.push((connection, entries));
-            }
-        }
-        for (link, _) in offers[first..].iter().filter(|_| answers) {
-            count_reactions(network, *link, CheckpointMessage::Want(Vec::new()));
+        offers.extend(extract_offers(commands));
+        for &(link, _, id) in offers[first..].iter().filter(|_| answers) {
+            count_reactions(
+                network,
+                link,
+                CheckpointMessage::Want {
+                    id,
+                    indices: Vec::new(),
+                },
+            );
         }
     }
     offers
@@ -197,9 +207,11 @@ fn replayed_old_headers_are_offered_at_a_bounded_rate() {
     }
     let mut positions = BTreeSet::new();
     for seconds in 1..=2 {
-        for (_, entries) in collect_offers(&mut network, true) {
+        for (_, entries, _) in collect_offers(&mut network, true) {
             positions.extend(entries.into_iter().map(|entry| match entry.header {
-                OfferedHeader::Reference { position, .. } => position,
+                OfferedHeader::Reference(reference) | OfferedHeader::Query { reference, .. } => {
+                    reference.position
+                }
                 OfferedHeader::Whole(header) => header.position,
             }));
         }
@@ -217,19 +229,46 @@ fn repeated_want_is_answered_once() {
     let (_, rivals) = start_fork(&mut network);
     let client = open_connection(&mut network, None);
     count_reactions(&mut network, client, LiveMessage::Show(rivals[0].clone()));
-    let mut offers = collect_offers(&mut network, false);
-    let link = offers[0].0;
+    let (link, _, id) = collect_offers(&mut network, false)[0];
+    // The second offer has the whole header, which cannot be wanted again.
+    let mut ids = vec![id];
     let mut whole_counts = Vec::new();
     for _ in 0..3 {
-        for _ in 0..100 {
-            let flood = CheckpointMessage::Want(vec![0; 1000]);
-            assert_eq!(count_reactions(&mut network, link, flood), 0);
+        let mut offers = Vec::new();
+        for &id in ids.iter().cycle().take(100) {
+            let indices = vec![0; 1000];
+            let flood = CheckpointMessage::Want { id, indices };
+            let commands = deliver_message(&mut network, link, flood.into());
+            let command_count = commands.len();
+            let sent = extract_offers(commands);
+            assert_eq!(sent.len(), command_count);
+            offers.extend(sent);
         }
-        offers = collect_offers(&mut network, false);
+        offers.extend(collect_offers(&mut network, false));
         offers.retain(|offer| offer.0 == link);
+        ids.extend(offers.iter().map(|offer| offer.2));
         whole_counts.push(offers.iter().map(|offer| offer.1.len()).sum::<usize>());
     }
     assert_eq!(whole_counts, [1, 0, 0]);
+}
+
+#[test]
+fn answer_to_another_offer_acknowledges_nothing() {
+    let mut network = LiveNetwork::new(12);
+    let (_, rivals) = start_fork(&mut network);
+    let client = open_connection(&mut network, None);
+    count_reactions(&mut network, client, LiveMessage::Show(rivals[0].clone()));
+    let offers = collect_offers(&mut network, false);
+    let [(link, _, id), (other_link, _, other_id)] = [&offers[0], &offers[1]];
+    for (link, id, indices) in [
+        (*link, *other_id, vec![]),
+        (*other_link, *id, vec![]),
+        (*link, *id, vec![0]),
+    ] {
+        let is_wanted = !indices.is_empty();
+        let want = CheckpointMessage::Want { id, indices };
+        assert_eq!(count_reactions(&mut network, link, want), is_wanted.into());
+    }
 }
 
 #[test]
@@ -242,7 +281,10 @@ fn intermediate_relay_sends_a_silent_witness_one_offer() {
             rank: 0,
             header: OfferedHeader::Whole(header.clone()),
         });
-        let offer = CheckpointMessage::Offer(entries.collect());
+        let offer = CheckpointMessage::Offer {
+            id: 0,
+            entries: entries.collect(),
+        };
         assert_eq!(count_reactions(&mut network, sender, offer), 1);
         offers.extend(collect_offers(&mut network, false));
     }
@@ -291,7 +333,10 @@ fn gossip_is_passed_on_at_a_bounded_rate() {
     let mut channels = BTreeSet::new();
     for _ in 0..2 {
         for _ in 0..4 {
-            let offer = CheckpointMessage::Offer(entries.by_ref().take(250).collect());
+            let offer = CheckpointMessage::Offer {
+                id: 0,
+                entries: entries.by_ref().take(250).collect(),
+            };
             count_reactions(&mut network, sender, offer);
         }
         for entry in collect_offers(&mut network, true)
@@ -299,8 +344,8 @@ fn gossip_is_passed_on_at_a_bounded_rate() {
             .flat_map(|offer| offer.1)
         {
             assert_eq!(entry.rank, GOSSIP_RANK);
-            if let OfferedHeader::Reference { channel, .. } = entry.header {
-                channels.insert(channel);
+            if let OfferedHeader::Reference(reference) = entry.header {
+                channels.insert(reference.channel);
             }
         }
     }
@@ -309,6 +354,28 @@ fn gossip_is_passed_on_at_a_bounded_rate() {
         "{} of 2000 headers",
         channels.len()
     );
+}
+
+#[test]
+fn homes_that_have_forged_a_header_are_offered_nothing_and_cause_no_gossip() {
+    let mut network = LiveNetwork::new(12);
+    let (encoder, rivals) = start_fork(&mut network);
+    let client = open_connection(&mut network, None);
+    let mut forged = rivals[1].clone();
+    forged.record = Signed::from_parts(forged.content().clone(), [7; 64]);
+    let mut ranks = Vec::new();
+    for part in &encoder.parts[1..3] {
+        count_reactions(&mut network, client, LiveMessage::Show(part.header.clone()));
+        ranks.clear();
+        for (link, entries, _) in collect_offers(&mut network, true) {
+            ranks.extend(entries.iter().map(|entry| entry.rank));
+            if entries[0].rank < 3 {
+                count_reactions(&mut network, link, LiveMessage::Compare(forged.clone()));
+            }
+        }
+    }
+    ranks.sort_unstable();
+    assert_eq!(ranks, [3, 4]);
 }
 
 #[test]

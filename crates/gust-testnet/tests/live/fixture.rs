@@ -17,8 +17,8 @@ use gust_testnet::{
     Host, HostState, NetworkConfig, Probe, START_SECONDS, TestNetwork, Zone, create_channel,
 };
 use gust_wire::{
-    CheckpointMessage, ConnectionId, IngestMessage, LiveMessage, Message, Now, ReferralReason,
-    Start, Subscription, SubscriptionMode,
+    CheckpointMessage, ConnectionId, IngestMessage, LiveMessage, Message, Now, OfferEntry,
+    ReferralReason, Start, Subscription, SubscriptionMode,
 };
 
 const STARTUP_SECONDS: u64 = 3;
@@ -54,6 +54,10 @@ struct Tampering {
     filters: BTreeMap<usize, Filter>,
     /// They acknowledge every offered header and drop it.
     dropping_witnesses: BTreeSet<Host>,
+    /// The ranks that answer pings, and no offer.
+    unanswering_ranks: BTreeSet<usize>,
+    /// The receivers and entries of the offers so far, if they are recorded.
+    offers: Option<Vec<(Host, Vec<OfferEntry>)>>,
 }
 
 /// Signs parts, pushes them on its first link and announces them on the others.
@@ -81,18 +85,22 @@ impl DerefMut for LiveNetwork {
 
 impl Tampering {
     fn filter_message(
-        &self,
+        &mut self,
         rank: usize,
         receiver: Host,
         message: &mut Message,
     ) -> Option<Duration> {
         match (message, self.filters.get(&rank)) {
             (Message::Live(message), Some(filter)) => return filter(message),
-            (Message::Checkpoint(CheckpointMessage::Offer(entries)), _)
-                if self.dropping_witnesses.contains(&receiver) =>
-            {
-                entries.clear()
+            (Message::Checkpoint(CheckpointMessage::Offer { entries, .. }), _) => {
+                if let Some(offers) = &mut self.offers {
+                    offers.push((receiver, entries.clone()));
+                }
+                if self.dropping_witnesses.contains(&receiver) {
+                    entries.clear()
+                }
             }
+            (Message::Checkpoint(_), _) if self.unanswering_ranks.contains(&rank) => return None,
             _ => {}
         }
         Some(Duration::ZERO)
@@ -139,7 +147,9 @@ impl LiveNetwork {
             });
             let tampering = Rc::clone(&tampering);
             network.set_message_filter(rank, move |receiver, message| {
-                tampering.borrow().filter_message(rank, receiver, message)
+                tampering
+                    .borrow_mut()
+                    .filter_message(rank, receiver, message)
             });
             zones.push(network.create_zone([rank]));
         }
@@ -199,6 +209,17 @@ impl LiveNetwork {
     /// Makes the relays at `ranks` acknowledge every offered header and drop it.
     pub fn drop_offers(&mut self, ranks: impl IntoIterator<Item = usize>) {
         (self.tampering.borrow_mut().dropping_witnesses).extend(ranks.into_iter().map(Host::Relay));
+    }
+
+    /// Makes the relays at `ranks` leave every offer unanswered.
+    pub fn withhold_answers(&mut self, ranks: impl IntoIterator<Item = usize>) {
+        self.tampering.borrow_mut().unanswering_ranks.extend(ranks);
+    }
+
+    /// Returns the receivers and entries of the offers since the previous call.
+    pub fn take_offers(&mut self) -> Vec<(Host, Vec<OfferEntry>)> {
+        let offers = &mut self.tampering.borrow_mut().offers;
+        offers.replace(Vec::new()).unwrap_or_default()
     }
 
     pub fn pause_relays(&mut self, ranks: impl IntoIterator<Item = usize>) {

@@ -12,6 +12,7 @@ mod freshness;
 mod hostile_clients;
 
 mod outage;
+mod queries;
 mod renditions;
 mod stats;
 mod substitutes;

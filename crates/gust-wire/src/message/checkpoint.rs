@@ -11,12 +11,12 @@ pub const MAX_OFFER_LENGTH: usize = 256;
 define_messages! {
     /// Viewers show headers to relays, and relays offer them to the channel's witnesses.
     pub enum CheckpointMessage {
-        /// Between relays: headers for witnesses. The next `Offer` waits for this one's `Want`.
-        Offer(Vec<OfferEntry>) = 0,
-        /// Answers `Offer` with the indices of the references to send whole. It acknowledges the
-        /// other entries.
-        Want(Vec<u16>) = 1,
-        /// From a contact: references to offered headers whose witness is silent.
+        /// Between relays: headers for witnesses. The next `Offer` for the same hop waits for this one's `Want`.
+        Offer { id: u32, entries: Vec<OfferEntry> } = 0,
+        /// Answers the `Offer` with that `id`: the indices of the entries to send whole. It acknowledges
+        /// the others.
+        Want { id: u32, indices: Vec<u16> } = 1,
+        /// From a contact: references to offered headers whose witness is silent, and not replaced by its substitute.
         Undelivered(Vec<OfferEntry>) = 2,
     }
 }
@@ -32,18 +32,29 @@ pub struct OfferEntry {
 /// A header is sent whole only to a relay that lacks it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OfferedHeader {
-    Reference {
-        channel: ChannelId,
-        position: Position,
-        digest: Digest,
-    },
+    /// The receiver takes the header over.
+    Reference(HeaderReference),
     Whole(SignedHeader),
+    /// The witness probably holds the header. A contact asks it, and wants the header only if it does not.
+    Query {
+        /// The low 32 bits of the witness's rank salt.
+        witness: u32,
+        reference: HeaderReference,
+    },
 }
 
-impl OfferedHeader {
+/// Names a header, apart from its signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderReference {
+    pub channel: ChannelId,
+    pub position: Position,
+    pub digest: Digest,
+}
+
+impl HeaderReference {
     /// Returns a reference to `header`.
-    pub fn create_reference(header: &SignedHeader) -> Self {
-        Self::Reference {
+    pub fn new(header: &SignedHeader) -> Self {
+        Self {
             channel: header.channel,
             position: header.position,
             digest: compute_digest(header),
