@@ -90,6 +90,8 @@ fn record_channel(history: &mut History, channel: ChannelRank) {
         );
         history.record(time, Record::Sign(sign));
         if sign.is_last {
+            let relays = Vec::from_iter(0..5);
+            history.record(time, Record::Holders { channel, relays });
             (0..5).for_each(|relay| {
                 history.record(
                     time,
@@ -158,7 +160,7 @@ fn build_setup() -> Setup {
         channels: vec![
             ChannelInfo {
                 site: 0,
-                searched_relays: (0..20).map(|relay| (relay, Time::MIN..Time::MAX)).collect(),
+                storage_relays: (0..20).map(|relay| (relay, Time::MIN..Time::MAX)).collect(),
                 witnesses: Vec::new(),
                 mbit_s: 2.0
             };

@@ -22,6 +22,8 @@ pub struct ChannelLog {
     /// The renditions of each part that has several, by header.
     pub slices: FxHashMap<Digest, Vec<Slice>>,
     pub revocations: Vec<Revocation>,
+    /// When a broadcast record first named each relay as a holder.
+    pub holder_times: FxHashMap<RelayIndex, Time>,
     /// For the last header of a segment, when it was vouched for and by which key.
     pub vouches: FxHashMap<Digest, Vec<(Time, KeySerial)>>,
     /// The start of each leak (`true`) or equivocation (`false`).

@@ -69,8 +69,8 @@ pub struct ChannelInfo {
     pub mbit_s: f64,
     /// The relays through which its forks must meet. Only needed for a leak or an equivocation.
     pub witnesses: Vec<RelayIndex>,
-    /// The relays that a fetch asks, and when. Only they can save its segments.
-    pub searched_relays: Vec<(RelayIndex, Range<Time>)>,
+    /// The relays whose rank lets them save its segments, and when.
+    pub storage_relays: Vec<(RelayIndex, Range<Time>)>,
 }
 
 impl Setup {

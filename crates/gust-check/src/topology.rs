@@ -306,10 +306,10 @@ impl Topology {
         access.subtract(&faults.stopped)
     }
 
-    /// Returns when the streamer of `channel` is connected to honest, searched relays with disk space in three domains.
+    /// Returns when the streamer of `channel` is connected to honest storage relays with disk space in three domains.
     pub fn compute_save_quorum(&self, setup: &Setup, channel: &crate::ChannelInfo) -> IntervalSet {
         let mut domains = BTreeMap::<&str, IntervalSet>::new();
-        for (index, period) in channel.searched_relays.iter().cloned() {
+        for (index, period) in channel.storage_relays.iter().cloned() {
             let Some(relay) = self
                 .relays
                 .get(index as usize)

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use gust_check::{ChannelInfo, History, RelayIndex, RelayInfo, Report, Setup, Time};
-use gust_log::{ChannelId, HOME_COUNT, RankKey, SEARCHED_RANK_COUNT, compute_storage_order};
+use gust_log::{ChannelId, HOME_COUNT, RankKey, compute_storage_order};
 use rayon::prelude::*;
 
 use crate::actors::{derive_certificate, derive_key};
@@ -55,7 +55,7 @@ pub fn check_run(
             } else {
                 Vec::new()
             },
-            searched_relays: list_searched_relays(plan, &rank_keys, id),
+            storage_relays: list_storage_relays(plan, &rank_keys, id),
         }
     });
     let setup = Setup {
@@ -96,27 +96,30 @@ fn list_witnesses(plan: &Plan, rank_keys: &[RankKey], channel: ChannelId) -> Vec
     initial
 }
 
-/// Returns the relays that have a searched rank of a channel, each with the period in which it has one.
-fn list_searched_relays(
+/// The ranks of a channel that take its uploads.
+const STORAGE_RANK_COUNT: usize = 60;
+
+/// Returns the relays that have a storage rank of a channel, each with the period in which it has one.
+fn list_storage_relays(
     plan: &Plan,
     rank_keys: &[RankKey],
     channel: ChannelId,
 ) -> Vec<(RelayIndex, Range<Time>)> {
     let start_times = plan.relays.iter().map(|relay| relay.start_time);
     let end_times = BTreeSet::from_iter(start_times.filter(|&time| time > 0).chain([Time::MAX]));
-    let (mut searched, mut start_time) = (Vec::<(RelayIndex, Range<Time>)>::new(), Time::MIN);
+    let (mut periods, mut start_time) = (Vec::<(RelayIndex, Range<Time>)>::new(), Time::MIN);
     for end_time in end_times {
-        let relays = list_first_ranks(plan, rank_keys, channel, SEARCHED_RANK_COUNT, end_time - 1);
+        let relays = list_first_ranks(plan, rank_keys, channel, STORAGE_RANK_COUNT, end_time - 1);
         for relay in relays {
-            let mut entries = searched.iter_mut();
+            let mut entries = periods.iter_mut();
             match entries.find(|(other, period)| *other == relay && period.end == start_time) {
                 Some((_, period)) => period.end = end_time,
-                None => searched.push((relay, start_time..end_time)),
+                None => periods.push((relay, start_time..end_time)),
             }
         }
         start_time = end_time;
     }
-    searched
+    periods
 }
 
 /// Returns the relays that have the first `count` ranks of a channel at `time`.

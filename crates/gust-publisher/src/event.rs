@@ -17,6 +17,8 @@ pub enum PublisherEvent {
     Published(Part),
     /// A seal, vouch or segment index was signed.
     Stated(Statement),
+    /// A version of a broadcast's record was signed. It may be about an earlier run.
+    Recorded(gust_log::SignedBroadcastRecord),
     /// Payloads now go to this home.
     PushHomeChanged(RelayId),
     /// A relay's first valid receipt for a segment arrived.

@@ -410,6 +410,13 @@ impl<'a> Grouper<'a> {
                     .into_iter()
                     .for_each(|header| vouches.entry(header).or_default().push((time, key)));
             }
+            Record::Holders { channel, relays } => {
+                for relay in relays {
+                    let holder_times = &mut self.get_channel(channel).holder_times;
+                    let named_time = holder_times.entry(relay).or_insert(time);
+                    *named_time = time.min(*named_time);
+                }
+            }
             Record::Slices {
                 channel,
                 header,

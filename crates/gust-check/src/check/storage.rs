@@ -19,9 +19,6 @@ const TOLERATED_LOSS_COUNT: usize = 2;
 const DATA_SHARD_COUNT: usize = 8;
 /// Lost copies are rebuilt within this time, after which more relays may be lost.
 const REPAIR_TIME: Time = 30 * SECOND;
-/// A relay may count toward a save for this long after others have taken its rank: the roster spreads
-/// within 10 s, and a publisher reads it every 30 s.
-const ROSTER_TIME: Time = 40 * SECOND;
 
 /// `quorum` is when the streamer is connected to three domains.
 pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summary) {
@@ -34,11 +31,8 @@ pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summ
             .map(|&(_, length)| u64::from(length))
             .sum(),
     );
-    let searched_relays = &context.setup.get_channel(channel.rank).searched_relays;
-    let is_searched = |relay, time: Time| {
-        searched_relays.iter().any(|(index, period)| {
-            *index == relay && period.start <= time && time - ROSTER_TIME < period.end
-        })
+    let is_named = |relay, time: Time| {
+        (channel.holder_times.get(&relay)).is_some_and(|&named_time| named_time <= time)
     };
     for (&sequence, segment) in &channel.segments {
         let Some(time) = segment.saved_time else {
@@ -56,9 +50,9 @@ pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summ
                 context.describe_relays(ackers, time)
             );
             summary.add_violation(context.build_violation(Property::P4, time, message));
-        } else if find_acknowledged_header(context, sequence, segment, is_searched).is_none() {
+        } else if find_acknowledged_header(context, sequence, segment, is_named).is_none() {
             let message =
-                format!("segment {sequence} was called saved on ranks that no fetch searches");
+                format!("segment {sequence} was called saved on relays that no record names");
             summary.add_violation(context.build_violation(Property::P4, time, message));
         }
     }

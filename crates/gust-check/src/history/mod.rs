@@ -293,6 +293,11 @@ pub enum Record {
         sequences: Vec<u64>,
         holders: Vec<RelayIndex>,
     },
+    /// The streamer signed a broadcast record that names these relays as holders.
+    Holders {
+        channel: ChannelRank,
+        relays: Vec<RelayIndex>,
+    },
 }
 
 /// The records of one shard, or of a whole run after [`History::merge`].

@@ -104,7 +104,7 @@ impl Run {
                     site: 0,
                     mbit_s: 2.0,
                     witnesses: vec![0, 1, 2],
-                    searched_relays: (0..20).map(|relay| (relay, Time::MIN..Time::MAX)).collect()
+                    storage_relays: (0..20).map(|relay| (relay, Time::MIN..Time::MAX)).collect()
                 };
                 2
             ],
@@ -158,6 +158,8 @@ impl Run {
         }
         if sign.is_last {
             let (sequence, header) = (sign.part.position.sequence, sign.part.header);
+            let relays = Vec::from_iter(0..20);
+            self.add_record(time, Record::Holders { channel, relays });
             (0..3).for_each(|relay| {
                 self.add_record(
                     time,

@@ -66,25 +66,27 @@ fn save_without_three_matching_domains_violates_p4() {
 }
 
 #[test]
-fn save_on_a_rank_that_is_not_searched_at_that_time_violates_p4() {
-    for period in [0..0, 30 * SECOND..Time::MAX, Time::MIN..10 * SECOND] {
+fn save_on_a_relay_that_no_record_has_named_by_then_violates_p4() {
+    for naming_time in [30 * SECOND, Time::MAX] {
         let mut run = Run::new();
-        for channel in &mut run.setup.channels {
-            channel.searched_relays[2].1 = period.clone();
+        for (time, record) in &mut run.records {
+            if let Record::Holders { relays, .. } = record {
+                relays.retain(|&relay| relay != 2 || *time >= naming_time);
+            }
         }
-        run.assert_violates(P4, "was called saved on ranks that no fetch searches");
+        run.assert_violates(P4, "was called saved on relays that no record names");
     }
 }
 
 #[test]
-fn relay_that_enters_or_leaves_the_searched_ranks_makes_saves_due_meanwhile() {
+fn relay_that_enters_or_leaves_the_storage_ranks_makes_saves_due_meanwhile() {
     let mut run = Run::new();
     run.records
         .retain(|(_, record)| !matches!(record, Record::Saved { .. }));
     for period in [30 * SECOND..Time::MAX, Time::MIN..30 * SECOND, 0..0] {
         for channel in &mut run.setup.channels {
-            channel.searched_relays.truncate(3);
-            channel.searched_relays[2].1 = period.clone();
+            channel.storage_relays.truncate(3);
+            channel.storage_relays[2].1 = period.clone();
         }
         match period.is_empty() {
             true => _ = run.assert_passes(),

@@ -169,6 +169,12 @@ impl Streamer {
                     },
                 );
             }
+            PublisherEvent::Recorded(record) => {
+                let relays = (record.holders.iter().chain(&record.former_holders))
+                    .filter_map(|&relay| recorder.environment.find_relay(relay))
+                    .collect();
+                recorder.record(time, Record::Holders { channel, relays });
+            }
             PublisherEvent::Receipt(receipt) => {
                 let (sequence, header) = (
                     receipt.record.last.position.sequence,

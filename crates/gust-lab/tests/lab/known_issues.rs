@@ -139,15 +139,6 @@ fn known_issue_colluders_delay_the_start_of_a_rewind() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_publisher_saves_on_ranks_that_relays_beyond_a_partition_have_taken() {
-    assert_promise("known-issues/join-beyond-partition", |report| {
-        let mut violations = report.violations.iter();
-        !violations.any(|violation| violation.message.contains("ranks that no fetch searches"))
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_failover_on_a_slow_link_stalls_viewers() {
     assert_promise("known-issues/slow-link-failover", |report| report.passed);
 }

@@ -444,8 +444,21 @@ fn a_key_that_leaks_in_a_partition_is_revoked_on_both_sides() {
 }
 
 #[test]
+fn records_name_the_holders_whose_ranks_relays_beyond_a_partition_have_taken() {
+    let report = simulate(include_str!(
+        "../../../../scenarios/resilience/join-beyond-partition.toml"
+    ));
+    let mut messages = report.violations.iter().map(|violation| &violation.message);
+    assert!(
+        !messages.any(|message| message.contains("was called saved")),
+        "{report}"
+    );
+    assert!(report.figures.played_bytes > 0, "{report}");
+}
+
+#[test]
 fn saves_are_fetched_while_the_publisher_has_yet_to_learn_of_120_new_relays() {
-    let text = include_str!("../../../../scenarios/known-issues/join-beyond-partition.toml");
+    let text = include_str!("../../../../scenarios/resilience/join-beyond-partition.toml");
     let (without_partition, _) = text.rsplit_once("[[events]]").unwrap();
     let report = simulate(without_partition);
     assert!(

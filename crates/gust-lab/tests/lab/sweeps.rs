@@ -58,7 +58,7 @@ fn random_faults_rarely_stall_viewers_or_multiply_the_streamers_traffic() {
 fn scenarios_of_known_issues_are_safe_on_other_seeds() {
     for (name, seed_count) in [
         ("known-issues/cold-start", 2),
-        ("known-issues/join-beyond-partition", 2),
+        ("resilience/join-beyond-partition", 2),
         ("known-issues/long-round-trips", 2),
         ("known-issues/one-way-partition", 4),
         ("known-issues/partition-without-seeds", 8),

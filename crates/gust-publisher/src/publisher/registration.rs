@@ -146,9 +146,8 @@ impl Registration {
         let holders = homes.iter_holders(now).map(|home| &home.relay);
         let home_ids = Vec::from_iter(holders.clone().map(|relay| relay.id()));
         let is_open = |connection| homes.get_holder(connection).is_some();
-        let outbox = &mut output.outbox;
         // A new version waits neither for an older one's round nor for its retry, since the relays in reach need it too.
-        if (self.log).sign_versions(now, clock.to_unix_ms(now), &home_ids, is_open, outbox) {
+        if (self.log).sign_versions(now, clock.to_unix_ms(now), &home_ids, is_open, output) {
             self.close_connections(now, output);
             (self.signed_at, self.next_round_at) = (now, now);
         }

@@ -11,7 +11,8 @@ use gust_log::{
 use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
 
 use super::holder_records::HolderRecords;
-use crate::StoredState;
+use super::output::Output;
+use crate::{PublisherEvent, StoredState};
 
 /// A change waits this long for those that follow it, such as the other homes after the first, or the last receipts after the end.
 const COALESCING_DELAY: Duration = Duration::from_secs(1);
@@ -265,12 +266,12 @@ impl ShowLog {
         unix_ms: u64,
         homes: &[RelayId],
         is_open: impl Fn(ConnectionId) -> bool,
-        outbox: &mut Outbox,
+        output: &mut Output,
     ) -> bool {
         let mut has_urgent = false;
         self.entries.retain_mut(|entry| {
             entry.holder_records.retain_connections(&is_open);
-            entry.send_requests(now, outbox);
+            entry.send_requests(now, &mut output.outbox);
             let is_due = entry.is_due(now);
             let has_new_holder = entry.holder_records.iter_unnamed().next().is_some();
             if !is_due && (!has_new_holder || now < entry.compute_next_time(COALESCING_DELAY)) {
@@ -285,8 +286,9 @@ impl ShowLog {
             entry.is_settled = entry.is_complete() && !entry.is_recovered;
             entry.unregistered = Some(record.clone());
             entry.due_at = Some(now + RECORD_RENEWAL_INTERVAL);
+            output.emit_event(PublisherEvent::Recorded(record.clone()));
             entry.latest = Some((record, now));
-            entry.send_requests(now, outbox);
+            entry.send_requests(now, &mut output.outbox);
             true
         });
         has_urgent

@@ -331,7 +331,7 @@ fn homes_that_block_the_channel_do_not_stop_it() {
 }
 
 #[test]
-fn a_start_with_27_of_30_relays_paused_stores_within_8_s_and_saves_only_on_searched_ranks() {
+fn a_start_with_27_of_30_relays_paused_saves_within_8_s() {
     for rank_count in [gust_log::SEARCHED_RANK_COUNT, 30] {
         let create_network = || TestNetwork::with_three_survivors_among(rank_count);
         let mut encoder = Encoder::start_with(create_network(), |_| {});
@@ -347,25 +347,12 @@ fn a_start_with_27_of_30_relays_paused_stores_within_8_s_and_saves_only_on_searc
                 matches!(event, PublisherEvent::Receipt(receipt) if receipt.record.last.position.sequence == first_sequence)
             });
             assert_eq!(receipts.count(), 3);
-            assert_eq!(
-                encoder.publisher.status().saved_through.is_some(),
-                rank_count < 30
-            );
+            assert!(encoder.publisher.status().saved_through.is_some());
         }
         encoder.network.set_behaviour(0..30, Behaviour::Honest);
         encoder.stream_for(20);
         encoder.assert_lossless_finish();
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_three_domains_beyond_the_searched_ranks_save_nothing() {
-    let mut encoder = Encoder::start_with(TestNetwork::with_three_survivors_among(30), |_| {});
-    encoder.stream_for(20);
-    let status = encoder.publisher.status();
-    assert_eq!(status.home_count, 3);
-    assert!(status.saved_through.is_some(), "known issue");
 }
 
 #[test]

@@ -139,6 +139,37 @@ fn the_record_names_every_relay_whose_receipt_counted() {
 }
 
 #[test]
+fn a_show_is_saved_on_late_ranks_when_the_first_25_have_departed() {
+    let config = NetworkConfig {
+        relay_count: 60,
+        bootstrap_count: 16,
+        ..NetworkConfig::default()
+    };
+    let mut network = TestNetwork::start_with(config, |_| {});
+    let order = network.get_storage_order(0, get_channel());
+    order[..25]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.wait_until(20 * SECOND, |network| {
+        !network
+            .get_client(publisher)
+            .list_saved_sequences()
+            .is_empty()
+    });
+    network.run_for_seconds(10);
+    network.wait_until_saved(publisher);
+    let listing = list_shows(&mut network);
+    assert!(listing.shows[0].is_final());
+    let holders = &listing.shows[0].broadcasts()[0].holders;
+    for (_, event) in network.get_client(publisher).get_events() {
+        if let PublisherEvent::Saved { receipts, .. } = event {
+            assert!((receipts.iter()).all(|receipt| holders.contains(&receipt.record.relay)));
+        }
+    }
+}
+
+#[test]
 fn a_pause_and_a_revocation_continue_the_show() {
     let mut network = start_network(10);
     let publisher = start_with_identity(&mut network, Spool::default());

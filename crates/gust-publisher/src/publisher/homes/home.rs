@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, SEARCHED_RANK_COUNT};
+use gust_log::{Advertisement, ChannelId, HOME_COUNT};
 use gust_wire::{ConnectionId, IngestMessage, Instant, Outbox, SessionMessage, TokenBucket};
 
 use super::SILENCE_TIMEOUT;
@@ -36,8 +36,6 @@ pub(in crate::publisher) struct Home {
     role: Role,
     /// Index in the storage order.
     rank: usize,
-    /// The relays of lower rank that refuse the channel.
-    blocking_count: usize,
     opened_at: Instant,
     accepted_at: Option<Instant>,
     needed_at: Instant,
@@ -76,7 +74,6 @@ impl Home {
             reputation,
             role,
             rank,
-            blocking_count: 0,
             opened_at,
             accepted_at: None,
             needed_at: now,
@@ -127,11 +124,6 @@ impl Home {
 
     pub fn is_accepted(&self) -> bool {
         self.accepted_at.is_some()
-    }
-
-    /// Returns whether a fetch asks the relay. A later rank carries the stream, but cannot save it.
-    pub fn is_searched(&self) -> bool {
-        self.rank < SEARCHED_RANK_COUNT + self.blocking_count
     }
 
     pub fn is_substitute(&self) -> bool {
@@ -258,8 +250,8 @@ impl Home {
         self.needed_at = now;
     }
 
-    pub(super) fn set_rank(&mut self, rank: usize, blocking_count: usize) {
-        (self.rank, self.blocking_count) = (rank, blocking_count);
+    pub(super) fn set_rank(&mut self, rank: usize) {
+        self.rank = rank;
     }
 
     pub(super) fn needed_at(&self) -> Instant {

@@ -68,8 +68,6 @@ pub(super) struct Homes {
     reputations: BTreeMap<RelayId, Reputation>,
     /// The relays of `order` that have ever accepted the channel.
     acceptors: BTreeSet<RelayId>,
-    /// The relays of `order` whose latest answer was that they do not admit it.
-    blockers: BTreeSet<RelayId>,
     extra_count: usize,
     extra_until: Instant,
     /// When the network was last in reach, unless it has never been.
@@ -90,7 +88,6 @@ impl Homes {
             needed: BTreeMap::new(),
             reputations: BTreeMap::new(),
             acceptors: BTreeSet::new(),
-            blockers: BTreeSet::new(),
             extra_count: 0,
             extra_until: Instant::default(),
             reachable_at: None,
@@ -236,7 +233,6 @@ impl Homes {
             }
             let relay = home.relay.id();
             self.acceptors.insert(relay);
-            self.blockers.remove(&relay);
         }
     }
 
@@ -269,9 +265,6 @@ impl Homes {
         if let Some(relay) = relay {
             let rank = self.find_rank(relay);
             self.dialer.record_failure(now, relay, rank, failure);
-            if failure == LinkFailure::NotAdmitted {
-                self.blockers.insert(relay);
-            }
         }
     }
 
@@ -318,12 +311,8 @@ impl Homes {
         for index in 0..self.links.len() {
             // The first answers to a lookup may have omitted the relays that rank above it.
             let rank = self.find_rank(self.links[index].relay.id());
-            let blocking_count = order[..rank]
-                .iter()
-                .filter(|relay| self.blockers.contains(&relay.id()))
-                .count();
             let home = &mut self.links[index];
-            home.set_rank(rank, blocking_count);
+            home.set_rank(rank);
             // Its certified domain may have changed.
             if let Some(relay) = order.get(rank).filter(|relay| relay.replaces(&home.relay)) {
                 home.relay = relay.clone();
@@ -346,7 +335,6 @@ impl Homes {
         self.remove_links(now, is_surplus, &mut output.outbox);
         self.dialer.retain_failures(|id| self.order.contains(&id));
         self.reputations.retain(|id, _| self.order.contains(id));
-        self.blockers.retain(|id| self.order.contains(id));
         self.acceptors.retain(|id| self.order.contains(id));
         is_sufficient
     }

@@ -343,9 +343,6 @@ impl Spool {
             domain: home.relay.domain().clone(),
         };
         segment.receipts.push(receipt.clone());
-        if !home.is_searched() {
-            segment.unsearched_holders.push(home.relay.id());
-        }
         segment.trusted_count += usize::from(!home.reputation.is_suspected());
         output.emit_event(PublisherEvent::Receipt(receipt));
         if !segment.is_saved && segment.has_enough_domains() {
@@ -640,14 +637,13 @@ impl Spool {
                 .clone()
                 .filter(|home| home.reputation.is_storing(now));
             let is_stranded = |segment: &Segment| {
-                let searched = storing.clone().filter(|home| home.is_searched());
                 let is_refused = self.refusal_count > 0 && storing.clone().next().is_none();
                 segment.due_at.is_some()
                     && (is_refused || !segment.receipts.is_empty())
                     && count_domains(
                         segment
                             .iter_domains()
-                            .chain(searched.map(|home| home.relay.domain())),
+                            .chain(storing.clone().map(|home| home.relay.domain())),
                     ) < SAVED_DOMAIN_COUNT
             };
             // Homes return one by one after an outage.
@@ -693,10 +689,6 @@ impl Spool {
         output: &mut Output,
     ) {
         for (&sequence, segment) in &mut self.segments {
-            if !segment.is_saved && !segment.unsearched_holders.is_empty() {
-                (homes.iter_accepted_holders())
-                    .for_each(|home| segment.remove_outdated_receipt(home));
-            }
             if segment.is_overdue || !segment.is_overdue_by(now, Duration::ZERO) {
                 continue;
             }

@@ -182,8 +182,8 @@ impl Offers {
             .iter()
             .filter(|offer| offer.sequence == sequence);
         let recipients = offers.filter_map(|offer| homes.get_holder(offer.connection));
-        let searched = recipients.clone().filter(|home| home.is_searched());
-        let domains = (segment.iter_domains()).chain(searched.map(|home| home.relay.domain()));
+        let domains =
+            (segment.iter_domains()).chain(recipients.clone().map(|home| home.relay.domain()));
         let copy_count = segment.receipts.len() + recipients.clone().count();
         let needs_domain = count_domains(domains.clone()) < SAVED_DOMAIN_COUNT;
         let needs_trusted = segment.trusted_count + recipients.count() == 0;
@@ -192,9 +192,8 @@ impl Offers {
                 .iter_holders(now)
                 .any(|home| home.accepted_at() <= segment.due_at);
         let find_need = |home: &Home| {
-            let adds_domain = needs_domain
-                && home.is_searched()
-                && domains.clone().all(|domain| domain != home.relay.domain());
+            let adds_domain =
+                needs_domain && domains.clone().all(|domain| domain != home.relay.domain());
             // A relay that has just accepted fetches the recent segments from the swarm.
             let is_fetching = home.is_joining(now)
                 && !segment.receipts.is_empty()

@@ -35,8 +35,6 @@ pub(super) struct Segment {
     /// It was queued for a block of shards.
     pub needs_shards: bool,
     pub receipts: Vec<Receipt>,
-    /// The relays of those receipts that were not [`Home::is_searched`].
-    pub unsearched_holders: Vec<RelayId>,
     /// The index that a relay must hold for its receipt to count, once it is signed.
     pub index: Option<Statement>,
     pub index_holders: Vec<ConnectionId>,
@@ -69,7 +67,6 @@ impl Segment {
             is_saved: false,
             needs_shards: false,
             receipts: Vec::new(),
-            unsearched_holders: Vec::new(),
             index: None,
             index_holders: Vec::new(),
             waiting_receipts: BTreeMap::new(),
@@ -95,26 +92,12 @@ impl Segment {
         self.index.clone().filter(|_| is_missing)
     }
 
-    /// Returns the domain of each receipt that counts toward the save.
     pub fn iter_domains(&self) -> impl Iterator<Item = &Arc<str>> + Clone {
-        (self.receipts.iter())
-            .filter(|receipt| !self.unsearched_holders.contains(&receipt.record.relay))
-            .map(|receipt| &receipt.domain)
+        self.receipts.iter().map(|receipt| &receipt.domain)
     }
 
     pub fn has_enough_domains(&self) -> bool {
         count_domains(self.iter_domains()) >= SAVED_DOMAIN_COUNT
-    }
-
-    /// Drops the receipt of `home` if it has since moved to a searched rank, so that it is asked again.
-    pub fn remove_outdated_receipt(&mut self, home: &Home) {
-        let is_outdated = |relay: &mut RelayId| *relay == home.relay.id() && home.is_searched();
-        for relay in self.unsearched_holders.extract_if(.., is_outdated) {
-            self.receipts
-                .retain(|receipt| receipt.record.relay != relay);
-            self.receipt_times.remove(&relay);
-            self.trusted_count = self.trusted_count.saturating_sub(1);
-        }
     }
 
     /// Their relays are then offered the segment again, which renews their copies.

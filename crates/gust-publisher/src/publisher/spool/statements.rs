@@ -219,7 +219,7 @@ impl StatementQueue {
                 .find(|(connection, _)| *connection == home.connection)
         {
             *sent_at = None;
-            (pending.domains).extend(home.is_searched().then(|| home.relay.domain().clone()));
+            pending.domains.push(home.relay.domain().clone());
             pending.is_stored =
                 count_domains(pending.domains.iter()) >= SAVED_DOMAIN_COUNT.min(domain_count);
         }

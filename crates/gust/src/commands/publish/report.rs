@@ -77,7 +77,7 @@ impl Reporter {
                 self.print_line(&format!("Registered as show {}", record.show));
                 ("registered", json!({"show": record.show.to_string()}))
             }
-            PublisherEvent::Registered(_) => return,
+            PublisherEvent::Registered(_) | PublisherEvent::Recorded(_) => return,
             PublisherEvent::Spread { sequences, holders } => (
                 "spread",
                 json!({"sequences": sequences, "receipt_count": holders.len()}),
