@@ -113,7 +113,6 @@ pub struct Verdict {
 impl Class {
     /// The classes of [`Expectation::Frequent`]. Remove one from this list or the next once it is fixed.
     pub const FREQUENT: &[Self] = &[
-        Self::FalseAbandonment,
         Self::FetchFailsAfterRecovery,
         Self::ViewerFailsAfterRecovery,
     ];
@@ -127,7 +126,7 @@ impl Class {
         Self::ViewerDeniesSavedVideo,
         Self::ViewerSkipsPendingVideo,
         Self::RewindEndsEarly,
-        Self::UnreportedSegment,
+        Self::FalseAbandonment,
         Self::CommandTimeout,
     ];
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use gust_log::{Advertisement, ChannelId, HOME_COUNT};
 use gust_wire::{
-    ConnectionId, Contact, ControlMessage, Deferral, Input, Instant, MAX_CONTACT_COUNT,
-    MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Network, Outbox, RelayQuery, RelayRequests,
-    RetryBudget, SessionMessage,
+    BroadcastMessage, ConnectionId, Contact, ControlMessage, Deferral, Input, Instant,
+    MAX_CONTACT_COUNT, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Network, Outbox,
+    RecordRequest, RelayQuery, RelayRequests, RetryBudget, SessionMessage,
 };
 
 use crate::clock::ClockCheck;
@@ -54,6 +54,8 @@ pub(crate) struct Discovery {
     pub clock_check: ClockCheck,
     channel: ChannelId,
     network: Network,
+    /// Sent with each lookup. Its answer is left to the caller.
+    record_request: Option<RecordRequest>,
     /// Tried once every bootstrap relay has been dialled.
     fallback: Vec<Contact>,
     lookups: RelayRequests,
@@ -82,6 +84,7 @@ impl Discovery {
             clock_check: ClockCheck::default(),
             channel,
             network: network.clone(),
+            record_request: None,
             fallback: Vec::new(),
             lookups: queue_bootstrap_relays(network, RETRY_DELAY, &mut rng),
             answering_relays: Vec::new(),
@@ -109,6 +112,11 @@ impl Discovery {
     /// Adds relays that an earlier run knew. In a partition they may be the only ones in reach.
     pub fn with_fallback(self, fallback: Vec<Contact>) -> Self {
         Self { fallback, ..self }
+    }
+
+    /// Makes further lookups ask for broadcast records too.
+    pub fn set_record_request(&mut self, request: Option<RecordRequest>) {
+        self.record_request = request;
     }
 
     /// Returns whether enough relays have answered to start with the storage order.
@@ -348,6 +356,9 @@ impl Discovery {
                 order_length,
             ),
         ];
+        let record_request = (self.record_request.clone())
+            .map(|request| BroadcastMessage::GetRecords(request).into());
+        let messages = record_request.into_iter().chain(messages);
         self.lookups.start_request(now, index, messages, outbox);
         self.next_records_at = now + MIN_LOOKUP_INTERVAL;
     }

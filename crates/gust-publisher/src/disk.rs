@@ -73,6 +73,8 @@ pub enum DiskRequest {
     ReadSegment(u64),
     /// Deletes the segment with this sequence.
     RemoveSegment(u64),
+    /// Moves the segments with these ascending sequences from the spool to a durable recording.
+    SetAside(Vec<u64>),
     /// Appends to the record of signed segments. It need not survive power loss.
     AppendJournal(JournalEntry),
 }
@@ -94,6 +96,7 @@ pub struct MemoryDisk {
     state: PublisherState,
     segments: BTreeMap<u64, Vec<Part>>,
     journal: Journal,
+    set_aside: Vec<Part>,
 }
 
 impl PublisherState {
@@ -148,6 +151,12 @@ impl MemoryDisk {
                 });
             }
             DiskRequest::RemoveSegment(sequence) => drop(self.segments.remove(&sequence)),
+            DiskRequest::SetAside(sequences) => {
+                let segments = sequences
+                    .iter()
+                    .filter_map(|sequence| self.segments.remove(sequence));
+                self.set_aside.extend(segments.flatten());
+            }
             DiskRequest::AppendJournal(entry) => {
                 self.journal.apply_entry(entry);
                 let oldest_spooled = self.segments.keys().next().copied();
@@ -156,6 +165,16 @@ impl MemoryDisk {
             }
         }
         None
+    }
+
+    /// Removes every journal entry.
+    pub fn clear_journal(&mut self) {
+        self.journal = Journal::default();
+    }
+
+    /// Returns the parts of every [`DiskRequest::SetAside`].
+    pub fn get_set_aside(&self) -> &[Part] {
+        &self.set_aside
     }
 
     /// Returns what a restarted publisher finds.

@@ -75,6 +75,8 @@ pub enum AbandonReason {
     SpoolFull,
     #[error("its spool file is unreadable or has lost its end")]
     Unreadable,
+    #[error("another encoder has taken over its sequence")]
+    TakenOver,
 }
 
 /// A condition that the streamer should know about.
@@ -134,6 +136,13 @@ pub enum PublisherWarning {
         "too few relays answer to tell whether the other encoder has stopped; waiting for them. If it has stopped, restart this command"
     )]
     OtherEncoderUnobservable,
+    #[error(
+        "another encoder took over at sequence {first_sequence} while this one was cut off. The {segment_count} segments that this one signed from there on are not published, and are kept as a recording in the state directory"
+    )]
+    TakenOver {
+        first_sequence: u64,
+        segment_count: usize,
+    },
     #[error("no reachable relay knows whether another encoder is live; waiting until one does")]
     HeadUnknown,
     #[error(

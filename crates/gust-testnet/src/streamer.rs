@@ -46,6 +46,11 @@ impl Spool {
         }
     }
 
+    /// Removes the journal, as if a full disk had refused it.
+    pub fn remove_journal(&mut self) {
+        self.disk.clear_journal();
+    }
+
     /// Returns what a starting publisher finds.
     pub fn load_state(&self) -> StoredState {
         StoredState {
@@ -54,10 +59,16 @@ impl Spool {
         }
     }
 
+    /// Returns the parts that were moved to a local recording.
+    pub fn get_set_aside(&self) -> &[Part] {
+        self.disk.get_set_aside()
+    }
+
     fn execute_request(&mut self, request: DiskRequest) -> Option<gust_publisher::DiskResponse> {
         match &request {
             DiskRequest::AppendPart(part) => {
                 (self.unsynced_sequences).insert(part.header.position.sequence);
+                self.empty_sequences.remove(&part.header.position.sequence);
             }
             DiskRequest::SyncSegment(sequence) => {
                 self.unsynced_sequences.remove(sequence);
@@ -65,6 +76,9 @@ impl Spool {
             DiskRequest::RemoveSegment(sequence) => {
                 self.unsynced_sequences.remove(sequence);
                 self.empty_sequences.remove(sequence);
+            }
+            DiskRequest::SetAside(sequences) => {
+                (self.unsynced_sequences).retain(|sequence| !sequences.contains(sequence));
             }
             _ => {}
         }

@@ -78,8 +78,7 @@ fn standby_that_reaches_only_late_ranks_waits_for_the_primary_and_then_takes_ove
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_standby_on_late_ranks_forks_a_primary_that_is_silent_for_seconds() {
+fn standby_on_late_ranks_waits_for_a_primary_that_is_silent_for_seconds() {
     let (mut network, order) = start_network(25, 0);
     let primary = start_publisher(&mut network, &order[..5]);
     network.run_for_seconds(5);
@@ -96,13 +95,12 @@ fn known_issue_standby_on_late_ranks_forks_a_primary_that_is_silent_for_seconds(
         });
     assert!(
         standby_start.is_none() || standby_start > primary_head,
-        "known issue: both encoders signed sequence {standby_start:?}"
+        "both encoders signed sequence {standby_start:?}"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_standby_trusts_homes_that_are_cut_off_from_the_primary() {
+fn standby_asks_the_holders_of_an_open_record_that_the_homes_have_not_seen() {
     let (mut network, order) = start_network(15, 0);
     let homes = network.partition_hosts(order[..5].iter().copied());
     let primary = start_publisher(&mut network, &order[10..]);
@@ -113,7 +111,7 @@ fn known_issue_standby_trusts_homes_that_are_cut_off_from_the_primary() {
     network.unblock_path(zone, homes);
     network.unblock_path(homes, zone);
     network.run_for_seconds(20);
-    assert!(!has_started(&network, standby), "known issue");
+    assert!(!has_started(&network, standby));
 }
 
 #[test]

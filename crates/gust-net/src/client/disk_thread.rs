@@ -61,6 +61,20 @@ impl DiskThread {
 
     /// Queues `request`, or executes it at once if its segment is held in memory.
     pub fn submit_request(&mut self, request: DiskRequest) -> Option<DiskResponse> {
+        if let DiskRequest::SetAside(sequences) = &request {
+            // The recording is written from the spool, as soon as the disk responds.
+            for &sequence in sequences {
+                if self.unwritten_sequences.remove(&sequence) {
+                    let response =
+                        (self.unwritten).execute_request(DiskRequest::ReadSegment(sequence));
+                    (self.unwritten).execute_request(DiskRequest::RemoveSegment(sequence));
+                    for part in response.into_iter().flat_map(|response| response.parts) {
+                        let result = self.requests.send(DiskRequest::AppendPart(part));
+                        self.pending_count += usize::from(result.is_ok());
+                    }
+                }
+            }
+        }
         let is_unwritten = match &request {
             DiskRequest::AppendPart(part) => {
                 let position = part.header.position;
@@ -75,7 +89,7 @@ impl DiskThread {
             }
             DiskRequest::RemoveSegment(sequence) => self.unwritten_sequences.remove(sequence),
             DiskRequest::WriteState(_) => self.is_hanging(),
-            DiskRequest::AppendJournal(_) => false,
+            DiskRequest::AppendJournal(_) | DiskRequest::SetAside(_) => false,
         };
         if (is_unwritten || self.pending_count >= WARNING_REQUEST_COUNT)
             && !std::mem::replace(&mut self.has_warned, true)

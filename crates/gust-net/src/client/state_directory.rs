@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use gust_log::{ChannelId, ChannelVerifier, NetworkId, Part, Position};
@@ -10,6 +10,7 @@ use gust_publisher::{
     DiskRequest, DiskResponse, Journal, JournalEntry, MemoryDisk, PublisherState, SpooledSegment,
     StoredState,
 };
+use gust_viewer::fetch::RecordingWriter;
 use gust_wire::Network;
 
 use super::journal_files::{JournalWriter, read_journal};
@@ -149,6 +150,10 @@ impl StateDirectory {
                 Ok(Some(SyncRequest::SyncPaths(paths)))
             }
             DiskRequest::ReadSegment(sequence) => return self.create_response(sequence),
+            DiskRequest::SetAside(sequences) => {
+                self.set_aside(&sequences);
+                Ok(None)
+            }
             DiskRequest::RemoveSegment(sequence) => {
                 self.unwritten.execute_request(request);
                 Ok(Some(SyncRequest::RemoveFile(
@@ -164,6 +169,52 @@ impl StateDirectory {
             tracing::warn!(%error, "cannot write {}; unsaved segments stay in memory and will not survive a restart", self.spool_directory.display());
         }
         None
+    }
+
+    /// Removes `sequences` from the spool once a recording of them is durable. After a failure the next run tries again.
+    fn set_aside(&mut self, sequences: &[u64]) {
+        let Some(first_sequence) = sequences.first() else {
+            return;
+        };
+        let last_sequence = sequences.last().unwrap_or(first_sequence);
+        let name = format!("unpublished-{first_sequence}-{last_sequence}.gust");
+        let path = self.state_path.with_file_name(name);
+        match self.write_recording(&path, sequences) {
+            Ok(()) => {
+                tracing::warn!("the unpublished video is in {}", path.display());
+                for &sequence in sequences {
+                    self.execute_request(DiskRequest::RemoveSegment(sequence));
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot write {}; its segments stay in the spool", path.display())
+            }
+        }
+    }
+
+    fn write_recording(&mut self, path: &Path, sequences: &[u64]) -> io::Result<()> {
+        let directory = path.parent().unwrap_or(path);
+        let file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut writer = RecordingWriter::new(BufWriter::new(file.as_file()))?;
+        let mut previous = None;
+        for &sequence in sequences {
+            let response = self
+                .create_response(sequence)
+                .filter(|response| !response.has_failed);
+            let response = response
+                .ok_or_else(|| io::Error::other(format!("cannot read segment {sequence}")))?;
+            for part in response.parts {
+                if previous.is_some() && part.header.previous != previous {
+                    writer.write_omission()?;
+                }
+                previous = Some(part.header.link());
+                writer.write_part(&part)?;
+            }
+        }
+        writer.finish(Vec::new())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        gust_platform::sync_path(directory)
     }
 
     fn write_journal(&mut self) -> io::Result<()> {

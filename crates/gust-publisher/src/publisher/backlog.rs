@@ -33,6 +33,9 @@ impl Publisher {
     /// Sends the notice that is due. One precedes a broadcast's first part, at which viewers give up the rest
     /// of the previous broadcast.
     pub(super) fn announce_backlog(&mut self, now: Instant, is_broadcast_start: bool) {
+        if !self.gate.is_open() {
+            return;
+        }
         let broadcast_clock = match self.phase {
             Phase::Live(Broadcast { clock, .. }) => Some(clock),
             Phase::Saving { clock, .. } => clock,

@@ -62,7 +62,7 @@ impl Publisher {
             &self.state,
             &mut self.output,
         );
-        let Some(plan) = plan.filter(|_| !self.spool.is_full()) else {
+        let Some(plan) = plan.filter(|_| !self.spool.is_full() && self.gate.is_open()) else {
             return startup.claims = Claims::default();
         };
         let (channel, outbox) = (self.control.channel(), &mut self.output.outbox);
@@ -92,6 +92,7 @@ impl Publisher {
     ) {
         let first_sequence = head.position.sequence + 1;
         if first_sequence <= final_sequence
+            && !self.has_yielded
             && (plan.previous).is_none_or(|link| link.position <= head.position)
         {
             let mut draft = self.segmenter.create_empty_draft(now, plan.clock);
@@ -208,10 +209,12 @@ impl Publisher {
             nonce: self.rng.u32(..),
         };
         let own_head = self.head.as_ref().map(|head| head.link());
+        // A link to a part that was set aside could never be followed.
+        let has_yielded = std::mem::take(&mut self.has_yielded);
         let previous = plan
             .previous
             .into_iter()
-            .chain(own_head)
+            .chain(own_head.filter(|_| !has_yielded))
             .chain(self.recovered_head)
             .max_by_key(|link: &Link| link.position);
         self.segmenter
@@ -224,7 +227,7 @@ impl Publisher {
 
     /// Closes the open segment as of `stopped_at`, and returns to the checks of a start. No other
     /// encoder can have used that segment's sequence, since each starts above its own clock.
-    fn interrupt_broadcast(&mut self, now: Instant, stopped_at: Instant) {
+    pub(super) fn interrupt_broadcast(&mut self, now: Instant, stopped_at: Instant) {
         match &mut self.phase {
             Phase::Starting(startup) => return startup.repeat_checks(now),
             Phase::Saving { clock, .. } => return *clock = None,
@@ -292,9 +295,10 @@ impl Publisher {
             .writer
             .append_part(key, draft)
             .expect("the segmenter and the key ring enforce the header's rules");
-        self.spool.add_part(now, &part, &mut self.output);
+        let is_withheld = !self.gate.is_open();
+        (self.spool).add_part(now, &part, is_withheld, &mut self.output);
         let header = &part.header;
-        self.registration.add_part(now, header);
+        self.record_header(now, header);
         let relays = self
             .discovery
             .directory
@@ -323,7 +327,7 @@ impl Publisher {
             now,
             part.clone(),
             self.is_input_delayed,
-            &self.homes,
+            (!is_withheld).then_some(&self.homes),
             &mut self.output.outbox,
         );
         self.output.emit_event(PublisherEvent::Published(part));

@@ -13,13 +13,13 @@ use gust_wire::{CLAIM_LIFETIME, ConnectionId, IngestMessage, Instant, Message, O
 use super::homes::Homes;
 
 /// Time for an encoder that is ready to sign, and for its head to reach the next one.
-const TURN_DURATION: Duration = Duration::from_secs(2);
+pub(super) const TURN_DURATION: Duration = Duration::from_secs(2);
 /// Bounds the delay that a home can impose.
 const MAX_INDEX: u8 = 3;
 /// Another encoder's link counts for this long after a home reported it, since it may be reconnecting.
 const RECONNECT_DURATION: Duration = Duration::from_secs(5);
 /// Homes that must report such a link. One alone may lie, or have missed its close.
-const MIN_REPORT_COUNT: usize = 2;
+pub(super) const MIN_REPORT_COUNT: usize = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Claims {

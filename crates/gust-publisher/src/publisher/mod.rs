@@ -9,17 +9,21 @@ mod copy_target;
 mod head_answers;
 mod holder_records;
 mod homes;
+mod known_broadcasts;
+mod open_record;
 mod output;
 mod probe;
 mod profile;
 mod receive;
 mod registration;
+mod release_gate;
 mod replication;
 mod segmenter;
 mod show_log;
 mod spool;
 mod spreading;
 mod startup;
+mod takeover;
 mod unspread;
 
 use std::time::Duration;
@@ -38,10 +42,12 @@ use self::backlog::BacklogSender;
 use self::broadcast::Broadcast;
 use self::confirmation::HeldAcknowledgements;
 use self::homes::{Homes, LinkFailure};
+use self::known_broadcasts::KnownBroadcasts;
 use self::output::Output;
 use self::probe::Prober;
 use self::profile::ProfileSender;
 use self::registration::Registration;
+use self::release_gate::ReleaseGate;
 use self::replication::ReplicationQueue;
 use self::segmenter::Segmenter;
 use self::spool::Spool;
@@ -103,6 +109,12 @@ pub struct Publisher {
     head: Option<SignedHeader>,
     /// The newest part that an earlier run left in the spool.
     recovered_head: Option<Link>,
+    gate: ReleaseGate,
+    /// The headers that were signed while `gate` was closed.
+    withheld_headers: Vec<SignedHeader>,
+    /// Another encoder has taken over since `head` was signed.
+    has_yielded: bool,
+    known_broadcasts: KnownBroadcasts,
     segmenter: Segmenter,
     discovery: Discovery,
     homes: Homes,
@@ -182,6 +194,10 @@ impl Publisher {
                 .iter()
                 .map(|segment| segment.last)
                 .max_by_key(|last| last.position),
+            gate: ReleaseGate::new(),
+            withheld_headers: Vec::new(),
+            has_yielded: false,
+            known_broadcasts: KnownBroadcasts::new(channel, network.id()),
             segmenter: Segmenter::new(now.instant),
             discovery,
             homes: Homes::new(statement_key, config.uses_wide_storage, rng.fork()),
@@ -324,6 +340,7 @@ impl Publisher {
 
     fn advance_state(&mut self, now: Now) -> Result<(), PublishError> {
         self.keys.check_floor(self.control.floor())?;
+        self.advance_gate(now.instant);
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
             self.spreading.skip_expired(now.unix_ms, &mut self.output);
@@ -376,9 +393,21 @@ impl Publisher {
             }
         }
         let order = self.discovery.directory.order();
-        let has_enough_relays =
-            self.homes
-                .maintain_links(now, order, &mut self.retries, &mut self.output);
+        let other_homes = match &mut self.phase {
+            Phase::Starting(startup) => {
+                let record = self.known_broadcasts.find_open(self.control.floor());
+                startup.set_open_record(now, record, order);
+                startup.get_other_homes()
+            }
+            _ => &[],
+        };
+        let has_enough_relays = (self.homes).maintain_links(
+            now,
+            order,
+            other_homes,
+            &mut self.retries,
+            &mut self.output,
+        );
         // While no known relay answers, more relays would not either. At a start, one has just answered a lookup.
         let needs_relays = !has_enough_relays
             && !self.queue.is_saturated()
@@ -392,6 +421,8 @@ impl Publisher {
             let responsive = self.homes.iter_responsive(now).map(|home| &home.relay);
             self.discovery.select_responder(responsive);
         }
+        let record_request = (self.needs_records()).then(|| self.known_broadcasts.create_request());
+        self.discovery.set_record_request(record_request);
         let (channel, outbox) = (self.channel(), &mut self.output.outbox);
         let try_acquire = || self.retries.try_acquire(now);
         self.discovery
@@ -413,9 +444,15 @@ impl Publisher {
         self.profile
             .send_record(now, &self.homes, &mut self.output.outbox);
         self.spool.mark_skipped(now, self.queue.resumed_sequence());
-        if self.discovery.is_confirmed() {
-            self.spool
-                .seal_unchecked(now, &self.homes, &mut self.output);
+        if self.discovery.is_confirmed() && self.gate.is_open() {
+            let records = self.known_broadcasts.iter_records(self.control.floor());
+            (self.spool).check_recovered(now, records, &self.homes, &mut self.output);
+        }
+        // Until the start, a head may yet show that a copy of the state directory is running.
+        if !matches!(self.phase, Phase::Starting(_))
+            && let Some(findings) = self.spool.take_findings()
+        {
+            self.registration.set_findings(findings);
         }
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool
@@ -427,10 +464,16 @@ impl Publisher {
             .evict_segments(now, &self.homes, &mut self.output);
     }
 
+    /// Returns whether a decision depends on what other encoders have published.
+    fn needs_records(&self) -> bool {
+        matches!(self.phase, Phase::Starting(_)) || !self.gate.is_open()
+    }
+
     /// A probe runs only while its failure could mean nothing but homes that withhold the stream.
     fn run_probes(&mut self, now: Instant) {
         let outbox = &mut self.output.outbox;
         if !matches!(self.phase, Phase::Live(_))
+            || !self.gate.is_open()
             || self.segmenter.is_idle()
             || self.queue.is_saturated()
             || self.homes.is_cut_off(now)
@@ -505,6 +548,9 @@ impl Publisher {
     }
 
     fn send_parts(&mut self, now: Instant) {
+        if !self.gate.is_open() {
+            return self.queue.withhold_parts(now);
+        }
         let (is_late, outbox) = (self.health.is_late(now), &mut self.output.outbox);
         if let Some(relay) = self.queue.send_parts(now, is_late, &mut self.homes, outbox) {
             // Homes that drop parts may be hiding a revocation.
@@ -521,7 +567,9 @@ impl Publisher {
 
     fn start_offers(&mut self, now: Instant) {
         let is_live = matches!(self.phase, Phase::Live(_));
-        if is_live && self.queue.is_saturated() && self.spool.can_defer_offers(now) {
+        if !self.gate.is_open()
+            || is_live && self.queue.is_saturated() && self.spool.can_defer_offers(now)
+        {
             return;
         }
         let is_behind = is_live && self.queue.is_behind(now);

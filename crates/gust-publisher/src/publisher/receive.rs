@@ -15,7 +15,7 @@ use super::broadcast::Broadcast;
 use super::copy_target::CopyTarget;
 use super::homes::{LinkFailure, Role};
 use super::probe::PROBE_TIMEOUT;
-use super::startup::Startup;
+use super::startup::{Signer, Startup};
 use super::{Phase, Publisher};
 use crate::{PublisherEvent, PublisherWarning};
 
@@ -43,6 +43,22 @@ impl Publisher {
             }
             input if self.registration.has_connection(connection) => {
                 return (self.registration).handle_input(now.instant, input, &mut self.output);
+            }
+            Input::Message {
+                message:
+                    Message::Broadcast(BroadcastMessage::Records {
+                        request_id,
+                        records,
+                        ..
+                    }),
+                ..
+            } if self.needs_records() => {
+                let result = self.known_broadcasts.insert_records(records);
+                if let Some(home) = self.homes.get(connection).filter(|_| result.is_ok()) {
+                    self.gate.handle_records(now.instant, home, request_id);
+                }
+                self.request_tick(now.instant);
+                result
             }
             input if is_lookup => {
                 self.discovery
@@ -161,6 +177,8 @@ impl Publisher {
                 if let Phase::Starting(startup) = &mut self.phase {
                     let has_other_link = other_link_count > 0;
                     (startup.claims).handle_answer(now.instant, connection, index, has_other_link);
+                } else if index > 0 {
+                    self.gate.handle_claim(connection);
                 }
             }
             Message::Ingest(IngestMessage::Received { position, .. }) => self
@@ -187,12 +205,11 @@ impl Publisher {
                 self.count_waiting_receipts(now.instant, Some(connection));
             }
             Message::Archive(ArchiveMessage::Listing(listing)) => {
-                self.spool
-                    .handle_listing(connection, &listing, &mut self.output)
+                (self.spool).handle_listing(home, &listing, &mut self.output)?
             }
             Message::Archive(ArchiveMessage::Data { part, .. }) => {
                 self.spool
-                    .compare_stored(now.instant, &part.header, &mut self.output)?
+                    .handle_stored_part(now.instant, connection, part, &mut self.output)?
             }
             Message::Archive(ArchiveMessage::Sent { token }) => self
                 .output
@@ -372,6 +389,9 @@ impl Publisher {
         if self.control.is_revoked(serial) {
             return Ok(());
         }
+        if self.needs_records() {
+            self.known_broadcasts.insert_header(&header)?;
+        }
         let is_foreign = match &mut self.phase {
             Phase::Starting(_)
                 if header.position.sequence
@@ -394,9 +414,15 @@ impl Publisher {
                         own == header.broadcast || sequence < own.first_sequence
                     }) && (sequence <= self.state.completed_sequence
                         || own_head.is_some_and(|own| header.position <= own.position));
-                startup.set_head(now.instant, header.clone(), is_own);
-                self.spool
-                    .compare_head(now.instant, &header, &mut self.output);
+                let is_reserved = self.state.broadcast == Some(header.broadcast)
+                    && sequence <= self.state.high_water_sequence;
+                let signer = match (is_own, is_reserved) {
+                    (true, _) => Signer::Own,
+                    (false, true) => Signer::Unknown,
+                    (false, false) => Signer::Other,
+                };
+                startup.set_head(now.instant, header.clone(), signer);
+                self.spool.add_head(&header);
                 false
             }
             Phase::Live(Broadcast { writer, .. }) => {
@@ -433,7 +459,7 @@ impl Publisher {
         let (Some(head), Some(key)) = (&self.head, self.keys.freshness_key()) else {
             return;
         };
-        if self.control.is_revoked(key.delegation.serial) {
+        if self.control.is_revoked(key.delegation.serial) || !self.gate.is_open() {
             return;
         }
         let statement = key.sign_record(FreshnessStatement {

@@ -15,6 +15,7 @@ use gust_wire::{
 use super::homes::{Home, Homes};
 use super::output::Output;
 use super::show_log::{ShowLog, UPDATE_INTERVAL};
+use super::spool::Findings;
 use crate::clock::BroadcastClock;
 use crate::{PublisherConfig, PublisherEvent, PublisherState, PublisherWarning, StoredState};
 
@@ -94,6 +95,17 @@ impl Registration {
 
     pub fn add_part(&mut self, now: Instant, header: &SignedHeader) {
         self.log.add_part(now, header);
+    }
+
+    /// See [`ShowLog::abort_show`].
+    pub fn abort_show(&mut self, now: Instant, successor: BroadcastId) {
+        self.log.abort_show(now, successor);
+    }
+
+    /// See [`ShowLog::set_findings`].
+    pub fn set_findings(&mut self, findings: Findings) {
+        self.log.set_findings(findings);
+        self.next_round_at = Instant::default();
     }
 
     /// Returns whether `home` keeps a record of `broadcast` that names it. If not, it is sent one.

@@ -12,7 +12,8 @@ use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
 
 use super::holder_records::HolderRecords;
 use super::output::Output;
-use crate::{PublisherEvent, StoredState};
+use super::spool::Findings;
+use crate::{PublisherEvent, SpooledSegment, StoredState};
 
 /// A change waits this long for those that follow it, such as the other homes after the first, or the last receipts after the end.
 const COALESCING_DELAY: Duration = Duration::from_secs(1);
@@ -30,17 +31,21 @@ pub(super) struct ShowLog {
     entries: VecDeque<Entry>,
     /// The broadcast of the last part that an earlier run signed.
     recovered_broadcast: Option<BroadcastId>,
+    /// The serial of that part's key.
+    recovered_serial: u64,
     /// No earlier run of this state directory has signed a higher sequence.
     recovered_high_water: u64,
-    /// The newest sequence that the homes or the spool showed at this run's start.
-    inherited_sequence: Option<u64>,
+    /// What the homes hold of the recovered broadcasts, once they have said so and this run has started.
+    findings: Option<Findings>,
+    /// The first sequence of an encoder that took over from an earlier run, or this one.
+    successor_sequence: Option<u64>,
     show: Option<BroadcastId>,
     newest_broadcast: Option<BroadcastId>,
 }
 
 #[derive(Debug)]
 struct Entry {
-    /// The current facts, with the time and the holders of the last version.
+    /// The current facts, with the time and the holders of the last version, and the key of the run that began it.
     content: BroadcastRecord,
     /// The highest sequence that has a part. `None` unless this run can still add parts.
     running_sequence: Option<u64>,
@@ -63,11 +68,22 @@ impl ShowLog {
     pub fn new(key: SessionKey, network: NetworkId, title: &str, stored: &StoredState) -> Self {
         let mut contents = stored.state.unsettled_broadcasts.clone();
         contents.retain(|content| content.network == network);
-        // A kill right after a broadcast's first part can precede the write of the state.
-        for broadcast in
-            BTreeSet::from_iter(stored.segments.iter().map(|segment| segment.broadcast))
-        {
-            if Some(broadcast) > stored.state.broadcast {
+        // The state lacks a broadcast that was withheld from its start, or whose first part a kill followed at once.
+        let is_unreleased = |segment: &&SpooledSegment| {
+            (stored.journal.find_segment(segment.last.position.sequence)).is_none()
+        };
+        for broadcast in BTreeSet::from_iter(
+            stored
+                .segments
+                .iter()
+                .filter(is_unreleased)
+                .map(|segment| segment.broadcast),
+        ) {
+            if Some(broadcast) >= stored.state.broadcast
+                && contents
+                    .iter()
+                    .all(|content| content.broadcast != broadcast)
+            {
                 contents.push(create_record(
                     &key,
                     network,
@@ -99,17 +115,21 @@ impl ShowLog {
             network,
             title: title.into(),
             entries: contents.into_iter().map(recover_entry).collect(),
+            recovered_serial: stored.state.key_serial,
             recovered_broadcast: stored.state.broadcast,
-            recovered_high_water: stored.state.high_water_sequence,
-            inherited_sequence: None,
+            recovered_high_water: (stored.segments.iter())
+                .map(|segment| segment.last.position.sequence)
+                .fold(stored.state.high_water_sequence, u64::max),
+            findings: None,
+            successor_sequence: None,
             show: None,
             newest_broadcast: stored.state.broadcast,
         }
     }
 
-    /// Returns whether an earlier run's broadcasts wait for [`Self::merge_recovered`], which needs this run's start.
+    /// Returns whether an earlier run's broadcasts wait for [`Self::merge_recovered`], which needs [`Self::set_findings`].
     pub fn has_recovered(&self) -> bool {
-        self.show.is_some() && self.entries.iter().any(|entry| entry.is_recovered)
+        self.findings.is_some() && self.entries.iter().any(|entry| entry.is_recovered)
     }
 
     /// Returns whether every version that is due is registered.
@@ -190,6 +210,27 @@ impl ShowLog {
         }
     }
 
+    /// Ends the show before `successor`, which is another encoder's. Further parts begin a new show.
+    pub fn abort_show(&mut self, now: Instant, successor: BroadcastId) {
+        let end_sequence = successor.first_sequence;
+        (self.entries).retain(|entry| entry.content.broadcast.first_sequence < end_sequence);
+        for entry in &mut self.entries {
+            entry.awaited.retain(|&sequence| sequence < end_sequence);
+            entry.close(now, BroadcastState::Aborted);
+        }
+        self.successor_sequence.get_or_insert(end_sequence);
+        self.show = None;
+        self.newest_broadcast = (self.entries.back()).map(|entry| entry.content.broadcast);
+    }
+
+    /// Notes what the homes hold of the recovered broadcasts.
+    pub fn set_findings(&mut self, findings: Findings) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.is_recovered) {
+            (entry.awaited).retain(|sequence| !findings.saved_sequences.contains(sequence));
+        }
+        self.findings = Some(findings);
+    }
+
     /// Notes that this run signs no more parts and waits for no more receipts. Returns whether that needs a new version.
     pub fn stop_show(&mut self, now: Instant) -> bool {
         let mut has_unsettled = false;
@@ -206,6 +247,7 @@ impl ShowLog {
     /// Takes over an earlier run's broadcasts, given a read quorum's `records`. One is closed unless they or the homes
     /// show that another copy of the state directory has continued it, as after the restoration of a backup.
     pub fn merge_recovered(&mut self, now: Instant, records: &BroadcastSet, floor: u64) {
+        let findings = self.findings.take().unwrap_or_default();
         let own_ids =
             (self.entries.iter()).map(|entry| (entry.content.show, entry.content.broadcast));
         let held_ids = records
@@ -235,24 +277,40 @@ impl ShowLog {
                 content.signed_at_ms = content.signed_at_ms.max(held.record.signed_at_ms);
                 content.former_holders.extend(held.holders);
             }
-            let known_sequences = id.first_sequence..=self.recovered_high_water;
+            let listed = findings.progress.get(&id);
+            if let Some(progress) = listed {
+                if id.compute_sequences(progress).end > self.recovered_high_water.saturating_add(1)
+                {
+                    return false;
+                }
+                entry.content.progress = entry.content.progress.merge(progress);
+            }
+            // Relays that hold nothing of saved video cannot show where it ends. Of a revoked key they show nothing.
+            let is_end_known = listed.is_some()
+                || self.recovered_serial < floor
+                || (entry.content.progress.iter_runs()).all(|(_, state)| state != SaveState::Saved);
             // The mark says nothing about a broadcast that an earlier restart left open.
-            let head = (self.inherited_sequence).filter(|sequence| {
-                known_sequences.contains(sequence) && self.recovered_broadcast == Some(id)
-            });
-            match (entry.content.state, head) {
+            let is_last = self.recovered_broadcast <= Some(id);
+            match entry.content.state {
                 _ if has_successor(&entry.content) => {}
-                (BroadcastState::Interrupted, _) => entry.content.state = BroadcastState::Aborted,
-                (BroadcastState::Open, Some(head)) => {
-                    // The mark is written one segment ahead.
+                BroadcastState::Interrupted => entry.content.state = BroadcastState::Aborted,
+                BroadcastState::Open if is_end_known && is_last => {
+                    // The mark is written one segment ahead. What was signed from a takeover on was never released.
+                    let later_starts = (known_ids.iter())
+                        .map(|(_, other)| other.first_sequence)
+                        .chain(self.successor_sequence)
+                        .filter(|&sequence| sequence > id.first_sequence);
+                    let end_sequence = later_starts.fold(self.recovered_high_water, u64::min);
+                    let last_awaited = entry.awaited.last().copied().unwrap_or(0);
                     entry.raise_state(
-                        head.max(self.recovered_high_water.saturating_sub(1)),
+                        last_awaited.max(end_sequence.saturating_sub(1)),
                         SaveState::Pending,
                     );
                     entry.content.state = BroadcastState::Aborted;
                 }
                 _ => {}
             }
+            entry.resolve_missing(&findings);
             entry.schedule_version(now);
             true
         });
@@ -317,8 +375,10 @@ impl ShowLog {
         if let Some(entry) = self.entries.back_mut() {
             entry.close(now, BroadcastState::Interrupted);
         }
-        if self.show.is_none() {
-            self.inherited_sequence = header.previous.map(|link| link.position.sequence);
+        // A version that follows another show's start tells readers that the uploads go on.
+        let uploading = self.entries.iter_mut().filter(|entry| !entry.is_complete());
+        for entry in uploading.filter(|_| self.show.is_none()) {
+            entry.schedule_version(now + COALESCING_DELAY);
         }
         let broadcast = header.broadcast;
         let previous = self.newest_broadcast.replace(broadcast);
@@ -379,6 +439,26 @@ impl Entry {
         }
     }
 
+    /// Resolves the pending segments that this run cannot upload. A stated one that too few relays list stays
+    /// pending, since it may have left the spool as saved.
+    fn resolve_missing(&mut self, findings: &Findings) {
+        let first_sequence = self.content.broadcast.first_sequence;
+        let pending = (self.content.progress.iter_runs())
+            .filter(|(_, state)| *state == SaveState::Pending)
+            .flat_map(|(offsets, _)| {
+                (first_sequence + offsets.start).max(findings.first_sequence)
+                    ..first_sequence + offsets.end
+            })
+            .filter(|sequence| !self.awaited.contains(sequence));
+        for sequence in Vec::from_iter(pending) {
+            if findings.saved_sequences.contains(&sequence) {
+                self.raise_state(sequence, SaveState::Saved);
+            } else if !findings.stated_sequences.contains(&sequence) {
+                self.raise_state(sequence, SaveState::Abandoned);
+            }
+        }
+    }
+
     /// Closes the broadcast if it is running. A segment without a last part ends where it is.
     fn close(&mut self, now: Instant, state: BroadcastState) {
         if let Some(sequence) = self.running_sequence.take() {
@@ -402,8 +482,6 @@ impl Entry {
         content.signed_at_ms = unix_ms
             .max(min_time_ms)
             .max(content.signed_at_ms.saturating_add(1));
-        (content.delegation_hash, content.delegated_sequence) =
-            (key.delegation.hash(), key.delegation.first_sequence);
 
         let mut holders = Vec::from_iter(self.holder_records.iter_unnamed());
         // A broadcast that has ended keeps the holders that it had.
@@ -420,6 +498,8 @@ impl Entry {
         content.former_holders = earlier.copied().filter(is_new).collect();
         content.holders = holders;
         BroadcastRecord {
+            delegation_hash: key.delegation.hash(),
+            delegated_sequence: key.delegation.first_sequence,
             progress: content.progress.limit_runs(MAX_RECORD_RUN_COUNT),
             ..content.clone()
         }

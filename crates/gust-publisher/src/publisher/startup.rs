@@ -8,7 +8,8 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, HOME_COUNT, Link, RelayId, SAVED_DOMAIN_COUNT, SignedHeader,
+    Advertisement, CLOCK_TOLERANCE_SECONDS, HOME_COUNT, Link, RelayId, SAVED_DOMAIN_COUNT,
+    SignedHeader, VerifiedBroadcastRecord,
 };
 use gust_wire::{IngestMessage, Instant, Now, Outbox};
 
@@ -16,9 +17,10 @@ use super::OUTAGE_WARNING_DELAY;
 use super::claims::Claims;
 use super::head_answers::{HeadAnswers, UNKNOWN_TIMEOUT};
 use super::homes::Homes;
+use super::open_record::OpenRecord;
 use super::output::Output;
 use crate::clock::BroadcastClock;
-use crate::discovery::Discovery;
+use crate::discovery::{Discovery, REQUEST_TIMEOUT};
 use crate::{PublisherState, PublisherWarning};
 
 /// A publisher that has not run for this long starts a new broadcast. Another encoder may
@@ -29,11 +31,13 @@ const RUNNING_ENCODER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same wait for a connected encoder, whose uplink may be slow or down while it signs. Relays
 /// close a connection that acknowledges nothing for this long.
 const CONNECTED_ENCODER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same wait if the homes of its open record, which alone could report its links, are out of reach.
+const UNOBSERVED_ENCODER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A head that advances this long after it was first seen belongs to a running encoder, rather
 /// than to homes that differ on where a crashed one stopped.
 const HEAD_SETTLING_TIME: Duration = Duration::from_secs(1);
 /// A running encoder's sequences lag the clock by at most this much, clock error included.
-const MAX_SEQUENCE_LAG: u64 = 3;
+pub(super) const MAX_SEQUENCE_LAG: u64 = 3;
 /// Wait for further clock samples before the local clock is overruled.
 const CORRECTION_DELAY: Duration = Duration::from_millis(500);
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -48,10 +52,21 @@ pub(super) struct StartPlan {
     pub previous: Option<Link>,
 }
 
+/// Who signed a head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Signer {
+    /// This publisher, or the run that wrote its state.
+    Own,
+    /// Its sequence is one that the state has reserved, so that run or a copy of it.
+    Unknown,
+    Other,
+}
+
 #[derive(Debug)]
 pub(super) struct Startup {
     pub claims: Claims,
     pub answers: HeadAnswers,
+    open_record: Option<OpenRecord>,
     /// Since when relays have been responsive, of which none knows the head.
     uninformed_since: Option<Instant>,
     started_at: Instant,
@@ -76,6 +91,7 @@ impl Startup {
         Self {
             claims: Claims::default(),
             answers: HeadAnswers::default(),
+            open_record: None,
             uninformed_since: None,
             started_at: now,
             head: None,
@@ -101,14 +117,33 @@ impl Startup {
             .is_none_or(|head| header.position > head.position)
     }
 
-    /// Records a verified header for which [`Self::is_new_head`] holds. `is_own` means that this
-    /// publisher signed it. Uploads from the spool advance the head too, and show no other encoder.
-    pub fn set_head(&mut self, now: Instant, header: SignedHeader, is_own: bool) {
+    /// Records a verified header for which [`Self::is_new_head`] holds. Uploads from the spool advance the head too,
+    /// as do homes that differ on where this state directory's last run stopped, and neither shows another encoder.
+    pub fn set_head(&mut self, now: Instant, header: SignedHeader, signer: Signer) {
         let (_, advanced_at) = self.head_times.get_or_insert((now, now));
-        if !is_own {
+        if signer == Signer::Other {
             *advanced_at = now;
         }
-        (self.head, self.is_own_head) = (Some(header), is_own);
+        (self.head, self.is_own_head) = (Some(header), signer == Signer::Own);
+    }
+
+    /// Notes the newest broadcast's `record`, if that is open.
+    pub fn set_open_record(
+        &mut self,
+        now: Instant,
+        record: Option<&VerifiedBroadcastRecord>,
+        order: &[Advertisement],
+    ) {
+        let previous = self.open_record.take();
+        self.open_record = record.map(|record| {
+            let same = previous.filter(|previous| previous.broadcast == record.broadcast);
+            OpenRecord::new(record, order, same.map_or(now, |same| same.seen_at))
+        });
+    }
+
+    /// Returns the relays that must be asked besides the homes.
+    pub fn get_other_homes(&self) -> &[RelayId] {
+        (self.open_record.as_ref()).map_or(&[], |record| &record.homes)
     }
 
     /// The wait for a running encoder goes on, since it may hold the identity key and continue.
@@ -196,7 +231,9 @@ impl Startup {
             return None;
         }
         let clock = self.choose_clock(now, discovery, connected_for, output)?;
-        if self.is_other_encoder_possible(now.instant, clock) {
+        if self.is_other_encoder_possible(now.instant, clock)
+            || self.awaits_other_homes(now.instant, clock, homes, state)
+        {
             return None;
         }
         let current_sequence = clock.to_sequence(now.instant);
@@ -310,7 +347,7 @@ impl Startup {
         }) && !self.head.as_ref().is_some_and(|head| head.flags.is_end)
     }
 
-    /// New substitutes get nothing from an encoder beyond a partition. Only most of the homes, or of the
+    /// New substitutes get nothing from an encoder beyond a partition. Only most of the homes, of those in its record, or of the
     /// relays through which it was seen, can show that a running encoder has stopped.
     fn can_observe_head(
         &mut self,
@@ -328,6 +365,8 @@ impl Startup {
             .iter()
             .filter(|home| self.observers.contains(&home.relay.id()));
         let has_majority = observers.count() > self.observers.len().min(HOME_COUNT) / 2
+            || (self.open_record.as_ref())
+                .is_some_and(|record| record.is_observed_by(informed.iter().copied()))
             || informed.iter().filter(|home| !home.is_substitute()).count() > home_count / 2;
         let is_still = self
             .head_times
@@ -336,6 +375,25 @@ impl Startup {
             self.warn_once(PublisherWarning::OtherEncoderUnobservable, output);
         }
         has_majority && discovery.is_confirmed()
+    }
+
+    /// Returns whether another encoder's open record names homes that have yet to tell whether it is running.
+    fn awaits_other_homes(
+        &self,
+        now: Instant,
+        clock: BroadcastClock,
+        homes: &Homes,
+        state: &PublisherState,
+    ) -> bool {
+        let is_recent = |head: &SignedHeader| {
+            now < clock.to_instant(head.position.sequence) + UNOBSERVED_ENCODER_TIMEOUT
+        };
+        self.open_record.as_ref().is_some_and(|record| {
+            Some(record.broadcast) != state.broadcast
+                && !record.is_observed_by(self.answers.iter_informed(now, homes))
+                && (now - record.seen_at < REQUEST_TIMEOUT
+                    || self.get_foreign_head().is_some_and(is_recent))
+        })
     }
 
     fn is_other_encoder_possible(&mut self, now: Instant, clock: BroadcastClock) -> bool {

@@ -169,10 +169,17 @@ fn a_restart_saves_its_open_segment_while_it_waits_for_another_encoder() {
 #[test]
 fn an_open_segment_is_saved_although_a_second_kill_preceded_its_check() {
     let mut encoder = start_with_open_segment();
-    let mut disk = encoder.disk.clone();
+    let (mut disk, part_count) = (encoder.disk.clone(), encoder.parts.len());
     encoder.disk = MemoryDisk::default();
     encoder.restart_publisher();
     encoder.stream_for(5);
+    // The second run leaves its own open segment too.
+    let open_sequence = encoder.parts.last().unwrap().header.position.sequence;
+    for part in &encoder.parts[part_count..] {
+        if part.header.position.sequence == open_sequence {
+            disk.execute_request(DiskRequest::AppendPart(part.clone()));
+        }
+    }
     disk.execute_request(DiskRequest::WriteState(encoder.disk.load_state().state));
     encoder.disk = disk;
     encoder.restart_publisher();
@@ -180,8 +187,7 @@ fn an_open_segment_is_saved_although_a_second_kill_preceded_its_check() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_restart_reports_a_saved_segment_with_an_empty_file_as_unsaved() {
+fn a_restart_does_not_report_a_saved_segment_with_an_empty_file_as_unsaved() {
     let mut encoder = Encoder::start();
     encoder.stream_for(5);
     let saved_sequence = encoder.publisher.status().saved_through.unwrap();
@@ -193,12 +199,12 @@ fn known_issue_restart_reports_a_saved_segment_with_an_empty_file_as_unsaved() {
     encoder.publisher = Publisher::new(now, config, stored, [1; 32]);
     encoder.stream_for(5);
     let result = encoder.finish_stream().unwrap();
-    assert_eq!(result, Ok(()), "known issue");
+    assert_eq!(result, Ok(()));
 }
 
-/// Kills a publisher whose open segment is on the homes, and returns whether the restart seals it.
+/// Kills a publisher whose open segment is on the homes, and returns whether the restart saves it.
 /// If `is_append_lost`, the kill precedes the disk write of the last part that was sent.
-fn check_restart_seals_open_segment(is_append_lost: bool) -> bool {
+fn check_restart_saves_open_segment(is_append_lost: bool) -> bool {
     let mut encoder = Encoder::start();
     encoder.stream_for(3);
     let (mut disk, last) = loop {
@@ -220,15 +226,22 @@ fn check_restart_seals_open_segment(is_append_lost: bool) -> bool {
     }
     encoder.restart_publisher();
     encoder.stream_for(5);
-    assert_eq!(encoder.finish_stream(), Some(Ok(())));
-    let serial = encoder.parts[0].header.serial();
-    let mut relays = encoder.network.relays.iter();
-    relays.any(|relay| relay.statements.find_seal(last, serial).is_some())
+    let result = encoder.finish_stream().unwrap();
+    let is_saved = |event: &PublisherEvent| matches!(event, PublisherEvent::Saved { last: saved, .. } if *saved == last);
+    let is_saved = encoder.events.iter().any(is_saved);
+    let abandoned = PublisherEvent::Abandoned {
+        sequence: last.position.sequence,
+        reason: AbandonReason::Unreadable,
+    };
+    assert_eq!(
+        (result.is_ok(), !encoder.events.contains(&abandoned)),
+        (is_saved, is_saved)
+    );
+    is_saved
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_kill_between_sending_and_spooling_a_part_leaves_its_segment_partial() {
-    assert!(check_restart_seals_open_segment(false));
-    assert!(check_restart_seals_open_segment(true), "known issue");
+fn a_restart_reports_a_segment_with_a_part_that_was_sent_and_not_spooled() {
+    assert!(check_restart_saves_open_segment(false));
+    assert!(!check_restart_saves_open_segment(true));
 }

@@ -332,15 +332,21 @@ impl TestNetwork {
                 let hash = statement.hash();
                 ArchiveMessage::StatementStored { channel, hash }.into()
             }
-            Message::Archive(ArchiveMessage::List { first_sequence, .. }) => {
-                let last = self.relays[index].iter_segment(first_sequence).last();
+            Message::Archive(ArchiveMessage::List {
+                first_sequence,
+                last_sequence,
+                ..
+            }) => {
+                let (relay, sequences) = (&self.relays[index], first_sequence..=last_sequence);
+                let last_parts =
+                    (sequences.clone()).filter_map(|sequence| relay.iter_segment(sequence).last());
                 ArchiveMessage::Listing(Box::new(Listing {
                     channel,
                     segments: Vec::from_iter(
-                        last.map(|part| SegmentId::from_last_header(&part.header)),
+                        last_parts.map(|part| SegmentId::from_last_header(&part.header)),
                     ),
                     coded_sequences: Default::default(),
-                    statements: Default::default(),
+                    statements: Vec::from_iter(relay.statements.iter_range(sequences).cloned()),
                     previous_sequence: Default::default(),
                     is_truncated: Default::default(),
                     pointers: Default::default(),

@@ -368,6 +368,12 @@ impl Live {
                 });
                 return;
             }
+            &Message::Ingest(IngestMessage::CountClaims(id)) => {
+                self.table.update_feed(context, id, |feed, scope| {
+                    feed.send_claim_count(scope, peer.connection)
+                });
+                return;
+            }
             &Message::Ingest(IngestMessage::Follow(id)) => {
                 self.table.update_feed(context, id, |feed, scope| {
                     feed.handle_follow(scope, peer.connection)

@@ -7,6 +7,7 @@ mod publishing;
 mod reading;
 mod relays;
 mod rounds;
+mod takeover;
 
 use std::time::Duration;
 

@@ -3,7 +3,9 @@
 use gust_log::BroadcastState::{Aborted, Ended, Interrupted, Open};
 use gust_log::fixtures::create_session_key;
 use gust_log::{ChannelProfile, Progress, SaveState, Show};
-use gust_publisher::{Credentials, PublisherConfig, PublisherEvent, PublisherWarning};
+use gust_publisher::{
+    Credentials, PublishError, PublisherConfig, PublisherEvent, PublisherWarning,
+};
 use gust_testnet::{Behaviour, Client, NetworkConfig, START_SECONDS, Spool, Streamer};
 
 use crate::*;
@@ -20,11 +22,11 @@ fn start_publisher(
     network.start_publisher_with(config, spool)
 }
 
-fn start_with_identity(network: &mut TestNetwork, spool: Spool) -> Client<Streamer> {
+pub fn start_with_identity(network: &mut TestNetwork, spool: Spool) -> Client<Streamer> {
     start_publisher(network, Credentials::Identity(create_channel(0).0), spool)
 }
 
-fn copy_spool(network: &TestNetwork, publisher: Client<Streamer>) -> Spool {
+pub fn copy_spool(network: &TestNetwork, publisher: Client<Streamer>) -> Spool {
     network.get_client(publisher).get_spool().clone()
 }
 
@@ -51,12 +53,12 @@ fn count_warnings(network: &TestNetwork, publisher: Client<Streamer>) -> usize {
         .count()
 }
 
-fn get_last_sequence(network: &TestNetwork, publisher: Client<Streamer>) -> Option<u64> {
+pub fn get_last_sequence(network: &TestNetwork, publisher: Client<Streamer>) -> Option<u64> {
     let parts = network.get_client(publisher).list_parts();
     parts.last().map(|part| part.header.position.sequence)
 }
 
-fn list_confirmed_shows(network: &mut TestNetwork) -> Vec<Show> {
+pub fn list_confirmed_shows(network: &mut TestNetwork) -> Vec<Show> {
     let listing = list_shows(network);
     assert_eq!(listing.confirmation, Ok(()));
     listing.shows
@@ -215,7 +217,13 @@ fn a_restart_closes_the_show_that_a_kill_left_open() {
         let spool = copy_spool(&network, killed);
         let restarted = start_with_identity(&mut network, spool);
         network.run_for_seconds(5);
-        network.wait_until_saved(restarted);
+        // On the second, the kill comes between the upload and the write of a part.
+        let result = crate::takeover::finish_publisher(&mut network, restarted);
+        let abandoned = crate::takeover::list_abandoned(&network, restarted);
+        assert_eq!(
+            (result.is_ok(), abandoned.is_empty()),
+            (kill_delay_ms > 0, kill_delay_ms > 0)
+        );
         let shows = list_confirmed_shows(&mut network);
         assert!(
             shows[0].is_final() && shows[0].broadcasts()[0].record.previous == Some(shows[1].id())
@@ -235,6 +243,8 @@ fn a_restart_closes_the_show_that_a_kill_left_open() {
             assert!(
                 state == SaveState::Pending
                     || state == SaveState::Saved && saved.contains(&sequence)
+                    || abandoned.iter().any(|(other, _)| *other == sequence)
+                        && !saved.contains(&sequence)
             );
             assert!(state == SaveState::Saved || sequence + 2 >= crashed.sequences().end);
         }
@@ -384,7 +394,12 @@ fn a_restart_with_a_newer_exported_key_closes_the_show_of_a_revoked_one() {
     let spool = copy_spool(&network, killed);
     let restarted = start_publisher(&mut network, newer, spool);
     network.run_for_seconds(15);
-    network.wait_until_saved(restarted);
+    // The kill came between the upload and the write of a part, which only the revoked key states.
+    let result = crate::takeover::finish_publisher(&mut network, restarted);
+    let abandoned = crate::takeover::list_abandoned(&network, restarted);
+    assert_eq!(result, Err(PublishError::NotSaved { segment_count: 1 }));
+    let saved = network.get_client(killed).list_saved_sequences();
+    assert_eq!(abandoned[0].0, saved.last().unwrap() + 1);
     let shows = list_confirmed_shows(&mut network);
     assert!(
         shows.len() == 2

@@ -52,5 +52,7 @@ define_messages! {
         /// On a link that is accepted, asks the relay to fetch the channel from the swarm, save it and send
         /// receipts, as a further copy. Until its next `Publish`, the link has no standing and no `Received`.
         Follow(ChannelId) = 7,
+        /// Asks for `Claimed` without making a claim. Every claim counts as older.
+        CountClaims(ChannelId) = 8,
     }
 }

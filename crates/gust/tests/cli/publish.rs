@@ -20,7 +20,7 @@ use crate::harness::*;
 
 const SYNTHETIC: &[&str] = &["--synthetic", "--bitrate", "200k"];
 
-fn list_sequences(process: &Process, event_name: &str) -> BTreeSet<u64> {
+pub fn list_sequences(process: &Process, event_name: &str) -> BTreeSet<u64> {
     let events = process.read_events(event_name);
     events
         .iter()

@@ -145,6 +145,11 @@ impl Home {
         self.is_accepted() && !self.is_draining && self.measure_silence(now) < SILENCE_TIMEOUT
     }
 
+    /// Returns whether the relay is responsive, or has yet to accept.
+    pub fn is_pending_or_responsive(&self, now: Instant) -> bool {
+        !self.is_accepted() || self.is_responsive(now)
+    }
+
     pub(super) fn is_slow(&self, now: Instant) -> bool {
         !self.is_responsive(now) || now < self.slow_until
     }

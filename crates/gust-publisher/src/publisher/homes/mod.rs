@@ -112,6 +112,10 @@ impl Homes {
         (self.iter_accepted_holders_mut()).filter(|home| home.role() == Role::Delivery)
     }
 
+    pub fn iter_delivery_mut(&mut self) -> impl Iterator<Item = &mut Home> {
+        (self.links.iter_mut()).filter(|home| home.role() == Role::Delivery)
+    }
+
     pub fn iter_responsive(&self, now: Instant) -> impl Iterator<Item = &Home> + Clone {
         (self.iter_holders(now)).filter(|home| home.role() == Role::Delivery)
     }
@@ -135,6 +139,10 @@ impl Homes {
     /// Returns the responsive links of both roles.
     pub fn iter_holders(&self, now: Instant) -> impl Iterator<Item = &Home> + Clone {
         (self.links.iter()).filter(move |home| home.is_responsive(now))
+    }
+
+    pub fn count_known_relays(&self) -> usize {
+        self.order.len()
     }
 
     pub fn get_copy_target(&self) -> CopyTarget {
@@ -289,11 +297,12 @@ impl Homes {
     }
 
     /// Keeps links to the first relays of `order`, as far as it takes for five in three domains to
-    /// work. Returns whether `order` is long enough for that.
+    /// work, and to `other_homes`. Returns whether `order` is long enough for that.
     pub fn maintain_links(
         &mut self,
         now: Instant,
         order: &[Advertisement],
+        other_homes: &[RelayId],
         budget: &mut RetryBudget,
         output: &mut Output,
     ) -> bool {
@@ -328,7 +337,20 @@ impl Homes {
                 .poll_homes(now, &self.order[..order.len().min(HOME_COUNT)]);
         }
         self.extra_count *= usize::from(now < self.extra_until);
-        let is_sufficient = self.walk_order(now, order, budget, output);
+        let is_sufficient = self.walk_order(now, order, budget, output)
+            && other_homes.iter().all(|id| self.order.contains(id));
+        for relay in order
+            .iter()
+            .filter(|relay| other_homes.contains(&relay.id()))
+        {
+            self.needed.insert(relay.id(), Role::Delivery);
+            match (self.links.iter_mut()).find(|home| home.relay.id() == relay.id()) {
+                Some(home) => {
+                    home.assign_delivery(now, self.key.delegation.channel, &mut output.outbox)
+                }
+                None => _ = self.dialer.dial_relay(now, relay, budget, output),
+            }
+        }
         self.add_storage_links(now, order, budget, output);
         self.open_links(now, &mut output.outbox);
         let is_surplus = |home: &Home| now - home.needed_at() >= SURPLUS_DURATION;

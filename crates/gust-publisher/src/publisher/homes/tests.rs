@@ -37,8 +37,13 @@ impl Fixture {
     /// Runs one walk, and returns the connections that it opened.
     fn run_walk(&mut self) -> Vec<ConnectionId> {
         self.now += Duration::from_millis(100);
-        self.homes
-            .maintain_links(self.now, &self.order, &mut self.budget, &mut self.output);
+        self.homes.maintain_links(
+            self.now,
+            &self.order,
+            &[],
+            &mut self.budget,
+            &mut self.output,
+        );
         let commands = std::iter::from_fn(|| self.output.outbox.poll_command());
         let to_connection = |command| match command {
             Command::Connect { connection, .. } => Some(connection),

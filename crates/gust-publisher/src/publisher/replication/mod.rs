@@ -84,16 +84,17 @@ struct Progress {
 }
 
 impl ReplicationQueue {
+    /// Queues `part`. Without `homes`, its header is withheld.
     pub fn add_part(
         &mut self,
         now: Instant,
         part: Part,
         is_stale: bool,
-        homes: &Homes,
+        homes: Option<&Homes>,
         outbox: &mut Outbox,
     ) {
         let (entry, byte_count) = (Entry::new(now, part.clone(), is_stale), measure_part(&part));
-        if part.header.position.part == 0 {
+        if let Some(homes) = homes.filter(|_| part.header.position.part == 0) {
             // A small payload would otherwise overtake the header, through the other homes.
             let substitutes = homes
                 .iter_responsive(now)
@@ -249,6 +250,12 @@ impl ReplicationQueue {
         if entry.add_holder(now, connection) && is_evidence {
             self.score_recipients(now, index, connection, round_trip, homes);
         }
+    }
+
+    /// Lets the parts age as in an outage, and sends nothing.
+    pub fn withhold_parts(&mut self, now: Instant) {
+        (self.primary, self.is_window_full) = (None, false);
+        self.expire_entries(now);
     }
 
     /// Sends whatever is due, and returns the primary if it changed. While the publisher `is_late`

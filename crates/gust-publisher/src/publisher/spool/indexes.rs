@@ -121,6 +121,13 @@ impl IndexLog {
         self.raise_state(content, state);
     }
 
+    /// Adds what an earlier run has stated about `broadcast`.
+    pub fn merge_progress(&mut self, broadcast: BroadcastId, stated: &Progress) {
+        if let Some(progress) = self.progress.get_mut(&broadcast) {
+            *progress = progress.merge(stated).limit_runs(MAX_INDEX_RUN_COUNT);
+        }
+    }
+
     /// Makes [`Self::sign_progress`] state what has become of `sequence`.
     pub fn mark_changed(&mut self, sequence: u64) {
         if let Some(batch) = self.find_batch_mut(sequence) {

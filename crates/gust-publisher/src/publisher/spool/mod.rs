@@ -1,10 +1,12 @@
 //! Segments that await receipts.
 
+mod holder_check;
 mod indexes;
 mod offers;
 mod recovery;
 mod segment;
 mod statements;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,9 +18,11 @@ use gust_log::{
 };
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
 
+pub(super) use self::holder_check::Findings;
+use self::holder_check::HolderCheck;
 pub(super) use self::indexes::IndexLog;
 use self::offers::Offers;
-use self::recovery::SealCheck;
+use self::recovery::Loss;
 use self::segment::Segment;
 use self::statements::StatementQueue;
 use super::homes::{Home, Homes};
@@ -59,7 +63,10 @@ pub(super) struct Spool {
     segments: BTreeMap<u64, Segment>,
     /// Open segments of an earlier run, until the homes show whether their files are whole.
     unchecked: Vec<SpooledSegment>,
-    seal_check: SealCheck,
+    /// The segments of an earlier run that have no whole file, until the homes show whether they were saved.
+    lost: BTreeMap<u64, Loss>,
+    /// Present until its findings are taken.
+    holder_check: Option<HolderCheck>,
     /// The segments whose predecessor relays may never hold. Their uploads carry a resumption.
     resumed_sequences: BTreeSet<u64>,
     /// The last spool file of the previous run is unreadable, so the next signed part needs a resumption.
@@ -98,7 +105,8 @@ impl Spool {
             floor: 0,
             segments: BTreeMap::new(),
             unchecked: Vec::new(),
-            seal_check: SealCheck::default(),
+            lost: BTreeMap::new(),
+            holder_check: None,
             resumed_sequences: BTreeSet::new(),
             has_lost_tail: false,
             retained: BTreeMap::new(),
@@ -117,6 +125,12 @@ impl Spool {
             refusal_count: 0,
         };
         spool.recover_segments(now, stored, output);
+        let sequences = (spool
+            .unchecked
+            .iter()
+            .map(|content| content.last.position.sequence))
+        .chain(spool.lost.keys().copied());
+        spool.holder_check = HolderCheck::new(config, stored, sequences.min());
         spool
     }
 
@@ -134,7 +148,7 @@ impl Spool {
 
     /// Returns whether relays have acknowledged every segment and statement.
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty() && self.unchecked.is_empty() && self.statements.is_stored()
+        self.segments.is_empty() && !self.is_checking() && self.statements.is_stored()
     }
 
     pub fn last_receipt_at(&self) -> Instant {
@@ -164,7 +178,8 @@ impl Spool {
     }
 
     pub fn unsaved_count(&self) -> usize {
-        self.iter_unsaved().count() + self.unchecked.len()
+        let whole = self.iter_unsaved().filter(|(_, segment)| !segment.is_torn);
+        whole.count() + self.unchecked.len() + self.lost.len()
     }
 
     pub fn saved_through(&self) -> Option<u64> {
@@ -179,6 +194,7 @@ impl Spool {
     /// that, give a segment its first copy.
     pub fn can_make_progress(&self, domain_count: usize) -> bool {
         !self.unchecked.is_empty()
+            || !self.lost.is_empty()
             || self.refusal_count < MAX_REFUSAL_COUNT
                 && self.iter_unsaved().any(|(_, segment)| {
                     segment.read_failure_count < MAX_READ_FAILURE_COUNT
@@ -214,7 +230,7 @@ impl Spool {
             .collect()
     }
 
-    pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {
+    pub fn add_part(&mut self, now: Instant, part: &Part, is_withheld: bool, output: &mut Output) {
         output.request_disk(DiskRequest::AppendPart(part.clone()));
         if std::mem::take(&mut self.has_lost_tail)
             && let Some(previous) = part.header.previous
@@ -237,7 +253,8 @@ impl Spool {
                     ..content
                 };
             })
-            .or_insert_with(|| Segment::new(content, Some(now), None));
+            .or_insert_with(|| Segment::new(content, Some(now), None))
+            .is_withheld = is_withheld;
         if content.has_last_part {
             self.close_segment(now, output);
         }
@@ -249,8 +266,10 @@ impl Spool {
             && segment.due_at.is_none()
         {
             segment.due_at = Some(now + RECEIPT_TIMEOUT);
-            self.statements.add_segment(&segment.content, output);
-            self.indexes.add_segment(&segment.content);
+            if !segment.is_withheld {
+                self.statements.add_segment(&segment.content, output);
+                self.indexes.add_segment(&segment.content);
+            }
         }
     }
 
@@ -505,10 +524,8 @@ impl Spool {
             }
         }
         // The relays keep the prefix as a partial segment, in case they hold nothing longer.
-        if segment.is_superseded {
+        if segment.is_torn {
             self.remove_segment(sequence, output);
-        } else if segment.is_torn {
-            self.abandon_segment(sequence, AbandonReason::Unreadable, output);
         }
     }
 
@@ -639,6 +656,7 @@ impl Spool {
             let is_stranded = |segment: &Segment| {
                 let is_refused = self.refusal_count > 0 && storing.clone().next().is_none();
                 segment.due_at.is_some()
+                    && !segment.is_withheld
                     && (is_refused || !segment.receipts.is_empty())
                     && count_domains(
                         segment
@@ -739,7 +757,7 @@ impl Spool {
         if let Some(segment) = self
             .segments
             .get(&sequence)
-            .filter(|segment| !segment.is_saved)
+            .filter(|segment| !segment.is_saved && !segment.is_torn)
         {
             if segment.receipts.is_empty() && segment.content.has_last_part {
                 self.statements.add_resumption(segment.content.last, output);

@@ -1,36 +1,34 @@
 //! Takes over the segments that an earlier run left in the spool.
 //!
-//! A seal cannot be withdrawn, and a file may lack parts that relays have saved. An open segment is
-//! therefore sealed only if neither the disk nor the homes show a later part.
+//! A statement cannot be withdrawn, and a file may lack parts that relays hold. An open segment is therefore
+//! stated only if neither the disk nor the homes show a later part. One without a whole file is downloaded if the
+//! streamer has stated its hash, and is abandoned unless it was saved.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use gust_log::{
+    ChannelVerifier, Part, Rejection, RenditionSet, SaveState, SignedHeader,
+    VerifiedBroadcastRecord,
+};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, Listing, SegmentId};
 
-use gust_log::{Rejection, RenditionSet, SAVED_DOMAIN_COUNT, SignedHeader};
-use gust_wire::{ArchiveMessage, ConnectionId, Instant, Listing};
-
+use super::holder_check::{Findings, HolderCheck};
 use super::{Segment, Spool};
-use crate::publisher::homes::Homes;
+use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
-use crate::{AbandonReason, PublisherEvent, PublisherWarning, SpooledSegment, StoredState};
+use crate::{
+    AbandonReason, DiskRequest, PublisherEvent, PublisherWarning, SpooledSegment, StoredState,
+};
 
-/// Interval at which the homes are asked what they hold of the unchecked segments.
-const QUERY_INTERVAL: Duration = Duration::from_millis(500);
-/// After this many queries three answers, or all of fewer, are enough.
-const QUORUM_QUERY_COUNT: u32 = 4;
-/// Homes that neither answer nor prove their claim delay a seal by at most this many queries.
-const MAX_QUERY_COUNT: u32 = 20;
-
+/// Segments requested for one listing. A power loss takes about three seconds of the spool.
+const MAX_REQUESTED_COUNT: usize = 4;
 /// The least `--spool-mib` that an earlier run can have had.
 const SMALLEST_SPOOL_BYTES: u64 = 16 << 20;
 
-/// The progress of asking the homes about the unchecked segments.
+/// What remains of a segment whose file is missing or torn.
 #[derive(Debug, Default)]
-pub(super) struct SealCheck {
-    /// For each link that has answered, whether it claims a longer segment.
-    claims: BTreeMap<ConnectionId, bool>,
-    next_query_at: Instant,
-    query_count: u32,
+pub(super) struct Loss {
+    /// The journal has it, so it was not withheld.
+    pub is_released: bool,
+    pub prefix: Option<SpooledSegment>,
 }
 
 impl Spool {
@@ -40,10 +38,9 @@ impl Spool {
         stored: &StoredState,
         output: &mut Output,
     ) {
+        let is_released = |sequence| stored.journal.find_segment(sequence).is_some();
         for &sequence in &stored.unreadable_sequences {
-            self.lost_count += 1;
-            let reason = AbandonReason::Unreadable;
-            output.emit_event(PublisherEvent::Abandoned { sequence, reason });
+            self.lost.entry(sequence).or_default().is_released = is_released(sequence);
         }
         let mut contents = stored.segments.clone();
         contents.sort_by_key(|content| content.last.position);
@@ -55,7 +52,7 @@ impl Spool {
         // two others were lost, or were saved and may have expired since.
         let byte_count: u64 = contents.iter().map(|content| content.byte_count).sum();
         let has_lost_start =
-            self.lost_count > 0 || byte_count > self.max_bytes.min(SMALLEST_SPOOL_BYTES) / 2;
+            !self.lost.is_empty() || byte_count > self.max_bytes.min(SMALLEST_SPOOL_BYTES) / 2;
         let mut previous_sequence = None;
         self.resumed_sequences = (contents
             .iter()
@@ -66,154 +63,209 @@ impl Spool {
         })
         .collect();
         for content in contents {
-            let segment = Segment {
-                is_torn: is_torn(&content, stored),
-                ..Segment::new(content, None, Some(now))
-            };
-            if !segment.is_torn
-                && stored
-                    .journal
-                    .find_segment(content.last.position.sequence)
-                    .is_none()
-            {
-                if !content.has_last_part {
-                    self.unchecked.push(content);
-                    continue;
-                }
-                self.statements.add_segment(&content, output);
+            let sequence = content.last.position.sequence;
+            if is_torn(&content, stored) {
+                let loss = Loss {
+                    is_released: is_released(sequence),
+                    prefix: Some(content),
+                };
+                self.lost.insert(sequence, loss);
+            } else if is_released(sequence) || content.has_last_part {
+                self.insert_recovered(now, content, !is_released(sequence), output);
+            } else {
+                self.unchecked.push(content);
             }
-            self.insert_recovered(segment, output);
         }
     }
 
-    /// Compares the unchecked segments with the verified `head` of a home.
-    pub fn compare_head(&mut self, now: Instant, head: &SignedHeader, output: &mut Output) {
-        let is_superseded = |content: &mut SpooledSegment| {
-            content.last.position.sequence >= head.broadcast.first_sequence
-                && content.last.position < head.position
-        };
-        self.mark_superseded(now, is_superseded, output);
+    /// Returns whether the homes have yet to say what they hold of an earlier run.
+    pub(super) fn is_checking(&self) -> bool {
+        (self.holder_check.as_ref()).is_some_and(|check| !check.is_complete())
     }
 
-    /// Requests the segment that a home claims to be longer, since only a signed part shows that.
+    /// Returns the result of [`Self::check_recovered`], once.
+    pub fn take_findings(&mut self) -> Option<Findings> {
+        (self.holder_check.take_if(|check| check.is_complete())).map(HolderCheck::into_findings)
+    }
+
+    /// Notes the verified `head` of a home.
+    pub fn add_head(&mut self, head: &SignedHeader) {
+        if let Some(check) = &mut self.holder_check {
+            check.add_head(head);
+        }
+    }
+
+    /// Returns whether the listed segment `id` is longer than an unchecked one, or would restore a lost one.
+    fn needs_download(&self, check: &HolderCheck, id: &SegmentId) -> bool {
+        let is_prefix = |content: &SpooledSegment| {
+            let last = content.last.position;
+            last.sequence == id.sequence && last < id.link().position
+        };
+        self.unchecked.iter().any(is_prefix)
+            || self.lost.contains_key(&id.sequence) && check.needs_download(id)
+    }
+
+    /// Requests the segments that differ from the spool, since only signed parts show that they do.
     pub fn handle_listing(
         &mut self,
-        connection: ConnectionId,
+        home: &Home,
         listing: &Listing,
         output: &mut Output,
-    ) {
-        let find_longer = |content: &SpooledSegment| {
-            let own = content.last.position;
-            listing
-                .segments
-                .iter()
-                .map(|id| id.link())
-                .find(|last| own.sequence == last.position.sequence && own < last.position)
-        };
-        let longer: Vec<_> = self.unchecked.iter().filter_map(find_longer).collect();
-        if self
-            .seal_check
-            .claims
-            .insert(connection, !longer.is_empty())
-            .is_some()
-        {
-            return;
-        }
-        for last in longer {
-            let request = ArchiveMessage::Get {
-                request: 0,
-                channel: self.channel,
-                sequence: last.position.sequence,
-                last_hash: last.hash,
-                renditions: RenditionSet::ALL,
-            };
-            output.outbox.send_control(connection, request);
-        }
-    }
-
-    /// Compares the unchecked segments with the `header` of a stored part, whose key may be revoked.
-    pub fn compare_stored(
-        &mut self,
-        now: Instant,
-        header: &SignedHeader,
-        output: &mut Output,
     ) -> Result<(), Rejection> {
-        let is_superseded = |content: &mut SpooledSegment| {
-            header.position.part > 0 && header.previous == Some(content.last)
-        };
-        if self.unchecked.iter_mut().any(is_superseded) {
-            header.verify(self.channel)?;
-            self.mark_superseded(now, is_superseded, output);
+        if let Some(check) = &mut self.holder_check
+            && check.add_listing(home, listing, self.floor)?
+            && let Some(check) = &self.holder_check
+        {
+            let ids = (listing.segments.iter().rev()).filter(|id| self.needs_download(check, id));
+            for id in ids.take(MAX_REQUESTED_COUNT) {
+                let request = ArchiveMessage::Get {
+                    request: 0,
+                    channel: self.channel,
+                    sequence: id.sequence,
+                    last_hash: id.last_hash,
+                    renditions: RenditionSet::ALL,
+                };
+                output.outbox.send_control(home.connection, request);
+            }
         }
         Ok(())
     }
 
-    fn mark_superseded(
+    /// Processes a stored `part`, whose key may be revoked.
+    pub fn handle_stored_part(
         &mut self,
         now: Instant,
-        is_superseded: impl FnMut(&mut SpooledSegment) -> bool,
+        connection: ConnectionId,
+        part: Part,
+        output: &mut Output,
+    ) -> Result<(), Rejection> {
+        let Some(check) = self
+            .holder_check
+            .as_mut()
+            .filter(|check| !check.is_complete())
+        else {
+            return Ok(());
+        };
+        let part = ChannelVerifier::new(self.channel)
+            .verify_part(part)?
+            .to_part();
+        let (position, previous) = (part.header.position, part.header.previous);
+        let parts = check.add_part(connection, part).unwrap_or_default();
+        self.mark_torn(|content| position.part > 0 && previous == Some(content.last));
+        let Some((content, loss)) =
+            SpooledSegment::from_parts(&parts).zip(self.lost.get(&position.sequence))
+        else {
+            return Ok(());
+        };
+        let kept_count = loss.prefix.map_or(Some(0), |prefix| {
+            Some(
+                parts
+                    .iter()
+                    .position(|part| part.header.link() == prefix.last)?
+                    + 1,
+            )
+        });
+        if let Some(kept_count) = kept_count {
+            for part in &parts[kept_count..] {
+                output.request_disk(DiskRequest::AppendPart(part.clone()));
+            }
+            self.lost.remove(&position.sequence);
+            self.statements.add_seal(&content, output);
+            self.insert_recovered(now, content, false, output);
+        }
+        Ok(())
+    }
+
+    /// Moves the unchecked segments for which `is_torn` holds to the lost ones.
+    fn mark_torn(&mut self, is_torn: impl Fn(&SpooledSegment) -> bool) {
+        for content in self.unchecked.extract_if(.., |content| is_torn(content)) {
+            let loss = self.lost.entry(content.last.position.sequence);
+            loss.or_default().prefix = Some(content);
+        }
+    }
+
+    /// Asks the homes for their listings. With those and the channel's `records`, it then resolves the unchecked and
+    /// the lost segments.
+    pub fn check_recovered<'a>(
+        &mut self,
+        now: Instant,
+        records: impl Iterator<Item = &'a VerifiedBroadcastRecord>,
+        homes: &Homes,
         output: &mut Output,
     ) {
-        for content in Vec::from_iter(self.unchecked.extract_if(.., is_superseded)) {
-            let segment = Segment {
-                is_torn: true,
-                is_superseded: true,
-                ..Segment::new(content, None, Some(now))
-            };
-            self.insert_recovered(segment, output);
-        }
-    }
-
-    /// Asks the homes for their listings, and seals the unchecked segments once none shows a longer one.
-    pub fn seal_unchecked(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
-        let (Some(first), Some(last)) = (self.unchecked.first(), self.unchecked.last()) else {
+        let Some(mut check) = self.holder_check.take_if(|check| !check.is_complete()) else {
             return;
         };
-        let check = &mut self.seal_check;
-        let connections = homes.iter_responsive(now).map(|home| home.connection);
-        let (answered, unanswered): (Vec<_>, Vec<_>) =
-            connections.partition(|connection| check.claims.contains_key(connection));
-        if answered.is_empty() && unanswered.is_empty() {
-            return;
-        }
-        if now >= check.next_query_at {
-            (check.next_query_at, check.query_count) =
-                (now + QUERY_INTERVAL, check.query_count + 1);
-            for &connection in &unanswered {
-                let request = ArchiveMessage::List {
-                    channel: self.channel,
-                    first_sequence: first.last.position.sequence,
-                    last_sequence: last.last.position.sequence,
-                };
-                output.outbox.send_control(connection, request);
+        records.for_each(|record| check.add_record(record));
+        self.mark_torn(|content| check.shows_later_part(content));
+        let is_disputed = check
+            .iter_listed()
+            .any(|id| self.needs_download(&check, id));
+        if check.advance_check(now, homes, is_disputed, &mut output.outbox) {
+            for (&broadcast, progress) in &check.findings().progress {
+                self.indexes.merge_progress(broadcast, progress);
             }
+            for content in std::mem::take(&mut self.unchecked) {
+                self.statements.add_segment(&content, output);
+                self.statements.request_vouch();
+                self.insert_recovered(now, content, false, output);
+            }
+            self.resolve_lost(now, &mut check, output);
         }
-        let (has_all, has_enough) = (unanswered.is_empty(), answered.len() >= SAVED_DOMAIN_COUNT);
-        let has_quorum = has_all && has_enough
-            || (has_all || has_enough) && check.query_count >= QUORUM_QUERY_COUNT;
-        let is_undisputed = has_quorum && !check.claims.values().any(|&is_longer| is_longer);
-        if !is_undisputed && check.query_count < MAX_QUERY_COUNT {
-            return;
+        self.holder_check = Some(check);
+    }
+
+    fn resolve_lost(&mut self, now: Instant, check: &mut HolderCheck, output: &mut Output) {
+        if let Some(sequence) = check.find_open_head() {
+            self.lost.entry(sequence).or_default();
         }
-        for content in std::mem::take(&mut self.unchecked) {
-            self.statements.add_segment(&content, output);
-            self.statements.request_vouch();
-            self.insert_recovered(Segment::new(content, None, Some(now)), output);
+        for (sequence, loss) in std::mem::take(&mut self.lost) {
+            if check.confirm_save(sequence) {
+                if loss.prefix.is_some() {
+                    output.request_disk(DiskRequest::RemoveSegment(sequence));
+                }
+                continue;
+            }
+            if let Some(content) = loss.prefix {
+                self.indexes.resolve_segment(&content, SaveState::Abandoned);
+                let next = self.segments.range(sequence + 1..).next();
+                (self.resumed_sequences).insert(next.map_or(sequence + 1, |(&next, _)| next));
+                self.insert_segment(Segment {
+                    is_torn: true,
+                    ..Segment::new(content, None, Some(now))
+                });
+            }
+            self.lost_count += 1;
+            let reason = AbandonReason::Unreadable;
+            output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }
     }
 
-    fn insert_recovered(&mut self, segment: Segment, output: &mut Output) {
-        let sequence = segment.content.last.position.sequence;
-        if segment.is_torn || self.statements.can_seal(&segment.content) {
-            if !segment.is_torn {
-                self.indexes.add_segment(&segment.content);
-            }
-            self.byte_count += segment.content.byte_count;
-            self.segments.insert(sequence, segment);
-        } else {
+    /// Adds the whole segment `content`.
+    fn insert_recovered(
+        &mut self,
+        now: Instant,
+        content: SpooledSegment,
+        is_withheld: bool,
+        output: &mut Output,
+    ) {
+        if !self.statements.can_seal(&content) {
             self.lost_count += 1;
-            output.emit_warning(PublisherWarning::NeedsNewerKey { sequence });
+            let sequence = content.last.position.sequence;
+            return output.emit_warning(PublisherWarning::NeedsNewerKey { sequence });
         }
+        if !is_withheld {
+            self.indexes.add_segment(&content);
+        }
+        self.insert_segment(Segment {
+            is_withheld,
+            ..Segment::new(content, None, Some(now))
+        });
+    }
+
+    fn insert_segment(&mut self, segment: Segment) {
+        self.byte_count += segment.content.byte_count;
+        (self.segments).insert(segment.content.last.position.sequence, segment);
     }
 }
 

@@ -27,8 +27,8 @@ pub(super) struct Segment {
     pub due_at: Option<Instant>,
     /// Its file has lost parts, so it cannot be sealed and gets no receipt.
     pub is_torn: bool,
-    /// A home holds a later part of its broadcast than its torn file does.
-    pub is_superseded: bool,
+    /// It was signed while the publisher was cut off, so nothing may be sent or stated about it yet.
+    pub is_withheld: bool,
     pub is_synced: bool,
     pub is_overdue: bool,
     pub is_saved: bool,
@@ -61,7 +61,7 @@ impl Segment {
             opened_at,
             due_at,
             is_torn: false,
-            is_superseded: false,
+            is_withheld: false,
             is_synced: false,
             is_overdue: false,
             is_saved: false,

@@ -108,11 +108,16 @@ impl StatementQueue {
             has_identity: self.has_identity,
         };
         output.request_disk(DiskRequest::AppendJournal(JournalEntry::Signed(segment)));
-        if !segment.has_last_part && self.can_seal(content) {
-            self.push_statement(Statement::sign_seal(&self.key, segment.last), output);
-        }
+        self.add_seal(content, output);
         if segment.key_serial < self.key.delegation.serial {
             self.unvouched.push(segment);
+        }
+    }
+
+    /// Seals a whole segment if it lacks a last part.
+    pub fn add_seal(&mut self, content: &SpooledSegment, output: &mut Output) {
+        if !content.has_last_part && self.can_seal(content) {
+            self.push_statement(Statement::sign_seal(&self.key, content.last), output);
         }
     }
 

@@ -504,6 +504,10 @@ impl Feed {
         (scope.context.outbox).broadcast(connections, message, Priority::Control);
     }
 
+    pub fn send_claim_count(&self, scope: &mut Scope, connection: ConnectionId) {
+        self.publishers.send_claim_count(scope, connection);
+    }
+
     pub fn handle_claim(&mut self, scope: &mut Scope, connection: ConnectionId) {
         self.publishers.handle_claim(scope, connection);
     }

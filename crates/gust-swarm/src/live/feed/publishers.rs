@@ -169,14 +169,26 @@ impl Publishers {
     /// Records or renews the claim of `connection`, and tells it how many claims are older. Only links
     /// with an unrevoked key count.
     pub fn handle_claim(&mut self, scope: &mut Scope, connection: ConnectionId) {
-        let (now, channel) = (scope.now, scope.channel);
         let mut entries = self.entries.iter_mut();
+        if let Some(entry) = entries.find(|entry| entry.connection == connection) {
+            renew_interval(&mut entry.claim, scope.now);
+        }
+        self.send_claim_count(scope, connection);
+    }
+
+    /// Tells `connection` how many claims are older than its own, or than now if it has none.
+    pub fn send_claim_count(&self, scope: &mut Scope, connection: ConnectionId) {
+        let (now, channel) = (scope.now, scope.channel);
+        let mut entries = self.entries.iter();
         let Some(Publisher { claim, .. }) = entries.find(|entry| entry.connection == connection)
         else {
             return;
         };
-        renew_interval(claim, now);
-        let claimed_at = claim.start;
+        let claimed_at = if claim.contains(&now) {
+            claim.start
+        } else {
+            now
+        };
         let authenticated = self
             .iter_suppliers()
             .filter(|other| other.key_serial.is_some());

@@ -10,6 +10,7 @@ use rustix::thread::set_thread_gid;
 
 use super::record::*;
 use super::*;
+use crate::publish::list_sequences;
 
 const REMOTE_GROUP_ID: u32 = 7;
 /// Each side has all three domains, so each can save segments.
@@ -64,7 +65,11 @@ fn run_nft(command: &str) {
 }
 
 fn run_on_remote_side<T>(spawn: impl FnOnce() -> T) -> T {
-    set_thread_gid(Gid::from_raw(REMOTE_GROUP_ID)).unwrap();
+    run_with_group(REMOTE_GROUP_ID, spawn)
+}
+
+fn run_with_group<T>(group_id: u32, spawn: impl FnOnce() -> T) -> T {
+    set_thread_gid(Gid::from_raw(group_id)).unwrap();
     let result = spawn();
     set_thread_gid(Gid::ROOT).unwrap();
     result
@@ -169,6 +174,53 @@ fn an_unwatched_fork_that_ended_during_the_partition_is_detected() {
         // The branches have 10 s to meet, and the proof has 10 s more to spread.
         std::thread::sleep(SPREAD_TIMEOUT);
         wait_for_every_status(cluster, |status| status["state"] == "compromised");
+    });
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn a_cut_off_encoder_yields_to_its_standby_and_keeps_the_overlap_as_a_recording() {
+    run_in_namespace(|cluster| {
+        let spawn_encoder = |name: &str| {
+            let arguments = ["--synthetic", "--state-directory", name];
+            cluster.spawn_publisher(name, &arguments)
+        };
+        let group_id = REMOTE_GROUP_ID + 1;
+        let mut primary = run_with_group(group_id, || spawn_encoder("primary"));
+        primary.wait_for_events("saved", 3);
+        let mut standby = spawn_encoder("standby");
+        sleep_seconds(3);
+        run_nft("add chain audit outage { type filter hook output priority 1; }");
+        run_nft(&format!(
+            "add rule audit outage meta skgid {group_id} meta l4proto tcp reject with tcp reset"
+        ));
+        wait_until("a takeover", 2 * TIMEOUT, || {
+            standby.read_events("saved").len() >= 4
+        });
+        run_nft("flush chain audit outage");
+        primary.wait_for_events("abandoned", 4);
+        send_signal(standby.child.id(), Signal::TERM);
+        assert_eq!(standby.wait_for_exit(), Some(0));
+        send_signal(primary.child.id(), Signal::TERM);
+        assert_eq!(primary.wait_for_exit(), Some(1));
+
+        assert!(
+            primary.read_events("conflict").is_empty()
+                && standby.read_events("conflict").is_empty()
+        );
+        let takeover_sequence = *list_sequences(&standby, "published").first().unwrap();
+        let abandoned = list_sequences(&primary, "abandoned");
+        assert_eq!(abandoned.first(), Some(&takeover_sequence));
+        assert_eq!(
+            &list_sequences(&primary, "published") - &list_sequences(&primary, "saved"),
+            abandoned
+        );
+        let path = format!(
+            "primary/{}/unpublished-{takeover_sequence}-{}.gust",
+            cluster.channel.trim_start_matches("did:key:"),
+            abandoned.last().unwrap()
+        );
+        assert_success(cluster.run(&["verify", &path, "--channel", &cluster.channel]));
     });
 }
 

@@ -1,0 +1,311 @@
+//! Asks the homes what they hold of an earlier run, whose last writes may not have reached the disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{
+    BroadcastId, BroadcastState, ChannelId, Hash, NetworkId, Part, Position, Progress, Rejection,
+    SAVED_DOMAIN_COUNT, SaveState, SignedHeader, Statement, VerifiedBroadcastRecord, count_domains,
+};
+use gust_wire::{
+    ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, Outbox, SegmentId,
+};
+
+use crate::publisher::homes::{Home, Homes};
+use crate::{PublisherConfig, SpooledSegment, StoredState};
+
+/// Interval at which the homes are asked.
+const QUERY_INTERVAL: Duration = Duration::from_millis(500);
+/// After this many queries three answers, or all of fewer, are enough.
+const QUORUM_QUERY_COUNT: u32 = 4;
+/// Homes that neither answer nor prove their claim delay the result by at most this many queries.
+const MAX_QUERY_COUNT: u32 = 20;
+
+#[derive(Debug)]
+pub(super) struct HolderCheck {
+    channel: ChannelId,
+    network: NetworkId,
+    sequences: RangeInclusive<u64>,
+    /// The state directory's last broadcast. Later ones are another encoder's.
+    last_broadcast: Option<BroadcastId>,
+    /// The sequences that the last run may have begun without leaving a file.
+    open_sequences: RangeInclusive<u64>,
+    /// The delegation of this run's statements.
+    delegation_hash: Hash,
+    /// The highest verified head of the last broadcast.
+    head: Option<Position>,
+    /// What the state directory and the channel's records say.
+    stored_progress: BTreeMap<BroadcastId, Progress>,
+    findings: Findings,
+    /// The verified indexes, by their hash.
+    index_hashes: BTreeSet<Hash>,
+    /// The sequences and hashes in the journal, and in the indexes of this run's key or the identity key.
+    stated_hashes: BTreeSet<(u64, Hash)>,
+    /// The domain and the segments of each link that has answered.
+    listings: BTreeMap<ConnectionId, (Arc<str>, Vec<SegmentId>)>,
+    /// The linked parts that each link is sending, from part 0.
+    downloads: BTreeMap<ConnectionId, Vec<Part>>,
+    next_query_at: Instant,
+    query_count: u32,
+    is_complete: bool,
+}
+
+/// What relays have shown of the broadcasts of earlier runs.
+#[derive(Debug, Default)]
+pub(in crate::publisher) struct Findings {
+    /// The merge of the holders' indexes and heads.
+    pub progress: BTreeMap<BroadcastId, Progress>,
+    /// From here on, the next two fields are complete.
+    pub first_sequence: u64,
+    /// The sequences whose hash an index or the journal has.
+    pub stated_sequences: BTreeSet<u64>,
+    /// Those that relays in three domains list, and the lost ones that a statement calls saved.
+    pub saved_sequences: BTreeSet<u64>,
+}
+
+impl HolderCheck {
+    /// Returns `None` if no earlier run left a broadcast open, or a segment in doubt from `first_doubtful` on.
+    pub fn new(
+        config: &PublisherConfig,
+        stored: &StoredState,
+        first_doubtful: Option<u64>,
+    ) -> Option<Self> {
+        let (state, network) = (&stored.state, config.network.id());
+        let records =
+            (state.unsettled_broadcasts.iter()).filter(|record| record.network == network);
+        let spooled = stored
+            .segments
+            .iter()
+            .map(|segment| segment.last.position.sequence);
+        let last_sequence = (spooled
+            .clone()
+            .chain(stored.unreadable_sequences.iter().copied()))
+        .fold(state.high_water_sequence, u64::max);
+        // The index of the last saved segment shows that a relay holds the broadcast's end.
+        let last_saved = (records.clone())
+            .filter(|record| record.state == BroadcastState::Open)
+            .map(|record| {
+                let runs = record.progress.iter_runs();
+                let saved = runs.filter(|(_, state)| *state == SaveState::Saved).last();
+                record.broadcast.first_sequence + saved.map_or(0, |(offsets, _)| offsets.end - 1)
+            });
+        let has_unsettled = records.clone().next().is_some() || !stored.segments.is_empty();
+        let first_sequence = (first_doubtful.into_iter().chain(last_saved.max()))
+            .chain(has_unsettled.then_some(last_sequence))
+            .min()?;
+        let broadcasts = stored.segments.iter().map(|segment| segment.broadcast);
+        let last_broadcast = broadcasts.chain(state.broadcast).max();
+        Some(Self {
+            delegation_hash: config.credentials.to_statement_key().delegation.hash(),
+            head: None,
+            channel: config.credentials.channel(),
+            network,
+            sequences: first_sequence..=last_sequence.saturating_add(1),
+            last_broadcast,
+            open_sequences: (spooled.chain([state.completed_sequence]).max()?).saturating_add(1)
+                ..=state.high_water_sequence,
+            stored_progress: BTreeMap::from_iter(
+                records.map(|record| (record.broadcast, record.progress.clone())),
+            ),
+            findings: Findings::default(),
+            index_hashes: BTreeSet::new(),
+            stated_hashes: BTreeSet::from_iter(
+                (stored.journal.segments().iter())
+                    .map(|segment| (segment.last.position.sequence, segment.last.hash))
+                    .filter(|(sequence, _)| *sequence >= first_sequence),
+            ),
+            downloads: BTreeMap::new(),
+            listings: BTreeMap::new(),
+            next_query_at: Instant::default(),
+            query_count: 0,
+            is_complete: false,
+        })
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    pub fn into_findings(mut self) -> Findings {
+        for sequence in BTreeSet::from_iter(self.iter_listed().map(|id| id.sequence)) {
+            if !self.is_stated_saved(sequence) {
+                self.confirm_save(sequence);
+            }
+        }
+        Findings {
+            first_sequence: *self.sequences.start(),
+            stated_sequences: self
+                .stated_hashes
+                .iter()
+                .map(|(sequence, _)| *sequence)
+                .collect(),
+            ..self.findings
+        }
+    }
+
+    pub fn findings(&self) -> &Findings {
+        &self.findings
+    }
+
+    /// Counts the segment of a verified `head`.
+    pub fn add_head(&mut self, head: &SignedHeader) {
+        let count = (head.position.sequence + 1).saturating_sub(head.broadcast.first_sequence);
+        self.merge_progress(
+            head.broadcast,
+            &Progress::from_run(count, SaveState::Pending),
+        );
+        if Some(head.broadcast) == self.last_broadcast {
+            self.head = self.head.max(Some(head.position));
+        }
+    }
+
+    /// Returns the sequence of the head if the last run may have been killed before it wrote any of it.
+    pub fn find_open_head(&self) -> Option<u64> {
+        Some(self.head?.sequence).filter(|sequence| self.open_sequences.contains(sequence))
+    }
+
+    /// Returns whether a head, an index or the journal shows that `content` is not the whole segment.
+    pub fn shows_later_part(&self, content: &SpooledSegment) -> bool {
+        let last = content.last;
+        let sequence = last.position.sequence;
+        let stated = (sequence, Hash([0; 32]))..=(sequence, Hash([u8::MAX; 32]));
+        Some(content.broadcast) == self.last_broadcast && Some(last.position) < self.head
+            || (self.stated_hashes.range(stated)).any(|(_, hash)| *hash != last.hash)
+    }
+
+    pub fn iter_listed(&self) -> impl Iterator<Item = &SegmentId> {
+        self.listings.values().flat_map(|(_, ids)| ids)
+    }
+
+    /// Adds verified `progress`, unless `broadcast` is a later encoder's.
+    fn merge_progress(&mut self, broadcast: BroadcastId, progress: &Progress) {
+        if Some(broadcast) <= self.last_broadcast {
+            let merged = self.findings.progress.entry(broadcast).or_default();
+            *merged = merged.merge(progress);
+        }
+    }
+
+    /// Merges the first listing of `home`, and returns whether `listing` is that.
+    pub fn add_listing(
+        &mut self,
+        home: &Home,
+        listing: &Listing,
+        floor: u64,
+    ) -> Result<bool, Rejection> {
+        if self.is_complete || self.listings.contains_key(&home.connection) {
+            return Ok(false);
+        }
+        for statement in &listing.statements {
+            if let Statement::Index(index) = statement
+                && Some(index.broadcast) <= self.last_broadcast
+                && !statement.is_void(floor)
+                && !self.index_hashes.contains(&statement.hash())
+            {
+                index.delegation.check_network(self.network)?;
+                statement.verify(self.channel)?;
+                self.index_hashes.insert(statement.hash());
+                if index.delegation_hash == self.delegation_hash || statement.is_vouch() {
+                    (self.stated_hashes).extend(
+                        index
+                            .hashed_sequences()
+                            .zip(index.last_hashes.iter().copied()),
+                    );
+                }
+                self.merge_progress(index.broadcast, &index.progress);
+            }
+        }
+        let answer = (
+            home.relay.domain().clone(),
+            Vec::from_iter(listing.segments.iter().take(MAX_LISTING_LENGTH).copied()),
+        );
+        self.listings.insert(home.connection, answer);
+        Ok(true)
+    }
+
+    /// Asks the homes that have not answered, and returns whether the answers have just come to suffice. While one
+    /// `is_disputed` they do not.
+    pub fn advance_check(
+        &mut self,
+        now: Instant,
+        homes: &Homes,
+        is_disputed: bool,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let connections = homes.iter_responsive(now).map(|home| home.connection);
+        let (answered, unanswered): (Vec<_>, Vec<_>) =
+            connections.partition(|connection| self.listings.contains_key(connection));
+        if self.is_complete || answered.is_empty() && unanswered.is_empty() {
+            return false;
+        }
+        if now >= self.next_query_at {
+            (self.next_query_at, self.query_count) = (now + QUERY_INTERVAL, self.query_count + 1);
+            for &connection in &unanswered {
+                let request = ArchiveMessage::List {
+                    channel: self.channel,
+                    first_sequence: *self.sequences.start(),
+                    last_sequence: *self.sequences.end(),
+                };
+                outbox.send_control(connection, request);
+            }
+        }
+        let (has_all, has_enough) = (unanswered.is_empty(), answered.len() >= SAVED_DOMAIN_COUNT);
+        let has_quorum = has_all && has_enough
+            || (has_all || has_enough) && self.query_count >= QUORUM_QUERY_COUNT;
+        self.is_complete = has_quorum && !is_disputed || self.query_count >= MAX_QUERY_COUNT;
+        self.is_complete
+    }
+
+    pub fn add_record(&mut self, record: &VerifiedBroadcastRecord) {
+        if Some(record.broadcast) <= self.last_broadcast {
+            let progress = self.stored_progress.entry(record.broadcast).or_default();
+            *progress = progress.merge(&record.progress);
+        }
+    }
+
+    /// Adds a verified `part` to the download on `connection`, and returns the parts once they form a segment that
+    /// the streamer has stated. Anyone with a stolen key can sign others, and an index would vouch for them.
+    pub fn add_part(&mut self, connection: ConnectionId, part: Part) -> Option<Vec<Part>> {
+        let parts = self.downloads.entry(connection).or_default();
+        let last = part.header.link();
+        if last.position.part == 0 {
+            parts.clear();
+        } else if parts.last().map(|previous| previous.header.link()) != part.header.previous {
+            return None;
+        }
+        parts.push(part);
+        (self
+            .stated_hashes
+            .contains(&(last.position.sequence, last.hash)))
+        .then(|| std::mem::take(parts))
+    }
+
+    /// Returns whether `id` is a stated segment that no statement calls saved.
+    pub fn needs_download(&self, id: &SegmentId) -> bool {
+        self.stated_hashes.contains(&(id.sequence, id.last_hash))
+            && !self.is_stated_saved(id.sequence)
+    }
+
+    /// Returns whether a statement says that `sequence` is saved, or three domains list the segment that an index
+    /// or the journal names. No statement follows a run's last save.
+    pub fn confirm_save(&mut self, sequence: u64) -> bool {
+        let is_own = |id: &SegmentId| {
+            id.sequence == sequence && self.stated_hashes.contains(&(sequence, id.last_hash))
+        };
+        let holders = (self.listings.values()).filter(|(_, ids)| ids.iter().any(is_own));
+        let is_saved = self.is_stated_saved(sequence)
+            || count_domains(holders.map(|(domain, _)| domain)) >= SAVED_DOMAIN_COUNT;
+        if is_saved {
+            self.findings.saved_sequences.insert(sequence);
+        }
+        is_saved
+    }
+
+    fn is_stated_saved(&self, sequence: u64) -> bool {
+        (self.stored_progress.iter().chain(&self.findings.progress)).any(|(broadcast, progress)| {
+            let offset = sequence.checked_sub(broadcast.first_sequence);
+            offset.and_then(|offset| progress.get_state(offset)) == Some(SaveState::Saved)
+        })
+    }
+}

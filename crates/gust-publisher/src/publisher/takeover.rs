@@ -1,0 +1,84 @@
+//! What happens to the parts that were signed while the [`super::release_gate`] was closed.
+
+use gust_log::{BroadcastId, SignedHeader};
+use gust_wire::Instant;
+
+use super::broadcast::Broadcast;
+use super::startup::MAX_SEQUENCE_LAG;
+use super::{Phase, Publisher};
+use crate::PublisherWarning;
+
+impl Publisher {
+    /// Records a signed `header`. Records count its segment only once it may be released.
+    pub(super) fn record_header(&mut self, now: Instant, header: &SignedHeader) {
+        if self.gate.is_open() {
+            return self.registration.add_part(now, header);
+        }
+        // A segment's newest header stands for its earlier ones.
+        self.withheld_headers.pop_if(|previous| {
+            previous.position.sequence == header.position.sequence && !previous.is_broadcast_start()
+        });
+        self.withheld_headers.push(header.clone());
+    }
+
+    /// Releases the withheld parts once the gate opens, except those whose sequences another encoder has taken over.
+    pub(super) fn advance_gate(&mut self, now: Instant) {
+        let (phase, outbox) = (self.get_phase(), &mut self.output.outbox);
+        let create_request = || self.known_broadcasts.create_request();
+        if !(self.gate).advance_check(now, phase, &mut self.homes, create_request, outbox) {
+            return;
+        }
+        let successor = self.find_successor(now);
+        if successor.is_some() {
+            self.interrupt_broadcast(now, now);
+        }
+        self.gate.open(now);
+        let end_sequence = successor.map_or(u64::MAX, |successor| successor.first_sequence);
+        for header in std::mem::take(&mut self.withheld_headers) {
+            if header.position.sequence < end_sequence {
+                self.registration.add_part(now, &header);
+            }
+        }
+        if let Some(successor) = successor {
+            self.yield_to(now, successor);
+        }
+        self.spool.release_withheld(&mut self.output);
+        self.request_tick(now);
+    }
+
+    /// Returns the first broadcast of another encoder that began within the withheld part of one of this encoder's.
+    /// An earlier one has already forked the channel, and withholding more would only hide that.
+    fn find_successor(&self, now: Instant) -> Option<BroadcastId> {
+        let mut withheld = Vec::from_iter(self.spool.iter_withheld(self.state.broadcast));
+        if let Phase::Live(Broadcast { clock, writer }) = &self.phase {
+            let upcoming = [
+                writer.next_position().sequence,
+                clock.to_sequence(now) + MAX_SEQUENCE_LAG,
+            ];
+            withheld.extend(upcoming.map(|sequence| (sequence, writer.broadcast())));
+        }
+        let first_withheld = withheld.iter().map(|(sequence, _)| *sequence).min()?;
+        let overlaps = |other: &BroadcastId| {
+            (withheld.iter()).any(|(sequence, own)| {
+                (own.first_sequence + 1..=*sequence).contains(&other.first_sequence)
+            })
+        };
+        (self.known_broadcasts.iter_ids(self.control.floor()))
+            .filter(|other| other.first_sequence >= first_withheld && overlaps(other))
+            .min()
+    }
+
+    fn yield_to(&mut self, now: Instant, successor: BroadcastId) {
+        let first_sequence = successor.first_sequence;
+        self.queue = Default::default();
+        self.registration.abort_show(now, successor);
+        self.recovered_head
+            .take_if(|head| head.position.sequence >= first_sequence);
+        self.has_yielded = true;
+        let segment_count = self.spool.set_aside(first_sequence, &mut self.output);
+        self.output.emit_warning(PublisherWarning::TakenOver {
+            first_sequence,
+            segment_count,
+        });
+    }
+}

@@ -1,0 +1,252 @@
+//! A publisher that was cut off, killed or lost power, beside what the relays and another encoder did meanwhile.
+
+use gust_log::BroadcastState::{Aborted, Ended};
+use gust_log::SaveState;
+use gust_publisher::{AbandonReason, PublishError, PublisherEvent, PublisherWarning};
+use gust_testnet::{Client, Host, NetworkConfig, Spool, Streamer};
+
+use crate::publishing::{copy_spool, get_last_sequence, list_confirmed_shows, start_with_identity};
+use crate::*;
+
+/// Partitions `publisher`, and resets its connections, so that no relay reports it to a standby.
+fn cut_off(network: &mut TestNetwork, publisher: Client<Streamer>) {
+    network.partition_hosts([publisher]);
+    for relay in 0..network.count_relays() {
+        for (connection, peer) in network.list_connections(relay) {
+            if peer == Some(Host::from(publisher)) {
+                network.reset_connection(relay, connection);
+            }
+        }
+    }
+}
+
+fn get_first_sequence(network: &TestNetwork, publisher: Client<Streamer>) -> Option<u64> {
+    let parts = network.get_client(publisher).list_parts();
+    parts.first().map(|part| part.header.position.sequence)
+}
+
+pub fn list_abandoned(
+    network: &TestNetwork,
+    publisher: Client<Streamer>,
+) -> Vec<(u64, AbandonReason)> {
+    let events = network.get_client(publisher).get_events().iter();
+    Vec::from_iter(events.filter_map(|(_, event)| match event {
+        PublisherEvent::Abandoned { sequence, reason } => Some((*sequence, *reason)),
+        _ => None,
+    }))
+}
+
+fn has_conflict(network: &TestNetwork, publishers: &[Client<Streamer>]) -> bool {
+    (publishers.iter())
+        .flat_map(|&publisher| network.get_client(publisher).get_events())
+        .any(|(_, event)| matches!(event, PublisherEvent::Conflict(_)))
+}
+
+pub fn finish_publisher(
+    network: &mut TestNetwork,
+    publisher: Client<Streamer>,
+) -> Result<(), PublishError> {
+    network.update_client(publisher, |streamer, now| streamer.finish_input(now));
+    network.wait_until(60 * SECOND, |network| {
+        network.get_client(publisher).get_result().is_some()
+    });
+    network.get_client(publisher).get_result().unwrap()
+}
+
+/// Returns a primary that has just been cut off, and its standby.
+fn start_outage(network: &mut TestNetwork) -> [Client<Streamer>; 2] {
+    let primary = start_with_identity(network, Spool::default());
+    network.run_for_seconds(5);
+    let standby = start_with_identity(network, Spool::default());
+    // A kill in the whole seconds after this loses no write.
+    network.run_for(Duration::from_millis(5100));
+    cut_off(network, primary);
+    [primary, standby]
+}
+
+#[test]
+fn a_cut_off_encoder_saves_what_precedes_a_takeover_and_sets_the_rest_aside() {
+    for (is_restarted, has_standby_ended) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut network = start_network(12);
+        let [primary, standby] = start_outage(&mut network);
+        network.run_for_seconds(20);
+        let takeover_sequence = get_first_sequence(&network, standby).unwrap();
+        if has_standby_ended {
+            network.wait_until_saved(standby);
+        }
+        let mut resumed = primary;
+        if is_restarted {
+            network.kill_process(primary);
+            let spool = copy_spool(&network, primary);
+            resumed = start_with_identity(&mut network, spool);
+        }
+        network.heal_partitions();
+        network.run_for_seconds(15);
+        if !has_standby_ended {
+            network.wait_until_saved(standby);
+        }
+        network.run_for_seconds(10);
+        let result = finish_publisher(&mut network, resumed);
+        assert!(!has_conflict(&network, &[primary, standby, resumed]));
+
+        let parts = network.get_client(primary).list_parts();
+        let id = parts[0].header.broadcast;
+        let unpublished = parts.into_iter().filter(|part| {
+            part.header.broadcast == id && part.header.position.sequence >= takeover_sequence
+        });
+        let spool = copy_spool(&network, resumed);
+        assert_eq!(spool.get_set_aside(), Vec::from_iter(unpublished));
+        let last_sequence = spool
+            .get_set_aside()
+            .last()
+            .unwrap()
+            .header
+            .position
+            .sequence;
+        let expected = (takeover_sequence..=last_sequence)
+            .map(|sequence| (sequence, AbandonReason::TakenOver));
+        assert_eq!(list_abandoned(&network, resumed), Vec::from_iter(expected));
+        let segment_count = (last_sequence + 1 - takeover_sequence) as usize;
+        assert_eq!(result, Err(PublishError::NotSaved { segment_count }));
+        let warning = PublisherEvent::Warning(PublisherWarning::TakenOver {
+            first_sequence: takeover_sequence,
+            segment_count,
+        });
+        let mut events = network.get_client(resumed).get_events().iter();
+        assert!(events.any(|(_, event)| *event == warning));
+
+        let shows = list_confirmed_shows(&mut network);
+        let broadcasts = Vec::from_iter(shows.iter().rev().flat_map(|show| show.broadcasts()));
+        let states = Vec::from_iter(broadcasts.iter().map(|broadcast| broadcast.state));
+        assert_eq!((shows.len(), states), (3, vec![Aborted, Ended, Ended]));
+        assert_eq!(
+            broadcasts[0].sequences(),
+            id.first_sequence..takeover_sequence
+        );
+        assert!((broadcasts[0].progress.iter_runs()).all(|(_, state)| state == SaveState::Saved));
+    }
+}
+
+#[test]
+fn an_outage_without_a_takeover_continues_the_broadcast_and_saves_all_of_it() {
+    let mut network = start_network(12);
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.run_for_seconds(5);
+    cut_off(&mut network, publisher);
+    network.run_for_seconds(40);
+    network.heal_partitions();
+    network.run_for_seconds(10);
+    network.wait_until_saved(publisher);
+    let shows = list_confirmed_shows(&mut network);
+    assert!(shows.len() == 1 && shows[0].is_final() && shows[0].broadcasts().len() == 1);
+    assert_eq!(
+        shows[0].last_sequence(),
+        get_last_sequence(&network, publisher)
+    );
+}
+
+#[test]
+fn no_length_of_an_outage_forks_the_channel() {
+    gust_log::fixtures::elide_signing_on_this_thread();
+    let mut takeover_count = 0;
+    for seed in 0..120 {
+        let config = NetworkConfig {
+            seed,
+            relay_count: 6,
+            ..NetworkConfig::default()
+        };
+        let mut network = TestNetwork::start_with(config, |_| {});
+        let [primary, standby] = start_outage(&mut network);
+        network.run_for(Duration::from_millis(1000 + 60 * seed));
+        network.heal_partitions();
+        network.run_for_seconds(12);
+        assert!(!has_conflict(&network, &[primary, standby]), "seed {seed}");
+        takeover_count += usize::from(get_first_sequence(&network, standby).is_some());
+    }
+    assert!((20..100).contains(&takeover_count), "{takeover_count}");
+}
+
+#[test]
+fn a_restart_closes_a_crashed_broadcast_that_a_standby_has_followed() {
+    let mut network = start_network(12);
+    let [primary, standby] = start_outage(&mut network);
+    network.kill_process(primary);
+    network.run_for_seconds(15);
+    network.wait_until_saved(standby);
+    let spool = copy_spool(&network, primary);
+    let restarted = start_with_identity(&mut network, spool);
+    network.run_for_seconds(5);
+    network.wait_until_saved(restarted);
+    let shows = list_confirmed_shows(&mut network);
+    assert!(shows.len() == 3 && shows[2].is_closed());
+    assert_eq!(
+        shows[2].last_sequence(),
+        get_last_sequence(&network, primary)
+    );
+}
+
+#[test]
+fn a_restart_without_its_journal_does_not_take_its_own_broadcast_for_a_successor() {
+    let mut network = start_network(30);
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.run_for(Duration::from_millis(8500));
+    network.kill_process(publisher);
+    let mut spool = copy_spool(&network, publisher);
+    spool.lose_power();
+    spool.remove_journal();
+    let restarted = start_with_identity(&mut network, spool);
+    network.run_for_seconds(10);
+    let _ = finish_publisher(&mut network, restarted);
+    let open_sequence = get_last_sequence(&network, publisher).unwrap();
+    assert_eq!(
+        list_abandoned(&network, restarted),
+        [(open_sequence, AbandonReason::Unreadable)]
+    );
+}
+
+#[test]
+fn a_restart_after_a_power_loss_abandons_only_what_was_not_saved() {
+    for delay_ms in (0..1000).step_by(130) {
+        // With 30 relays, saved segments stay in the spool until they have shards.
+        let mut network = start_network(30);
+        let publisher = start_with_identity(&mut network, Spool::default());
+        network.run_for(Duration::from_millis(12_000 + delay_ms));
+        network.cut_power(publisher);
+        let mut spool = copy_spool(&network, publisher);
+        spool.lose_power();
+        assert!(spool.load_state().unreadable_sequences.len() > 5);
+        network.run_for_seconds(5);
+        let restarted = start_with_identity(&mut network, spool);
+        network.run_for_seconds(5);
+        let _ = finish_publisher(&mut network, restarted);
+        let saved = network.get_client(publisher).list_saved_sequences();
+        let last_sequence = get_last_sequence(&network, publisher).unwrap();
+        let abandoned = list_abandoned(&network, restarted);
+        assert!(
+            abandoned
+                .iter()
+                .all(|(sequence, _)| !saved.contains(sequence)),
+            "{abandoned:?}"
+        );
+        // No index states the open segment, nor one that has only just ended.
+        assert!(
+            abandoned
+                .iter()
+                .all(|(sequence, _)| sequence + u64::from(delay_ms == 0) >= last_sequence)
+        );
+        let crashed = list_confirmed_shows(&mut network)[1].broadcasts()[0].clone();
+        assert_eq!(
+            (crashed.state, crashed.sequences().end),
+            (Aborted, last_sequence + 1)
+        );
+        for (sequence, _) in abandoned {
+            let offset = sequence - crashed.id().first_sequence;
+            assert_eq!(
+                crashed.progress.get_state(offset),
+                Some(SaveState::Abandoned)
+            );
+        }
+    }
+}
