@@ -33,6 +33,26 @@ The start is bound by CPU, at about 0.28 s for each relay. No function of the ex
 
 A renewal, a new address and a new version leave `Roster::generation`, and so every cached order, alone.
 
+## Fewer messages
+
+On 11 machines, a joint start of 600 relays filled the CPUs for 22 s, and packets were the cost. Announcements went to all 16 neighbours on every tick, and each drew a
+request and an answer. Each link now has its own queue: urgent changes go to four links a second in turn, and renewals wait up to 16 s. A relay also
+stopped choosing its neighbours again at each step of a catch-up.
+
+Real processes, 250 relays of a release build on 4 shared cores and tmpfs, run alternately. The figures are for each relay, until 5 s after every roster was complete.
+
+| Version | Start, s | CPU, s | Messages | `RosterChanges` | Dials | Multiple |
+|---|---|---|---|---|---|---|
+| Before | 17.4, 17.4 | 0.28, 0.28 | 2,081, 2,018 | 730, 700 | 41, 40 | 6.9, 6.8 |
+| After | 14.0, 15.9 | 0.21, 0.24 | 1,082, 1,096 | 126, 130 | 38, 38 | 4.9, 5.0 |
+
+**A wrong guess:** the catch-up was expected to cause most of the dials, and the change saved 2 of 40. The rest are probably the widening search after dials to relays that have yet to start.
+
+A relay's own lease stays urgent. If it waited, a relay that lost its disk just after a renewal would find [its marked lease](membership-marker.md) nowhere.
+The periodic comparison went from 10 s to 5 minutes: with renewals on their way for longer, all 64 buckets differ at 6,000 relays, and each comparison lists the whole roster, 144 KB.
+
+Digests remain at 16 a second. They are the 3 s failure detector on which a revocation's 10 s in a partition rest.
+
 ## Cached orders
 
 A relay that joined or lapsed still invalidated all orders. The roster now keeps its last 256 changes, and each order its worst score. A change with a worse score only shifts the

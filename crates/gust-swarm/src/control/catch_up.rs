@@ -37,6 +37,7 @@ pub(super) struct CatchUp {
     pub was_isolated: bool,
     /// Answers that have supplied new records.
     progress_count: usize,
+    has_checked_roster: bool,
     /// The neighbours whose whole set has been pulled.
     pub whole_set: Quorum,
     pub requested_channels: BTreeMap<ChannelId, Quorum>,
@@ -174,8 +175,11 @@ impl ControlPlane {
         }
         self.next_update_at = None;
         let (own, roster) = (&self.advertisement, self.records.roster());
-        if (self.catch_up.as_ref()).is_some_and(CatchUp::has_answer) {
-            self.overlay.follow_roster(roster);
+        if let Some(catch_up) = &mut self.catch_up
+            && catch_up.take_roster_check(now.instant, &self.overlay)
+            && self.overlay.follow_roster(now.instant, own.id(), roster)
+        {
+            catch_up.restart_grace(now.instant);
         }
         let is_busy = |connection| self.roster_exchange.is_comparing(connection);
         let surplus =
@@ -219,6 +223,7 @@ impl CatchUp {
             started_at: now,
             was_isolated,
             progress_count: 0,
+            has_checked_roster: false,
             whole_set: Quorum::default(),
             requested_channels: BTreeMap::new(),
             synchronized_channels: BTreeSet::new(),
@@ -244,9 +249,12 @@ impl CatchUp {
             .filter(|_| self.is_long())
     }
 
-    /// Returns whether a neighbour has supplied the whole set, so that the catch-up can end.
-    fn has_answer(&self) -> bool {
-        !self.whole_set.connections.is_empty()
+    /// Returns whether to choose the neighbours from the present roster: once a synchronized one has supplied
+    /// it, and before the catch-up ends. Following each step of a growing roster would triple the dials.
+    fn take_roster_check(&mut self, now: Instant, overlay: &Overlay) -> bool {
+        self.whole_set.has_synchronized_peer
+            && !std::mem::replace(&mut self.has_checked_roster, true)
+            || self.whole_set.is_reached(now, overlay)
     }
 
     fn is_long(&self) -> bool {
@@ -256,6 +264,10 @@ impl CatchUp {
     /// Restarts the grace period, since a neighbour is still supplying new records.
     fn record_progress(&mut self, now: Instant) {
         self.progress_count += 1;
+        self.restart_grace(now);
+    }
+
+    fn restart_grace(&mut self, now: Instant) {
         if let Some(grace_started_at) = &mut self.whole_set.grace_started_at
             && now - self.started_at < MAX_PROGRESS_EXTENSION
         {

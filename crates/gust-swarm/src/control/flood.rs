@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{ControlRecord, PublicKey, RecordKey, RecordKind, RelayLease, Signed};
+use gust_log::{
+    ControlRecord, LeaseStanding, PublicKey, RecordKey, RecordKind, RelayLease, Signed,
+};
 use gust_wire::{
     Admission, ConnectionId, ControlMessage, Instant, MAX_RECORDS_PER_MESSAGE, Now, Outbox,
     Priority, SubmitRefusal, TokenBucket,
@@ -12,6 +14,7 @@ use gust_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::record_set::is_valid_on;
+use super::roster_exchange::Urgency;
 use super::{ControlEvent, ControlPlane};
 
 /// One key is forwarded at most this often. Later versions are coalesced, never dropped.
@@ -309,13 +312,23 @@ impl ControlPlane {
     /// receives does not count the other side as heard.
     fn accept_lease(&mut self, lease: Signed<RelayLease>) {
         let is_own = lease.relay == self.advertisement.id();
-        let is_renewal = self.records.roster().is_ranked(lease.relay)
-            && (self.records.get_lease(lease.relay))
-                .is_some_and(|held| held.standing == lease.standing);
-        self.roster_exchange.record_change(lease.relay);
+        let window = self.membership.duration().get_majority_window();
+        let is_timely = match self.records.get_lease(lease.relay) {
+            Some(held) => {
+                held.standing == lease.standing
+                    && lease.signed_at_seconds.abs_diff(held.signed_at_seconds) <= window.as_secs()
+            }
+            None => lease.standing == LeaseStanding::Member,
+        };
+        let is_routine = is_timely && !is_own && self.records.roster().is_ranked(lease.relay);
+        let urgency = match is_routine {
+            true => Urgency::Routine,
+            false => Urgency::Urgent,
+        };
+        self.roster_exchange.record_change(lease.relay, urgency);
         self.records.replace_lease(lease.clone());
         let record = ControlRecord::Lease(lease);
-        if is_renewal && !is_own {
+        if is_routine {
             self.persist.defer_record(record);
         } else {
             self.persist.push_record(record);
@@ -345,7 +358,8 @@ impl ControlPlane {
         self.events
             .push_back(ControlEvent::RecordAccepted(record.clone()));
         if is_announced {
-            self.roster_exchange.record_change(key.subject.into());
+            self.roster_exchange
+                .record_change(key.subject.into(), Urgency::Urgent);
         }
         if let Some(recent) = self.flood.recent.get_mut(&key) {
             recent.has_newer_version |= !is_announced;
@@ -361,7 +375,9 @@ impl ControlPlane {
         let is_forwarded = if is_announced {
             // The neighbours dial a relay back at its own latest address.
             key.subject == self.advertisement.id().into()
-                || arrival == Arrival::Pushed && self.roster_exchange.try_push(now.instant)
+                || arrival == Arrival::Pushed
+                    && self.catch_up.is_none()
+                    && self.roster_exchange.try_push(now.instant)
         } else {
             arrival == Arrival::Pushed && key.kind != RecordKind::Grant
                 || (self.flood.reconciled_forward_budget).try_acquire(now.instant, 1)

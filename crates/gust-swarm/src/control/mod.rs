@@ -174,7 +174,7 @@ impl ControlPlane {
         let mut plane = Self {
             overlay,
             floor_exchange: FloorExchange::new(&records),
-            roster_exchange: RosterExchange::new(now.instant),
+            roster_exchange: RosterExchange::new(now.instant, network.lease),
             membership,
             is_denied: records.is_denied(advertisement.id()),
             key,
@@ -684,6 +684,7 @@ impl ControlPlane {
         }
         exchange.answer_requests(now.instant, outbox, table);
         exchange.announce_changes(now.instant, outbox, table);
+        exchange.repeat_comparison(now.instant, outbox, table);
         exchange.pull_offers(now.instant, outbox, table, ConnectionId(u64::MAX));
         if now.instant >= self.next_renewal_write_at {
             let interval = self.membership.duration().get_tolerance();

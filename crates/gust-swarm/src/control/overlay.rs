@@ -467,9 +467,12 @@ impl Overlay {
             .collect()
     }
 
-    /// See [`PreferredNeighbours::skip_delay`].
-    pub fn follow_roster(&mut self, roster: &Roster) {
+    /// Chooses the neighbours from `roster` without the usual delay, and returns whether one of them is new.
+    pub fn follow_roster(&mut self, now: Instant, own_id: RelayId, roster: &Roster) -> bool {
+        let previous = self.preferred.contacts().to_vec();
         self.preferred.skip_delay(roster);
+        self.update_preferred(now, own_id, roster);
+        (self.preferred.contacts().iter()).any(|contact| !previous.contains(contact))
     }
 
     fn update_preferred(&mut self, now: Instant, own_id: RelayId, roster: &Roster) {

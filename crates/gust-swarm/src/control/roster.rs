@@ -7,6 +7,8 @@ use gust_log::{
     compute_sample_order, compute_storage_order,
 };
 
+use crate::growth::ReserveOne;
+
 /// Changes of the ranks that are remembered: ten minutes of a volunteer network of 6,000 relays.
 const MAX_CHANGE_COUNT: usize = 256;
 
@@ -338,6 +340,9 @@ impl RelayList {
                 self.relays.remove(index);
             }
             (Err(_), Some((key, relay))) => {
+                self.ids.reserve_one();
+                self.rank_keys.reserve_one();
+                self.relays.reserve_one();
                 self.ids.insert(index, id);
                 self.rank_keys.insert(index, key);
                 self.relays.insert(index, relay);

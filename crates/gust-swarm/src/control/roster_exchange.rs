@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gust_log::{ControlRecord, RelayId};
+use gust_log::{ControlRecord, LeaseDuration, RelayId};
 use gust_wire::{
     ConnectionId, ControlMessage, Instant, MAX_RECORDS_PER_MESSAGE, Outbox, ROSTER_BUCKET_COUNT,
     RelayPrefix, RosterVersion, TokenBucket,
@@ -23,8 +23,16 @@ const PAGE_LENGTH: usize = 2048;
 const MAX_OFFER_COUNT: usize = 2 * PAGE_LENGTH;
 /// After this time, the records of an unanswered request are pulled from other neighbours.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// Period at which the relay compares its table with one neighbour's, to repair what it refused or dropped.
-const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
+/// Shortest period at which the relay compares its table with one neighbour's, to repair what it refused or dropped.
+const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
+/// Urgent announcements a second to all neighbours together, and at once. In a joint start each link thus
+/// gets a long one every four seconds, and a change still reaches 6,000 relays in about five.
+const URGENT_ANNOUNCEMENT_RATE: u64 = 4;
+const URGENT_ANNOUNCEMENT_BURST: u64 = 32;
+/// A renewal can wait on this many links in a row, and still arrive within the lease's tolerance.
+const RENEWAL_HOP_COUNT: u32 = 8;
+/// With 16 neighbours, renewals then take one announcement a second.
+const MAX_RENEWAL_DELAY: Duration = Duration::from_secs(16);
 /// Entries a second that each neighbour can always pull, and that all together can pull beyond that.
 const LINK_ANSWER_RATE: u64 = 2 * REQUEST_LENGTH as u64;
 const SHARED_ANSWER_RATE: u64 = 10_000;
@@ -32,23 +40,39 @@ const SHARED_ANSWER_RATE: u64 = 10_000;
 const PUSH_INTERVAL_SECONDS: u64 = 4;
 const PUSH_BURST: u64 = 16;
 
+/// How soon the neighbours must learn of a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// It changes no rank, address or majority.
+    Routine,
+    Urgent,
+}
+
 #[derive(Debug)]
 pub(super) struct RosterExchange {
+    lease: LeaseDuration,
     peers: BTreeMap<ConnectionId, Peer>,
-    /// The relays whose entries have changed since the last announcement.
-    changed: BTreeSet<RelayPrefix>,
+    /// The relays whose entries have changed since the last tick.
+    changed: BTreeMap<RelayPrefix, Urgency>,
     /// The neighbour from which each relay's records are being pulled.
     sources: FxHashMap<RelayPrefix, ConnectionId>,
-    next_comparison_at: Instant,
+    compared_at: Instant,
+    /// An offered record was dropped, refused or withheld since then.
+    has_missed_offer: bool,
     comparison_count: usize,
     shared_answer_budget: TokenBucket,
     push_budget: TokenBucket,
+    announcement_budget: TokenBucket,
 }
 
 #[derive(Debug)]
 struct Peer {
-    /// Versions that the neighbour holds, and that this relay lacks or has yet to announce.
+    /// Versions that the neighbour holds, and that this relay lacks or has got since the last tick.
     offers: BTreeMap<RelayPrefix, RosterVersion>,
+    /// The relays whose entries the neighbour may lack, and the highest urgency among them.
+    unannounced: BTreeSet<RelayPrefix>,
+    urgency: Urgency,
+    announced_at: Option<Instant>,
     comparison: Comparison,
     /// The number of the latest comparison.
     session: u32,
@@ -74,12 +98,18 @@ enum Comparison {
 }
 
 impl RosterExchange {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, lease: LeaseDuration) -> Self {
         Self {
+            lease,
             peers: BTreeMap::new(),
-            changed: BTreeSet::new(),
+            changed: BTreeMap::new(),
             sources: FxHashMap::default(),
-            next_comparison_at: now + COMPARISON_INTERVAL,
+            compared_at: now,
+            has_missed_offer: false,
+            announcement_budget: TokenBucket::new(
+                URGENT_ANNOUNCEMENT_RATE,
+                URGENT_ANNOUNCEMENT_BURST,
+            ),
             comparison_count: 0,
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
             push_budget: TokenBucket::new(1, PUSH_BURST * PUSH_INTERVAL_SECONDS),
@@ -115,8 +145,9 @@ impl RosterExchange {
     }
 
     /// Records that the entry of `relay` has changed.
-    pub fn record_change(&mut self, relay: RelayId) {
-        self.changed.insert(relay.into());
+    pub fn record_change(&mut self, relay: RelayId, urgency: Urgency) {
+        let held = self.changed.entry(relay.into()).or_insert(urgency);
+        *held = urgency.max(*held);
     }
 
     /// Returns whether one more advertisement may be pushed whole.
@@ -135,10 +166,17 @@ impl RosterExchange {
             return;
         };
         for version in versions.iter().take(MAX_OFFER_COUNT) {
-            let is_relevant = self.changed.contains(&version.relay)
-                || version.exceeds(&table.get_version(version.relay));
-            if is_relevant && peer.offers.len() < MAX_OFFER_COUNT {
+            let held = table.get_version(version.relay);
+            if !held.exceeds(version) {
+                peer.unannounced.remove(&version.relay);
+            }
+            if !version.exceeds(&held) && !self.changed.contains_key(&version.relay) {
+                continue;
+            }
+            if peer.offers.len() < MAX_OFFER_COUNT {
                 peer.offers.insert(version.relay, *version);
+            } else {
+                self.has_missed_offer = true;
             }
         }
     }
@@ -177,6 +215,7 @@ impl RosterExchange {
             }
             if peer.is_ahead(table, relay) {
                 peer.offers.remove(&relay);
+                self.has_missed_offer = true;
             }
         }
     }
@@ -267,22 +306,46 @@ impl RosterExchange {
         });
     }
 
-    /// Announces the changes to each neighbour that has not announced them, and starts the periodic comparison.
+    /// Announces the changes that are due to the neighbours that have not announced them, the longest waiting first.
     pub fn announce_changes(&mut self, now: Instant, outbox: &mut Outbox, table: &RosterTable) {
         let changed = std::mem::take(&mut self.changed).into_iter();
-        let versions: Vec<_> = changed.map(|relay| table.get_version(relay)).collect();
-        for (&connection, peer) in &mut self.peers {
-            let is_news = |version: &&RosterVersion| {
-                (peer.offers.get(&version.relay)).is_none_or(|offer| version.exceeds(offer))
-            };
-            let news: Vec<_> = versions.iter().filter(is_news).copied().collect();
-            for page in news.chunks(PAGE_LENGTH) {
-                outbox.send_control(connection, ControlMessage::RosterChanges(page.to_vec()));
-            }
-            (peer.offers).retain(|&relay, offer| offer.exceeds(&table.get_version(relay)));
+        let changes =
+            Vec::from_iter(changed.map(|(relay, urgency)| (table.get_version(relay), urgency)));
+        for peer in self.peers.values_mut() {
+            peer.add_changes(table, &changes);
         }
-        if now >= self.next_comparison_at && !self.peers.is_empty() {
-            self.next_comparison_at = now + COMPARISON_INTERVAL;
+        let delay = (self.lease.get_tolerance() / RENEWAL_HOP_COUNT).min(MAX_RENEWAL_DELAY);
+        let mut peers = Vec::from_iter(
+            self.peers
+                .iter_mut()
+                .filter(|(_, peer)| !peer.unannounced.is_empty()),
+        );
+        peers.sort_by_key(|(_, peer)| peer.announced_at);
+        for (&connection, peer) in peers {
+            if peer
+                .announced_at
+                .is_none_or(|instant| now - instant >= delay)
+                || peer.urgency == Urgency::Urgent && self.announcement_budget.try_acquire(now, 1)
+            {
+                (peer.announced_at, peer.urgency) = (Some(now), Urgency::Routine);
+                let relays = std::mem::take(&mut peer.unannounced).into_iter();
+                let versions = Vec::from_iter(relays.map(|relay| table.get_version(relay)));
+                for page in versions.chunks(PAGE_LENGTH) {
+                    outbox.send_control(connection, ControlMessage::RosterChanges(page.to_vec()));
+                }
+            }
+        }
+    }
+
+    /// Compares the table with the next neighbour's, if that is due. Among thousands of relays, the renewals
+    /// on their way make every bucket differ, so it is rare unless an offer was missed.
+    pub fn repeat_comparison(&mut self, now: Instant, outbox: &mut Outbox, table: &RosterTable) {
+        let interval = match self.has_missed_offer {
+            true => MIN_COMPARISON_INTERVAL,
+            false => MIN_COMPARISON_INTERVAL.max(self.lease.get_tolerance()),
+        };
+        if now - self.compared_at >= interval && !self.peers.is_empty() {
+            (self.compared_at, self.has_missed_offer) = (now, false);
             self.comparison_count += 1;
             let index = self.comparison_count % self.peers.len();
             if let Some(&connection) = self.peers.keys().nth(index)
@@ -298,6 +361,9 @@ impl Peer {
     fn new() -> Self {
         Self {
             offers: BTreeMap::new(),
+            unannounced: BTreeSet::new(),
+            urgency: Urgency::Routine,
+            announced_at: None,
             comparison: Comparison::Complete,
             session: 0,
             request: None,
@@ -305,6 +371,19 @@ impl Peer {
             unanswered_request: None,
             answer_budget: TokenBucket::new(LINK_ANSWER_RATE, LINK_ANSWER_RATE),
         }
+    }
+
+    /// Queues those of `changes` that the neighbour has not offered, and drops the offers that `table` now covers.
+    fn add_changes(&mut self, table: &RosterTable, changes: &[(RosterVersion, Urgency)]) {
+        for &(version, urgency) in changes {
+            if (self.offers.get(&version.relay)).is_none_or(|offer| version.exceeds(offer)) {
+                self.unannounced.insert(version.relay);
+                self.urgency = self.urgency.max(urgency);
+            } else {
+                self.unannounced.remove(&version.relay);
+            }
+        }
+        (self.offers).retain(|&relay, offer| offer.exceeds(&table.get_version(relay)));
     }
 
     /// Returns whether the neighbour has offered a record of `relay` that `table` lacks.
