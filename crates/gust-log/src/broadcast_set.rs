@@ -340,11 +340,16 @@ impl Show {
         self.broadcasts.iter().all(|broadcast| broadcast.is_revoked)
     }
 
-    /// Returns whether no other relay can know more: its broadcasts are final, and link from its end to its start.
+    /// Returns whether no other relay can know more: it is whole, and its broadcasts are final.
     pub fn is_final(&self) -> bool {
+        self.is_whole() && self.broadcasts.iter().all(|broadcast| broadcast.is_final)
+    }
+
+    /// Returns whether its broadcasts are closed, and link from its end to its start.
+    pub fn is_whole(&self) -> bool {
         self.is_closed()
             && self.broadcasts[0].id() == self.id()
-            && self.broadcasts.iter().all(|broadcast| broadcast.is_final)
+            && (self.broadcasts.iter()).all(|broadcast| broadcast.state != BroadcastState::Open)
             && (self.broadcasts.windows(2))
                 .all(|pair| pair[1].record.previous == Some(pair[0].id()))
     }

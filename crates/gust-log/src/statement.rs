@@ -357,6 +357,14 @@ impl StatementSet {
         })
     }
 
+    /// The same, or an index that names it.
+    pub fn find_signed_end(&self, last: Link, serial: u64) -> Option<&Statement> {
+        let mut indexes = self
+            .iter_naming(last)
+            .filter(|statement| statement.is_index());
+        (self.find_seal(last, serial)).or_else(|| indexes.find(|index| index.serial() >= serial))
+    }
+
     /// Returns the resumption at the segment that starts with `first`.
     pub fn find_resumption(&self, first: &SignedHeader) -> Option<&Statement> {
         let link = create_resumption_link(first.position.sequence, first.previous?.hash);

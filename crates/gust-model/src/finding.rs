@@ -112,10 +112,7 @@ pub struct Verdict {
 
 impl Class {
     /// The classes of [`Expectation::Frequent`]. Remove one from this list or the next once it is fixed.
-    pub const FREQUENT: &[Self] = &[
-        Self::FetchFailsAfterRecovery,
-        Self::ViewerFailsAfterRecovery,
-    ];
+    pub const FREQUENT: &[Self] = &[Self::ViewerFailsAfterRecovery];
     /// The classes of [`Expectation::Rare`].
     pub const RARE: &[Self] = &[
         Self::LosingBranch,

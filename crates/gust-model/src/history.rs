@@ -110,8 +110,8 @@ pub struct Read {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     NewestShow,
-    /// The show of the run with this index, and its sequences so far.
-    Show(usize, RangeInclusive<u64>),
+    /// The show of the run with this index, and its ID.
+    Show(usize, BroadcastId),
     Range(RangeInclusive<u64>),
     Status,
     Shows,

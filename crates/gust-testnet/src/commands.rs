@@ -78,6 +78,10 @@ pub async fn run_fetch(
         outcome.omissions = summary.list_omissions();
         outcome.messages.extend(summary.list_notes(control));
         outcome.messages.extend(summary.describe_fork(control));
+        if let Err(error) = summary.check_confirmed(recording.get_fetch()) {
+            outcome.exit_code = error.get_exit_code();
+            outcome.messages.push(format!("error: {error}"));
+        }
         Ok(outcome)
     };
     (result.await).unwrap_or_else(|error: FetchError| FetchOutcome {

@@ -9,6 +9,7 @@ use gust_log::{
     ChannelId, ControlRecord, LeaseDuration, LeaseStanding, RECORD_LIFETIME, RecordKind,
     RelayLease, SEARCHED_RANK_COUNT, Signed,
 };
+use gust_publisher::{PublisherEvent, PublisherWarning};
 use gust_testnet::{
     Host, HostState, NetworkConfig, RelayDisk, TestNetwork, Zone, create_channel, run_fetch,
 };
@@ -492,7 +493,7 @@ fn channel_that_lost_most_of_its_first_ranks_has_no_quorum_until_they_return() {
 }
 
 #[test]
-fn three_lapsed_relays_beyond_a_partition_do_not_hide_their_show() {
+fn show_on_three_lapsed_relays_beyond_a_partition_is_not_registered_until_it_heals() {
     let mut network = start_network(9);
     let (identity, channel) = create_channel(0);
     let earlier = network.start_publisher(&identity);
@@ -513,7 +514,19 @@ fn three_lapsed_relays_beyond_a_partition_do_not_hide_their_show() {
         let config = network.configure_viewer();
         network.run_task(run_fetch(config, channel, Bound::LastBroadcast, None))
     };
-    assert_ne!(fetch_show(&mut network).exit_code, 0);
+    let events = network.get_client(publisher).get_events();
+    let has_event =
+        |predicate: fn(&PublisherEvent) -> bool| events.iter().any(|(_, event)| predicate(event));
+    assert!(!has_event(|event| matches!(
+        event,
+        PublisherEvent::Registered(_)
+    )));
+    assert!(has_event(|event| matches!(
+        event,
+        PublisherEvent::Warning(PublisherWarning::NotRegistered(_))
+    )));
+    let earlier_parts = network.get_client(earlier).list_parts();
+    assert_eq!(fetch_show(&mut network).list_parts(), earlier_parts);
     network.heal_partitions();
     network.run_for_seconds(10);
     let fetched = fetch_show(&mut network);

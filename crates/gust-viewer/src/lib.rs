@@ -3,6 +3,7 @@
 mod config;
 mod event;
 pub mod fetch;
+mod old_fetch;
 mod omission;
 mod record_query;
 mod viewer;

@@ -2,7 +2,7 @@
 
 use gust_check::{Fetch, FetchWarning, Record, Time};
 use gust_viewer::ViewerConfig;
-use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, Fetcher};
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, Fetcher, MissingReason};
 use gust_wire::{Node, Now};
 
 use super::client::Role;
@@ -45,16 +45,18 @@ impl Role for Auditor {
             parts.map(|part| recorder.digest_media(part)).collect()
         };
         match self.fetcher.poll_item(now)? {
-            FetchItem::Segment(segment) if segment.is_unconfirmed && !segment.is_disputed => {
-                fetch.result = Err("unreachable relays may hold another branch".into());
+            FetchItem::Segment(segment)
+                if segment.defect == Some(MissingReason::UnconfirmedKey) =>
+            {
+                fetch.result = Err("too few relays answered to rule out a revocation".into());
             }
             FetchItem::Segment(segment) => {
                 fetch.result = Ok(digest_payloads(&segment));
                 fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();
-                let control = self.fetcher.control();
+                let control = self.fetcher.range().control();
                 fetch.warning = if segment.voucher_serial.is_some() {
                     FetchWarning::None
-                } else if segment.is_disputed {
+                } else if segment.defect == Some(MissingReason::Forked) {
                     FetchWarning::Disputed
                 } else if control.is_compromised() || control.is_revoked(segment.id.serial) {
                     FetchWarning::UntrustedKey

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use gust_log::BroadcastId;
 use gust_log::{SecretKey, SessionKey};
 use gust_publisher::{Credentials, PublisherConfig, PublisherEvent};
 use gust_testnet::{Client, HostState, Spool, Streamer, TestNetwork};
@@ -163,25 +164,35 @@ impl Publishers {
         &self,
         network: &TestNetwork,
         channel: usize,
-    ) -> Vec<(usize, RangeInclusive<u64>)> {
+    ) -> Vec<(usize, BroadcastId, RangeInclusive<u64>)> {
         let runs = self.runs.iter().enumerate();
         let runs =
             runs.filter(|(_, (_, run))| run.channel == channel && run.role == Role::Streamer);
         let shows = runs.filter_map(|(index, &(client, _))| {
             let streamer = network.get_client(client);
-            let mut sequences = streamer
+            let mut headers = streamer
                 .get_events()
                 .iter()
                 .filter_map(|(_, event)| match event {
-                    PublisherEvent::Published(part) => Some(part.header.position.sequence),
+                    PublisherEvent::Published(part) => Some(&part.header),
                     _ => None,
                 });
-            let first = sequences.next()?;
+            let id = headers.next()?.broadcast;
+            let first = id.first_sequence;
             let has_save = streamer
                 .list_saved_sequences()
                 .iter()
                 .any(|&sequence| sequence >= first);
-            has_save.then(|| (index, first..=sequences.next_back().unwrap_or(first)))
+            has_save.then(|| {
+                (
+                    index,
+                    id,
+                    first
+                        ..=headers
+                            .next_back()
+                            .map_or(first, |last| last.position.sequence),
+                )
+            })
         });
         shows.collect()
     }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::ChannelId;
+use gust_log::{BroadcastId, ChannelId};
 use gust_net::client::{StatusError, query_shows, query_status};
 use gust_net::{Clock, SystemClock};
 use gust_testnet::{run_fetch, run_watch};
@@ -21,29 +21,29 @@ const MAX_LEAD_SEQUENCES: u64 = 5;
 pub fn draw_request(
     rng: &mut Rng,
     kind: ReadKind,
-    shows: &[(usize, RangeInclusive<u64>)],
+    shows: &[(usize, BroadcastId, RangeInclusive<u64>)],
     sequence: u64,
 ) -> Option<Request> {
     let first_sequence = shows
         .first()
-        .map_or(sequence, |(_, sequences)| *sequences.start());
+        .map_or(sequence, |(_, _, sequences)| *sequences.start());
     let start = match rng.bool() {
         true => first_sequence - rng.u64(..=MAX_LEAD_SEQUENCES),
         false => rng.u64(
             first_sequence.min(sequence)
                 ..=shows
                     .last()
-                    .map_or(sequence, |(_, show)| *show.end())
+                    .map_or(sequence, |(_, _, show)| *show.end())
                     .max(first_sequence),
         ),
     };
     Some(match kind {
         ReadKind::DefaultFetch => Request::NewestShow,
         ReadKind::ShowFetch => {
-            let (run, sequences) = rng.choice(shows)?.clone();
-            Request::Show(run, sequences)
+            let &(run, id, _) = rng.choice(shows)?;
+            Request::Show(run, id)
         }
-        ReadKind::RangeFetch => Request::Range(start..=rng.u64(start..=*shows.last()?.1.end())),
+        ReadKind::RangeFetch => Request::Range(start..=rng.u64(start..=*shows.last()?.2.end())),
         ReadKind::Status | ReadKind::PinnedStatus => Request::Status,
         ReadKind::Shows => Request::Shows,
         ReadKind::Rewind => Request::Watch(StartAt::Sequence(start)),
@@ -62,8 +62,10 @@ pub async fn run_read(
         Request::NewestShow => {
             Outcome::Fetch(run_fetch(config, channel, Bound::LastBroadcast, None).await)
         }
-        // `gust fetch` takes no show ID, so a user names a show by its sequences.
-        Request::Show(_, sequences) | Request::Range(sequences) => {
+        Request::Show(_, id) => {
+            Outcome::Fetch(run_fetch(config, channel, Bound::Show(id), None).await)
+        }
+        Request::Range(sequences) => {
             let [from, to] = [*sequences.start(), *sequences.end()].map(Bound::Sequence);
             Outcome::Fetch(run_fetch(config, channel, from, Some(to)).await)
         }

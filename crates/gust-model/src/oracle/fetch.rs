@@ -76,9 +76,7 @@ fn list_owed_segments<'a>(check: &ReadCheck<'a>, default_runs: &[usize]) -> Vec<
         .segments
         .iter()
         .filter(|segment| match &check.read.request {
-            Request::Show(run_index, sequences) => {
-                segment.run_index == *run_index && sequences.contains(&segment.sequence)
-            }
+            Request::Show(run_index, _) => segment.run_index == *run_index,
             Request::Range(sequences) => sequences.contains(&segment.sequence),
             _ => default_runs.contains(&segment.run_index),
         });
@@ -123,7 +121,7 @@ fn check_omissions(
         let sequence = segment.sequence;
         let limit = check.find_omission_limit(segment, seen_runs, check.read.machine.started_ms);
         match find_omission(outcome, sequence) {
-            Some(range) if is_denial(range.reason) => check.report(
+            Some(range) if is_denial(range.reason, outcome.exit_code) => check.report(
                 Class::FetchDeniesSavedVideo,
                 limit,
                 format!("says that {range}, but {sequence} is saved"),
@@ -140,20 +138,9 @@ fn check_omissions(
     }
 }
 
-/// Returns whether `reason` is false for a saved, trusted segment of the requested range or show.
-fn is_denial(reason: MissingReason) -> bool {
-    match reason {
-        MissingReason::Expired
-        | MissingReason::NeverPublished
-        | MissingReason::BeyondHead
-        | MissingReason::Partial
-        | MissingReason::Revoked
-        | MissingReason::NotStored
-        | MissingReason::EarlierRun
-        | MissingReason::BlockedRun => true,
-        // Exit code 0 with it is judged as a failure to deliver.
-        MissingReason::Unreachable => false,
-    }
+/// Returns whether `reason` is false for a saved, trusted segment. One that admits uncertainty needs exit code 4.
+fn is_denial(reason: MissingReason, exit_code: i32) -> bool {
+    !reason.is_uncertain() || exit_code != UNCONFIRMED_EXIT_CODE
 }
 
 /// The output reaches the newest registered show, or names it as revoked.

@@ -240,14 +240,6 @@ impl<'a> ChannelLog<'a> {
         registered_ms.is_some_and(|&registered_ms| registered_ms <= time_ms)
     }
 
-    /// Returns whether fetch, status and viewers must know of the run's show. They read no records, and promise every
-    /// show with a saved segment. Once they do, only [`Self::is_registered_by`] binds them.
-    pub fn is_findable_by(&self, run_index: usize, time_ms: u64) -> bool {
-        let is_saved =
-            |segment: &Segment| segment.run_index == run_index && segment.is_saved_by(time_ms);
-        self.is_registered_by(run_index, time_ms) || self.segments.iter().any(is_saved)
-    }
-
     /// Returns whether the run had signed its end and saved every segment, well before `time_ms`.
     pub fn is_closed_by(&self, run_index: usize, time_ms: u64) -> bool {
         let mut segments = self
@@ -268,7 +260,7 @@ impl<'a> ChannelLog<'a> {
             let is_start =
                 |segment: &&Segment| segment.run_index == index && segment.is_saved_by(time_ms);
             let start = self.segments.iter().find(is_start)?;
-            (run.role != Role::Thief && self.is_findable_by(index, time_ms)).then_some(start)
+            (run.role != Role::Thief && self.is_registered_by(index, time_ms)).then_some(start)
         });
         starts.max_by_key(|segment| segment.sequence)
     }

@@ -197,7 +197,7 @@ fn find_live_run(log: &ChannelLog, times: &RangeInclusive<u64>) -> Option<usize>
                 .any(|segment| segment.is_saved_by(segment.sequence * 1000 + PROMPT_SAVE_MS))
         };
         run.role != Role::Thief
-            && log.is_findable_by(index, *times.start())
+            && log.is_registered_by(index, *times.start())
             && !run
                 .machine
                 .has_outage(&(times.start() - MAX_LAG_MS..=*times.end()))

@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::ops::RangeInclusive;
 
-use gust_log::{Advertisement, ChannelControl, ChannelVerifier, Statement};
+use gust_log::{ChannelControl, ChannelVerifier, Statement};
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher, StatementExchange};
 use gust_wire::{ArchiveMessage, Command, ConnectionId, Input, Instant, Message, Node, Now};
 use tokio::task::JoinHandle;
@@ -27,7 +26,10 @@ const MAX_PENDING_BATCHES: usize = 8;
 /// let mut fetch = Fetch::start(config, Default::default())?;
 /// while let Some(item) = fetch.next_item().await {
 ///     match item {
-///         FetchItem::Segment(segment) => println!("{} verified parts", segment.parts.len()),
+///         FetchItem::Segment(segment) => match segment.defect {
+///             None => println!("{} verified parts", segment.parts.len()),
+///             Some(reason) => println!("not playable: {reason:?}"),
+///         },
 ///         FetchItem::Missing(range) => println!("{range}"),
 ///     }
 /// }
@@ -114,42 +116,19 @@ impl Fetch {
         }
     }
 
+    /// Returns the state machine, for its range and for what the relays have answered.
+    pub fn fetcher(&self) -> &Fetcher {
+        &self.driver.node().fetcher
+    }
+
     /// Returns the revocation floor and conflict proof that the relays reported.
     pub fn control(&self) -> &ChannelControl {
-        self.driver.node().fetcher.control()
+        self.fetcher().range().control()
     }
 
     /// Returns whether most relays that hold segments have recently said that they are busy.
     pub fn is_busy(&self) -> bool {
-        self.driver
-            .node()
-            .fetcher
-            .is_busy(self.driver.now().instant)
-    }
-
-    /// See [`Fetcher::sequences`].
-    pub fn sequences(&self) -> Option<RangeInclusive<u64>> {
-        self.driver.node().fetcher.sequences()
-    }
-
-    /// See [`Fetcher::lacks_records`].
-    pub fn lacks_records(&self) -> bool {
-        self.driver.node().fetcher.lacks_records()
-    }
-
-    /// See [`Fetcher::is_outdated`].
-    pub fn is_outdated(&self) -> bool {
-        self.driver.node().fetcher.is_outdated()
-    }
-
-    /// See [`Fetcher::silent_relays`].
-    pub fn silent_relays(&self) -> &[Advertisement] {
-        self.driver.node().fetcher.silent_relays()
-    }
-
-    /// See [`Fetcher::count_blocking_relays`].
-    pub fn count_blocking_relays(&self) -> usize {
-        self.driver.node().fetcher.count_blocking_relays()
+        self.fetcher().range().is_busy(self.driver.now().instant)
     }
 
     /// Returns the latest connection failure, which may explain an unreachable range.

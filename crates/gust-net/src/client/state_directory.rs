@@ -205,7 +205,7 @@ impl StateDirectory {
                 .ok_or_else(|| io::Error::other(format!("cannot read segment {sequence}")))?;
             for part in response.parts {
                 if previous.is_some() && part.header.previous != previous {
-                    writer.write_omission()?;
+                    writer.write_omission(&[])?;
                 }
                 previous = Some(part.header.link());
                 writer.write_part(&part)?;

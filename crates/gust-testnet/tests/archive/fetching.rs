@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use gust_log::fixtures::{create_session_key, derive_key};
-use gust_log::{Hash, MAX_SEQUENCE, Payload};
+use gust_log::{BroadcastState, Hash, MAX_SEQUENCE, Payload};
 use gust_viewer::fetch::MissingReason::{BeyondHead, Expired, NeverPublished, Unreachable};
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason};
 use gust_wire::{ArchiveMessage, FetchMessage, MAX_PENDING_GETS, Message, SegmentId};
@@ -206,25 +206,25 @@ fn segment_is_returned_short_only_if_it_is_sealed() {
     network.run_for_seconds(30);
     assert_eq!(
         network.fetch_range(sequences.clone()),
-        [create_missing(sequences.clone(), MissingReason::Partial)]
+        [create_missing(sequences.clone(), MissingReason::Unclosed)]
     );
     network.store_parts(&[0], &parts[5..]);
     assert_eq!(
         network.fetch_range(sequences.clone()),
-        [create_missing(sequences.clone(), Unreachable)]
+        [create_missing(sequences.clone(), MissingReason::Pending)]
     );
     network.send_messages(1, [sign_seal(1, &parts[..3])]);
     assert_eq!(collect_parts(&network.fetch_range(sequences)), parts[..3]);
 }
 
 #[test]
-fn three_silent_domains_may_hide_the_rest_of_a_broadcast_or_a_later_one() {
+fn rest_of_a_broadcast_is_absent_only_after_its_close_and_with_a_read_quorum() {
     for (is_end, silent_count, expected) in [
-        (false, 0, BeyondHead),
-        (false, 2, BeyondHead),
-        (false, 3, Unreachable),
+        (false, 0, MissingReason::Unclosed),
+        (false, 2, MissingReason::Unclosed),
+        (false, 3, MissingReason::Unconfirmed),
         (true, 2, BeyondHead),
-        (true, 3, Unreachable),
+        (true, 3, MissingReason::Unconfirmed),
     ] {
         let mut network = ArchiveNetwork::start(5);
         network.run_for_seconds(40);
@@ -241,6 +241,12 @@ fn three_silent_domains_may_hide_the_rest_of_a_broadcast_or_a_later_one() {
         last.flags.is_end = is_end;
         parts[4].header = key.sign_record(last);
         network.store_parts(&order[..5], &parts);
+        let state = if is_end {
+            BroadcastState::Ended
+        } else {
+            BroadcastState::Open
+        };
+        network.register_broadcast(&order[..5], &parts, state);
         order[..silent_count]
             .iter()
             .for_each(|&index| network.crash_relay(index));
@@ -282,7 +288,9 @@ fn rival_that_was_cut_short_disputes_a_complete_segment_and_is_fetchable() {
     network.store_parts(&[0, 1, 2, 3, 4], &parts[..3]);
     network.store_parts(&[0, 1, 2], &thief);
     let items = network.fetch_range(START..=START);
-    assert!(matches!(&items[..], [FetchItem::Segment(segment)] if segment.is_disputed));
+    assert!(
+        matches!(&items[..], [FetchItem::Segment(segment)] if segment.defect == Some(MissingReason::Forked))
+    );
     assert_eq!(collect_branches(&items), [&parts[..3], &thief]);
 }
 
@@ -312,6 +320,7 @@ fn each_absent_range_gets_its_own_reason() {
     let mut network = ArchiveNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..5], &[&parts[..50], &parts[60..]].concat());
+    network.register_broadcast(&order[..5], &parts, BroadcastState::Aborted);
     let retained_from = network.now().unix_ms / 1000 - 7200;
     let expected = [
         create_missing(0..=retained_from - 1, Expired),
@@ -325,11 +334,14 @@ fn each_absent_range_gets_its_own_reason() {
         [create_missing(START - 89..=START - 89, Unreachable)]
     );
 
-    for failed in order.chunks(5) {
+    for (failed, reason) in order
+        .chunks(5)
+        .zip([Unreachable, MissingReason::Unconfirmed])
+    {
         failed.iter().for_each(|&index| network.crash_relay(index));
         assert_eq!(
             network.fetch_range(SEQUENCES),
-            [create_missing(SEQUENCES, Unreachable)]
+            [create_missing(SEQUENCES, reason)]
         );
     }
 }

@@ -5,14 +5,16 @@ use std::ops::{Deref, DerefMut, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
-use gust_log::fixtures::{create_relay, create_session_key, derive_key};
-use gust_log::{ControlRecord, Part, RelayId, Signed};
+use gust_log::fixtures::{create_broadcast_record, create_relay, create_session_key, derive_key};
+use gust_log::{BroadcastRecord, BroadcastState, ControlRecord, Part, RelayId, SessionKey, Signed};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
 use gust_testnet::{Client, NetworkConfig, Probe, RelayDisk, TestNetwork};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
-use gust_wire::{ArchiveMessage, ControlMessage, IngestMessage, Message, Node, Now};
+use gust_wire::{
+    ArchiveMessage, BroadcastMessage, ControlMessage, IngestMessage, Message, Node, Now,
+};
 
 use super::streams::{START, get_channel, sign_revocation};
 
@@ -301,6 +303,27 @@ impl ArchiveNetwork {
             .iter()
             .flat_map(|&index| self.send_as_publisher(index, messages.clone()))
             .collect()
+    }
+
+    /// Floods a record of the identity key that states the broadcast of `parts` as saved on `holders`.
+    pub fn register_broadcast(&mut self, holders: &[usize], parts: &[Part], state: BroadcastState) {
+        let key = SessionKey::from_identity(&derive_key("channel", 0));
+        let (broadcast, last) = (parts[0].header.broadcast, &parts[parts.len() - 1].header);
+        let (first_sequence, network) =
+            (broadcast.first_sequence, self.configure_viewer().network_id);
+        let saved_count = last.position.sequence + 1 - first_sequence;
+        let records = vec![key.sign_record(BroadcastRecord {
+            broadcast,
+            show: broadcast,
+            holders: Vec::from_iter(holders.iter().map(|&index| self.get_id(index))),
+            ..create_broadcast_record(&key, network, first_sequence, saved_count, state)
+        })];
+        let channel = get_channel();
+        self.send_messages(
+            holders[0],
+            [BroadcastMessage::Register { channel, records }],
+        );
+        self.run_for_seconds(3);
     }
 
     /// Closes the connections of [`Self::send_messages`].

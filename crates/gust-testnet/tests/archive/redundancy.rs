@@ -379,6 +379,11 @@ fn fetch_reports_new_segments_unreachable_until_one_of_two_crashed_honest_homes_
     order[..2]
         .iter()
         .for_each(|&index| network.crash_relay(index));
+    network.register_broadcast(
+        &order[2..HOME_COUNT],
+        &parts,
+        gust_log::BroadcastState::Aborted,
+    );
     let items = network.fetch_range(SEQUENCES);
     assert!(
         matches!(&items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unreachable),
@@ -558,6 +563,11 @@ fn segments_whose_holders_block_the_channel_are_unreachable() {
     let mut network = ArchiveNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
+    network.register_broadcast(
+        &order[..HOME_COUNT],
+        &parts,
+        gust_log::BroadcastState::Aborted,
+    );
     for &index in &order[..HOME_COUNT] {
         assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
         network.restart_with_block(index, true);

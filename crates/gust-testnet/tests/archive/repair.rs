@@ -255,7 +255,7 @@ fn both_branches_of_a_fork_and_its_vouch_are_repaired_and_the_vouched_one_is_fet
         }
         let items = network.fetch_range(SEQUENCES);
         assert_eq!(collect_parts(&items), parts);
-        let is_trusted = |item: &FetchItem| matches!(item, FetchItem::Segment(segment) if !segment.is_disputed && !segment.is_revoked);
+        let is_trusted = |item: &FetchItem| matches!(item, FetchItem::Segment(segment) if segment.defect.is_none() && !segment.is_revoked);
         assert!(items.iter().all(is_trusted));
         let branches = collect_branches(&items);
         assert!(

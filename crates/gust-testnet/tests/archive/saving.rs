@@ -91,7 +91,7 @@ fn segment_cut_short_gets_a_receipt_only_with_a_durable_seal_and_is_later_comple
     assert_eq!(collect_receipts(&network.take_replies()), []);
     let items = network.fetch_range(sequences.clone());
     assert!(
-        matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Partial)
+        matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unclosed)
     );
 
     let older_seal = network.send_messages(0, [sign_seal(0, &parts[..3])]);

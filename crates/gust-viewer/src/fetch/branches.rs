@@ -63,9 +63,8 @@ impl BranchSet {
             voucher_serial: None,
             statements: Vec::new(),
             rivals: Vec::new(),
-            is_disputed: false,
+            defect: None,
             has_unsupplied_claim: false,
-            is_unconfirmed: false,
         };
         self.segments
             .retain(|branch| !segment.has_prefix(branch.id));

@@ -1,27 +1,37 @@
 //! What a fetch checks beyond signatures before its segments count as the streamer's.
 
-use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelControl, ConflictProof, IDENTITY_SERIAL};
+use std::ops::Range;
 
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ConflictProof, IDENTITY_SERIAL};
+
+use super::evidence::Evidence;
 use super::types::FetchedSegment;
 
-/// The control records under which the valid segments of a fetch were released.
+/// The evidence under which the playable segments of a fetch were released.
 #[derive(Debug, Default)]
 pub(super) struct ReleaseHistory {
     /// The lowest serial on which the validity of one rests, unless that is the identity key's.
     lowest_serial: Option<u64>,
     /// The version of the conflict proof when the first such segment was released.
     proof_serial: Option<u64>,
+    /// From the first released sequence to the last.
+    sequences: Option<Range<u64>>,
+    /// The forks that were known when they first reached a released sequence.
+    fork_count: usize,
 }
 
 impl ReleaseHistory {
-    pub fn record_segment(&mut self, segment: &FetchedSegment, control: &ChannelControl) {
-        let serial = segment.id.serial.max(segment.voucher_serial.unwrap_or(0));
-        if segment.is_revoked || serial == IDENTITY_SERIAL {
+    pub fn record_segment(&mut self, segment: &FetchedSegment, evidence: &Evidence) {
+        let (sequence, earlier_count) = (segment.id.sequence, self.count_forks(evidence));
+        self.sequences.get_or_insert(sequence..sequence).end = sequence + 1;
+        self.fork_count += self.count_forks(evidence) - earlier_count;
+        if segment.is_from_identity() {
             return;
         }
         if self.lowest_serial.is_none() {
-            self.proof_serial = control.proof().map(ConflictProof::lower_serial);
+            self.proof_serial = evidence.control().proof().map(ConflictProof::lower_serial);
         }
+        let serial = segment.id.serial.max(segment.voucher_serial.unwrap_or(0));
         self.lowest_serial = Some(self.lowest_serial.unwrap_or(serial).min(serial));
     }
 
@@ -30,12 +40,22 @@ impl ReleaseHistory {
         self.lowest_serial.is_some()
     }
 
-    /// Returns whether `control` may change the verdict on a released segment.
-    pub fn is_outdated(&self, control: &ChannelControl) -> bool {
-        self.lowest_serial.is_some_and(|serial| {
-            control.is_revoked(serial)
-                || control.proof().map(ConflictProof::lower_serial) != self.proof_serial
-        })
+    /// Returns whether `evidence` may change the verdict on a released segment.
+    pub fn is_outdated(&self, evidence: &Evidence) -> bool {
+        let control = evidence.control();
+        self.count_forks(evidence) > self.fork_count
+            || self.lowest_serial.is_some_and(|serial| {
+                control.is_revoked(serial)
+                    || control.proof().map(ConflictProof::lower_serial) != self.proof_serial
+            })
+    }
+
+    fn count_forks(&self, evidence: &Evidence) -> usize {
+        let overlaps = |fork: &&Range<u64>| {
+            (self.sequences.as_ref())
+                .is_some_and(|released| fork.start < released.end && released.start < fork.end)
+        };
+        evidence.forks().iter().filter(overlaps).count()
     }
 }
 

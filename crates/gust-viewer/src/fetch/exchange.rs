@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use gust_log::{Advertisement, Hash, SAVED_DOMAIN_COUNT, Statement, StatementSet, count_domains};
-use gust_wire::{ArchiveMessage, Command, Contact, Input, Instant, Node, Now, Outbox};
+use gust_log::{Hash, SAVED_DOMAIN_COUNT, Statement, StatementSet, count_domains};
+use gust_wire::{ArchiveMessage, Command, Input, Instant, Node, Now, Outbox};
 
 use super::download::BUSY_TIMEOUT;
-use super::search::{POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
+use super::search::{POLL_INTERVAL, RESPONSE_TIMEOUT, Scope, Search};
 use super::types::FetchConfig;
 
 /// Statements that one relay is sent in each tick, which stays within its rate for a client.
@@ -40,7 +40,7 @@ impl StatementExchange {
     /// Starts to collect the statements about the sequences of `config`, and to store `outgoing`.
     pub fn new(now: Now, config: FetchConfig, outgoing: Vec<Statement>, seed: u64) -> Self {
         let mut search = Search::new(now.instant, config, seed);
-        search.widen();
+        search.widen_scope(Scope::FirstRanks);
         let mut exchange = Self {
             search,
             outgoing,
@@ -72,12 +72,12 @@ impl StatementExchange {
 
     /// Returns whether any relay has answered.
     pub fn has_answer(&self) -> bool {
-        self.has_refusal || self.search.answers().count_synchronized() > 0
+        self.has_refusal || self.search.holders().count_synchronized() > 0
     }
 
     /// Returns the verified statements that the relays sent.
     pub fn statements(&self) -> &StatementSet {
-        self.search.statements()
+        self.search.evidence().statements()
     }
 
     /// Returns whether relays in three domains, or in all that there are, hold every outgoing statement.
@@ -88,44 +88,17 @@ impl StatementExchange {
         count_domains(domains)
             >= self
                 .search
-                .answers()
                 .count_known_domains()
                 .clamp(1, SAVED_DOMAIN_COUNT)
     }
 
-    /// Returns whether the relays that did not answer are too few to hide a broadcast in the range.
-    pub fn has_quorum(&self) -> bool {
-        let answers = self.search.answers();
-        answers.has_home_quorum()
-            && answers.has_quorum(self.search.config().sequences.clone(), |_| false)
-    }
-
-    /// Returns the relays that may hold a part of the range and have not answered.
-    pub fn list_silent_relays(&self) -> Vec<Advertisement> {
-        (self.search.answers()).list_silent(self.search.config().sequences.clone())
-    }
-
-    /// If relays block the channel, returns the first ranks that have answered and do not.
-    pub fn list_substitute_homes(&self) -> Vec<Contact> {
-        self.search.answers().list_substitute_homes()
-    }
-
-    /// Returns the sequence at `time` by the lower median of the relays' clocks and the local one.
-    pub fn estimate_sequence(&self, time: Now) -> u64 {
-        self.search.answers().estimate_sequence(time).0
-    }
-
-    /// Returns in how many domains a relay claims a segment from `sequence` on, below the range.
-    pub fn count_domains_holding(&self, sequence: u64) -> usize {
-        let holders = self.search.holders().iter();
-        let claimants = holders.filter(|holder| holder.previous_sequence() >= Some(sequence));
-        count_domains(claimants.filter_map(|holder| Some(holder.relay()?.domain())))
-    }
-
     fn needs_retry(&self) -> bool {
         self.retry_deadline.is_some()
-            && self.search.answers().count_busy(Instant::default()) > 0
-            && !(self.search.answers().has_home_quorum() && self.is_saved())
+            && self.search.holders().count_busy(Instant::default()) > 0
+            && !(self
+                .search
+                .has_denial(&self.search.config().sequences, |_| false)
+                && self.is_saved())
     }
 
     fn is_stored(&self, upload: &Upload) -> bool {
@@ -138,7 +111,7 @@ impl StatementExchange {
         let sequences = self.search.config().sequences.clone();
         let first_sequence = self
             .search
-            .answers()
+            .holders()
             .find_first_unlisted()
             .max(*sequences.start());
         if first_sequence <= *sequences.end() {

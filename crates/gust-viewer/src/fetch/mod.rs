@@ -1,39 +1,40 @@
-//! Fetches a range of saved segments from untrusted relays, and reads and writes recordings.
+//! Fetches saved segments from untrusted relays, and reads and writes recordings.
 //!
-//! A [`RangeFetcher`] has four stages, each in a module that owns its state:
+//! Signed statements say what exists. Listings only say whom to ask. Each stage of a [`RangeFetcher`] owns its state:
 //!
-//! 1. `search` collects the relays' claims of what they hold, and the channel's signed records.
+//! 1. `search` collects the relays' claims and the channel's `evidence`, and `quorum` reads its records.
 //! 2. `download` decides who sends each claimed segment, and verifies it.
-//! 3. `window` keeps the verified `branches` of each sequence until they are final.
-//! 4. `verdict` judges them, and `missing` explains their absence, as pure functions.
+//! 3. `window` keeps the verified `branches` of each sequence.
+//! 4. `verdict` chooses a branch, `status` explains a sequence without one, and `item` combines them, as pure functions.
 //!
-//! `locator` runs the same stages to resolve the range first, and `confirmation` rules out a thief.
+//! A [`Fetcher`] adds the `selection` of a show, and the timeouts of the table in `reaction`.
 
 mod branches;
 mod confirmation;
 mod download;
+mod evidence;
 mod exchange;
-mod locator;
-mod missing;
+mod item;
 mod node;
+mod quorum;
 mod range;
-pub mod reaction;
+mod reaction;
 mod recording;
 mod search;
+mod selection;
 mod slow_link;
+mod status;
 mod types;
 mod verdict;
 mod window;
 
 pub use branches::is_link_broken;
 pub use exchange::StatementExchange;
-pub(crate) use missing::is_direct_continuation;
 pub use node::Fetcher;
 pub use range::RangeFetcher;
+pub use reaction::{Action, MissingReason, OutputKind, Reaction, WaitFor, select_reaction};
 pub use recording::{
-    RECORDING_MAGIC, RecordingContents, RecordingError, RecordingReader, RecordingWriter,
-    TrustError, append_statements, read_claimed_channel,
+    RECORDING_MAGIC, RecordedProgress, RecordingContents, RecordingError, RecordingReader,
+    RecordingWriter, ShowError, TrustError, append_statements, read_claimed_channel,
 };
-pub use types::{
-    Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
-};
+pub use types::{Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange};

@@ -1,37 +1,90 @@
-//! A fetch that runs by itself, outside a viewer.
+//! A fetch that runs by itself, outside a viewer: it selects the range, and decides how long to wait.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelControl, Rejection, RelayId};
-use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Outbox};
+use gust_log::{Advertisement, BroadcastId, Rejection, RelayId};
+use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Outbox, QuorumError};
 
+use super::confirmation::ReleaseHistory;
+use super::download::BUSY_TIMEOUT;
 use super::range::RangeFetcher;
-use super::types::{FetchConfig, FetchItem};
+use super::reaction::{Action, MissingReason, OutputKind, WaitFor, select_reaction};
+use super::selection::Selector;
+use super::types::{Bound, FetchConfig, FetchItem, FetchMode};
+use super::window::LIVE_SEQUENCE_COUNT;
+
+/// A fetch of an exported key's video that lasts longer reads the revocations again at its end.
+const MAX_READ_AGE: Duration = Duration::from_secs(2);
 
 /// A [`RangeFetcher`] as a [`Node`] of its own. It closes its connections after the last item.
 #[derive(Debug)]
 pub struct Fetcher {
     range: RangeFetcher,
     outbox: Outbox,
+    phase: Phase,
+    sequences: Option<RangeInclusive<u64>>,
+    history: ReleaseHistory,
+    silent_relays: Vec<Advertisement>,
+    /// The result rests on a read quorum, if it has one.
+    needs_quorum: bool,
+    /// A wait for relays has timed out, so what they could only confirm is not waited for again.
+    has_timed_out: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Selecting([Bound; 2]),
+    /// Fetching the newest show so far, which has yielded no segment.
+    Trying(BroadcastId),
+    Fetching,
+    /// Waiting for the last read of the revocations.
+    Confirming,
+    Finished,
 }
 
 impl Fetcher {
     /// Starts the fetch that `config` describes.
-    pub fn new(now: Now, config: FetchConfig, seed: u64) -> Self {
+    pub fn new(now: Now, mut config: FetchConfig, seed: u64) -> Self {
         let mut outbox = Outbox::default();
+        let phase = config.bounds.map_or(Phase::Fetching, Phase::Selecting);
+        let sequences = config.bounds.is_none().then(|| config.sequences.clone());
+        config.sequences = sequences.clone().unwrap_or(RangeInclusive::new(1, 0));
+        let mut range = RangeFetcher::new(now, config, seed, &mut outbox);
+        if matches!(phase, Phase::Selecting(bounds) if !matches!(bounds[0], Bound::Show(_))) {
+            range.request_quorum(now, &mut outbox);
+        }
         Self {
-            range: RangeFetcher::new(now, config, seed, &mut outbox),
+            range,
             outbox,
+            phase,
+            sequences,
+            history: ReleaseHistory::default(),
+            silent_relays: Vec::new(),
+            needs_quorum: false,
+            has_timed_out: false,
         }
     }
 
-    /// See [`RangeFetcher::poll_item`].
+    /// Returns the next item, once the wait that [`select_reaction`] names for it has timed out.
     pub fn poll_item(&mut self, now: Now) -> Option<FetchItem> {
-        let item = self.range.poll_item(now, &mut self.outbox);
-        if self.range.is_finished() {
-            self.range.close(&mut self.outbox);
+        loop {
+            let (phase, sequences) = (self.phase, self.sequences.clone());
+            let mut item = None;
+            match phase {
+                Phase::Selecting(bounds) => self.select_range(now, bounds),
+                Phase::Trying(_) | Phase::Fetching if self.range.is_finished() => {
+                    self.finish_range(now)
+                }
+                Phase::Trying(_) | Phase::Fetching => item = self.take_item(now),
+                Phase::Confirming if self.is_read_over(now) => self.phase = Phase::Finished,
+                Phase::Confirming => {}
+                Phase::Finished => self.range.close(&mut self.outbox),
+            }
+            if item.is_some() || (phase, &sequences) == (self.phase, &self.sequences) {
+                return item;
+            }
         }
-        item
     }
 
     /// See [`RangeFetcher::poll_rejection`].
@@ -39,44 +92,201 @@ impl Fetcher {
         self.range.poll_rejection()
     }
 
-    /// See [`RangeFetcher::is_finished`].
+    /// Returns whether [`Self::poll_item`] has no further item.
     pub fn is_finished(&self) -> bool {
-        self.range.is_finished()
+        self.phase == Phase::Finished
     }
 
-    /// See [`RangeFetcher::is_busy`].
-    pub fn is_busy(&self, now: Instant) -> bool {
-        self.range.is_busy(now)
+    /// Returns what the relays have answered.
+    pub fn range(&self) -> &RangeFetcher {
+        &self.range
     }
 
-    /// See [`RangeFetcher::sequences`].
+    /// Returns the range, once its bounds are resolved. A finished fetch without one found no record of its show.
     pub fn sequences(&self) -> Option<RangeInclusive<u64>> {
-        self.range.sequences()
+        self.sequences.clone()
     }
 
-    /// See [`RangeFetcher::lacks_records`].
-    pub fn lacks_records(&self) -> bool {
-        self.range.lacks_records()
-    }
-
-    /// See [`RangeFetcher::is_outdated`].
-    pub fn is_outdated(&self) -> bool {
-        self.range.is_outdated()
-    }
-
-    /// See [`RangeFetcher::silent_relays`].
+    /// Returns the holders that had not answered for the latest item that was unreachable or unconfirmed.
     pub fn silent_relays(&self) -> &[Advertisement] {
-        self.range.silent_relays()
+        &self.silent_relays
     }
 
-    /// See [`RangeFetcher::count_blocking_relays`].
-    pub fn count_blocking_relays(&self) -> usize {
-        self.range.count_blocking_relays()
+    /// Returns why there was no read quorum, if the choice of the show, a gap or the validity of a segment needs one.
+    pub fn find_quorum_error(&self) -> Option<QuorumError> {
+        (self.range.quorum().error())
+            .filter(|_| self.needs_quorum || self.history.has_revocable_segment())
     }
 
-    /// See [`RangeFetcher::control`].
-    pub fn control(&self) -> &ChannelControl {
-        self.range.control()
+    /// Returns whether a revocation, proof or fork has become known after a segment that it may concern. A new fetch
+    /// with [`FetchConfig::records`] and [`FetchConfig::broadcasts`] judges those again.
+    pub fn is_outdated(&self) -> bool {
+        self.history.is_outdated(self.range.evidence())
+    }
+
+    fn create_selector(&self) -> Selector {
+        Selector {
+            shows: (self.range.broadcasts()).list_shows(self.range.control().floor()),
+            start_sequences: self.range.estimate_start_sequences(),
+        }
+    }
+
+    fn select_range(&mut self, now: Now, bounds: [Bound; 2]) {
+        let selector = self.create_selector();
+        let is_final = matches!(bounds, [Bound::Show(id), Bound::Show(_)]
+            if selector.find_show(id).is_some_and(|show| show.is_final()));
+        if !is_final {
+            if !self.range.quorum().is_requested() && self.range.has_records_answer() {
+                self.range.request_quorum(now, &mut self.outbox);
+            }
+            if !self.range.has_records_answer() || !self.is_read_over(now) {
+                return;
+            }
+        }
+        self.needs_quorum = !is_final && self.range.config().has_show_bound();
+        let is_evidence = self.range.config().mode == FetchMode::Evidence;
+        let (phase, show) = match bounds {
+            [Bound::LastBroadcast, Bound::LastBroadcast] if is_evidence => {
+                let newest = selector.shows.iter().find(|show| !show.is_revoked());
+                let first_sequence = newest.map_or(0, |show| show.id().first_sequence);
+                let last_sequence = (selector
+                    .shows
+                    .iter()
+                    .filter_map(|show| show.last_sequence()))
+                .fold(selector.start_sequences.1.saturating_sub(1), u64::max);
+                return self.start_range(
+                    now,
+                    Phase::Fetching,
+                    first_sequence..=last_sequence,
+                    None,
+                );
+            }
+            [Bound::LastBroadcast, Bound::LastBroadcast] => match selector.shows.first() {
+                Some(show) => (Phase::Trying(show.id()), Some(show.id())),
+                None => (Phase::Finished, None),
+            },
+            [Bound::Show(id), Bound::Show(_)] if !is_evidence => (Phase::Fetching, Some(id)),
+            _ => (Phase::Fetching, None),
+        };
+        match selector.resolve_bounds(show.map_or(bounds, |id| [Bound::Show(id); 2])) {
+            Some(sequences) => self.start_range(now, phase, sequences, show),
+            None => self.phase = Phase::Finished,
+        }
+    }
+
+    fn start_range(
+        &mut self,
+        now: Now,
+        phase: Phase,
+        sequences: RangeInclusive<u64>,
+        show: Option<BroadcastId>,
+    ) {
+        (self.range).set_range(now, &mut self.outbox, &sequences, show);
+        (self.phase, self.sequences) = (phase, Some(sequences));
+    }
+
+    /// Indexes may have lengthened the show. One without a playable segment gives way to its predecessor.
+    fn finish_range(&mut self, now: Now) {
+        let selector = self.create_selector();
+        if let Some((show, sequences)) = (self.range.show())
+            .and_then(|id| selector.find_show(id))
+            .zip(self.sequences.clone())
+            && *sequences.end() + 1 < selector.start_sequences.1
+            && let last_sequence = *selector.compute_range(show).end()
+            && last_sequence > *sequences.end()
+        {
+            self.range.extend_to(now, &mut self.outbox, last_sequence);
+            self.sequences = Some(*sequences.start()..=last_sequence);
+        } else if let Phase::Trying(id) = self.phase
+            && let Some(show) = selector.find_previous_show(id)
+        {
+            let (id, sequences) = (show.id(), selector.compute_range(show));
+            self.start_range(now, Phase::Trying(id), sequences, Some(id));
+        } else if self.history.has_revocable_segment()
+            && (self.range.quorum().confirmed_at())
+                .is_some_and(|time| now.instant - time > MAX_READ_AGE)
+        {
+            self.range.request_quorum(now, &mut self.outbox);
+            self.phase = Phase::Confirming;
+        } else {
+            self.phase = Phase::Finished;
+        }
+    }
+
+    fn take_item(&mut self, now: Now) -> Option<FetchItem> {
+        let defect = self.range.peek_item(now, &mut self.outbox)?.get_defect();
+        let reaction = select_reaction(defect, OutputKind::Fetch);
+        if let Some((wait, reason)) = reaction.wait.zip(defect) {
+            let awaits_relays = wait == WaitFor::Relays
+                && (reason == MissingReason::Unreachable || !self.has_timed_out)
+                && self.range.has_awaited_relay(reason);
+            if self.is_publisher_expected(now.instant, reason)
+                || awaits_relays && now.instant < self.compute_retry_deadline(now.instant)
+            {
+                return None;
+            }
+            self.has_timed_out |= awaits_relays;
+        }
+        self.needs_quorum |= defect == Some(MissingReason::Unconfirmed);
+        if matches!(reaction.action, Action::Play | Action::Exit) {
+            self.phase = Phase::Fetching;
+        }
+        if defect.is_some_and(|reason| {
+            reason == MissingReason::Unreachable || reason == MissingReason::Unconfirmed
+        }) {
+            self.silent_relays = self.range.list_silent_relays();
+        }
+        let item = self.range.take_item(now, &mut self.outbox)?;
+        if let FetchItem::Segment(segment) = &item
+            && reaction.action == Action::Play
+            && self.range.config().requires_confirmation
+        {
+            self.history.record_segment(segment, self.range.evidence());
+        }
+        Some(item)
+    }
+
+    /// Returns whether the sequence at the cursor may still be on its way to the relays.
+    fn is_publisher_expected(&self, now: Instant, reason: MissingReason) -> bool {
+        let (start_sequence, range) = (self.range.estimate_start_sequences().1, &self.range);
+        let is_recent = range.get_cursor() + LIVE_SEQUENCE_COUNT >= start_sequence;
+        let retry_seconds = range.config().retry_duration.as_secs();
+        let may_upload = reason == MissingReason::Pending
+            && (range.find_last_activity())
+                .is_some_and(|sequence| sequence + retry_seconds >= start_sequence);
+        // A broadcast has no record in its first second.
+        let may_begin = self
+            .sequences
+            .as_ref()
+            .is_some_and(|sequences| *sequences.start() == range.get_cursor())
+            && range.get_cursor() <= start_sequence + LIVE_SEQUENCE_COUNT;
+        (reason != MissingReason::BeyondHead || may_begin)
+            && reason != MissingReason::UnconfirmedKey
+            && (is_recent || may_upload)
+            && now < range.progressed_at() + Duration::from_secs(LIVE_SEQUENCE_COUNT)
+    }
+
+    /// Returns whether the read has a quorum, or its retries have timed out.
+    fn is_read_over(&mut self, now: Now) -> bool {
+        let quorum = self.range.quorum();
+        if quorum.is_awaited() || !quorum.can_retry() {
+            return quorum.is_requested() && !quorum.is_awaited();
+        }
+        self.has_timed_out |= now.instant >= self.compute_retry_deadline(now.instant);
+        self.has_timed_out
+    }
+
+    /// Relays that say they are busy are waited for longer than silent ones.
+    fn compute_retry_deadline(&self, now: Instant) -> Instant {
+        let (duration, progressed_at) = (
+            self.range.config().retry_duration,
+            self.range.progressed_at(),
+        );
+        let busy_deadline = progressed_at + BUSY_TIMEOUT.max(duration * 20);
+        match self.range.is_busy(now) {
+            true => busy_deadline,
+            false => busy_deadline.min(progressed_at.max(self.range.busy_at()) + duration),
+        }
     }
 }
 

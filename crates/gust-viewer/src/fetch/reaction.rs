@@ -86,7 +86,6 @@ pub fn select_reaction(defect: Option<MissingReason>, output: OutputKind) -> Rea
     let (wait, action) = match (defect, output) {
         (None, _) => (None, Play),
         (Some(Reason::NeverPublished), _) => (None, Skip),
-        (Some(Reason::BeyondHead), Fetch) => (None, Skip),
         (Some(Reason::BeyondHead), Rewind) => (None, Exit),
         (Some(Reason::BeyondHead), _) => (PUBLISHER, Skip),
         (Some(Reason::Forked), Fetch) => (None, Exit),

@@ -5,9 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ControlRecord, NetworkId, PublicKey, RelayId, Statement, VerifiedPart};
-use gust_wire::{Contact, KnownPeers, SegmentId, Transport};
+use gust_log::{
+    BroadcastId, BroadcastSet, ChannelId, ControlRecord, NetworkId, PublicKey, RelayId, Statement,
+    VerifiedPart,
+};
+use gust_wire::{Contact, KnownPeers, Network, SegmentId, Transport};
 
+use super::reaction::MissingReason;
 use crate::ViewerConfig;
 
 /// 16 MB of typical segments, which fills 1 Gbit/s at a round trip of 130 ms.
@@ -20,13 +24,14 @@ pub struct FetchConfig {
     pub channel: ChannelId,
     /// The sequences to fetch.
     pub sequences: RangeInclusive<u64>,
-    /// The first and last bound. If present, they replace `sequences`.
+    /// The first and last bound. If present, a [`super::Fetcher`] resolves them in place of `sequences`.
     pub bounds: Option<[Bound; 2]>,
     /// The channel's floor and proof, as far as they are already known.
     pub records: Vec<ControlRecord>,
-    /// Sets [`FetchedSegment::is_unconfirmed`], lets a revoked rival dispute an unvouched segment, and asks
-    /// for the control records again before the last item. A fetch whose result is kept needs this. It
-    /// costs a round trip, and a wide search for the video of an exported key.
+    /// Its broadcast records and indexes, likewise.
+    pub broadcasts: Option<BroadcastSet>,
+    /// Confirms the video of an exported key with a read quorum, and lets a revoked rival dispute an unvouched
+    /// segment. A fetch whose result is kept needs this.
     pub requires_confirmation: bool,
     /// Keys that certify relays.
     pub authorities: Arc<[PublicKey]>,
@@ -58,17 +63,20 @@ pub enum Bound {
     Sequence(u64),
     /// An age by the relays' clocks.
     SecondsAgo(u64),
-    /// The start or end of the newest show with a valid segment. An end marker or a restart separates shows.
+    /// The start or end of the newest show. As both bounds, the newest that has a playable segment.
     LastBroadcast,
+    /// The start or end of the show with this ID. As both bounds, it excludes other shows' segments.
+    Show(BroadcastId),
 }
 
 /// How far a fetch searches before it releases a sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchMode {
     /// Release the first sealed, valid and linked segment, without its rivals. Where there is none,
-    /// release whatever exists. If the channel has a conflict proof, retrieve every branch first.
+    /// release whatever exists. If the channel has forked, retrieve every branch first.
+    /// It reads a quorum only on request, and asks only the holders for a segment that is not stated as saved.
     Playback,
-    /// Retrieve every listed branch, from beyond the homes too if the channel has a conflict proof.
+    /// Retrieve every listed branch, from beyond the homes too if the channel has forked.
     /// A segment that is not sealed counts as missing, unless its sequence forked.
     Recording,
     /// Retrieve every listed branch, always from beyond the homes too, and keep every part.
@@ -83,6 +91,7 @@ impl FetchConfig {
             sequences,
             bounds: None,
             records: Vec::new(),
+            broadcasts: None,
             requires_confirmation: false,
             authorities: viewer.authorities.clone(),
             network_id: viewer.network_id,
@@ -97,10 +106,22 @@ impl FetchConfig {
         }
     }
 
-    /// Returns whether a bound is [`Bound::LastBroadcast`].
+    /// Returns whether a bound refers to a show.
     pub fn has_show_bound(&self) -> bool {
-        self.bounds
-            .is_some_and(|bounds| bounds.contains(&Bound::LastBroadcast))
+        (self.bounds.iter().flatten())
+            .any(|bound| matches!(bound, Bound::LastBroadcast | Bound::Show(_)))
+    }
+
+    pub(super) fn to_viewer_config(&self) -> ViewerConfig {
+        ViewerConfig {
+            authorities: self.authorities.clone(),
+            network_id: self.network_id,
+            known_peers: self.known_peers.clone(),
+            bootstrap: self.bootstrap.clone(),
+            transport: self.transport,
+            is_pinned: self.is_pinned,
+            ..ViewerConfig::new(&Network::default())
+        }
     }
 
     /// Returns whether only the disk of one relay counts.
@@ -109,7 +130,7 @@ impl FetchConfig {
     }
 }
 
-/// One result. Together, the items of a fetch cover each sequence once, in ascending order.
+/// One result. Together, the items of a range cover each sequence once, in ascending order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FetchItem {
     /// A verified segment.
@@ -135,17 +156,15 @@ pub struct FetchedSegment {
     pub is_revoked: bool,
     /// The serial of the newest unrevoked key that vouches for it.
     pub voucher_serial: Option<u64>,
-    /// That vouch and its seal, as far as it has them.
+    /// That vouch and the signature of its end. After a gap, also the indexes that state the gap's progress.
     pub statements: Vec<Statement>,
     /// Every other branch of the sequence, of revoked keys too, in descending order of rank.
     pub rivals: Vec<FetchedSegment>,
-    /// The channel forked here and no vouch decides for this branch, so it may be a thief's.
-    pub is_disputed: bool,
+    /// Why it must not be played. For a [valid fragment](Self::is_valid_fragment), why the rest is absent.
+    pub defect: Option<MissingReason>,
     /// A relay listed a further segment of the sequence that was not retrieved, because the relay failed or
     /// the sequence has too many branches. The claim may be false.
     pub has_unsupplied_claim: bool,
-    /// The identity key has not vouched for it, and unreachable relays may have saved another branch.
-    pub is_unconfirmed: bool,
 }
 
 /// An inclusive range of sequences that is absent for one reason.
@@ -159,53 +178,75 @@ pub struct MissingRange {
     pub reason: MissingReason,
 }
 
-/// Why sequences are absent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MissingReason {
-    /// They are older than the relays' retention.
-    Expired,
-    /// They lie before or between the saved broadcasts. A publisher that lost its state directory may have signed them.
-    NeverPublished,
-    /// They follow the newest segment that was found. Nothing signed proves that there are none.
-    BeyondHead,
-    /// They were published, or too few holders answered to tell.
-    Unreachable,
-    /// Only the start of the segment was found, and nothing signed shows that it has more or ends there.
-    Partial,
-    /// Only a revoked key indicates that they were published.
-    Revoked,
-    /// Enough relays deny holding them, and their publisher abandoned them or was interrupted after them. In
-    /// a range without [`Bound::LastBroadcast`], more than four before an interruption are unreachable.
-    NotStored,
-    /// They precede a range that starts with [`Bound::LastBroadcast`], and may belong to the same show.
-    EarlierRun,
-    /// The same for the end of a broadcast that is stored only on relays that block the channel.
-    BlockedRun,
+impl FetchItem {
+    /// Returns why the item cannot be played, if it is not a whole, valid and undisputed segment.
+    pub fn get_defect(&self) -> Option<MissingReason> {
+        match self {
+            Self::Segment(segment) => segment.defect,
+            Self::Missing(range) => Some(range.reason),
+        }
+    }
+
+    /// Returns the last sequence that the item covers.
+    pub fn get_last_sequence(&self) -> u64 {
+        match self {
+            Self::Segment(segment) => segment.id.sequence,
+            Self::Missing(range) => range.last_sequence,
+        }
+    }
+}
+
+impl FetchedSegment {
+    /// Returns whether its parts can be played, although nothing signs that the segment ends with them.
+    pub fn is_valid_fragment(&self) -> bool {
+        use MissingReason::{Forked, Superseded, UnconfirmedKey};
+        !self.is_sealed
+            && !self.is_revoked
+            && !matches!(self.defect, Some(Forked | Superseded | UnconfirmedKey))
+    }
+}
+
+impl MissingRange {
+    /// Creates the range of one sequence.
+    pub fn from_sequence(sequence: u64, reason: MissingReason) -> Self {
+        Self {
+            first_sequence: sequence,
+            last_sequence: sequence,
+            reason,
+        }
+    }
 }
 
 impl fmt::Display for MissingRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let explanation = match self.reason {
-            MissingReason::Expired => "have expired: they are older than the relays' retention",
-            MissingReason::NeverPublished => "were never published, or never saved",
+            MissingReason::NeverPublished => "were never published",
             MissingReason::BeyondHead => {
-                "were not found: no relay that answered holds a segment this late"
+                "were not found: no registered broadcast reaches this late"
             }
-            MissingReason::Unreachable => "are unreachable: no relay that holds them answered",
-            MissingReason::Partial => {
-                "are partial: their publisher stopped before it signed their end"
-            }
-            MissingReason::NotStored => {
-                "are not stored: their publisher signed them, but no relay holds them"
-            }
-            MissingReason::EarlierRun => {
-                "are left out: they are an unfinished broadcast from before the publisher's restart, which --from can include"
-            }
-            MissingReason::BlockedRun => {
-                "are left out: they end an earlier broadcast, whose holders block the channel"
-            }
+            MissingReason::Expired => "have expired: they are older than the relays' retention",
             MissingReason::Revoked => {
                 "were signed by a revoked key, and the streamer has not vouched for them"
+            }
+            MissingReason::Superseded => "are left out: their broadcast lost a fork",
+            MissingReason::Forked => {
+                "are disputed: the channel forked, and nothing shows which branch is the streamer's"
+            }
+            MissingReason::Abandoned => "are not stored: their publisher abandoned them",
+            MissingReason::Pending => {
+                "were not found: their publisher signed them, and has not stated that they are saved"
+            }
+            MissingReason::Unclosed => {
+                "were not found: they follow a broadcast that its publisher has not closed"
+            }
+            MissingReason::Unconfirmed => {
+                "are unreachable or absent: too few relays answered to tell"
+            }
+            MissingReason::UnconfirmedKey => {
+                "have an exported key, and too few relays answered to rule out its revocation"
+            }
+            MissingReason::Unreachable => {
+                "are unreachable: they were saved, but no relay that holds them answered"
             }
         };
         write!(

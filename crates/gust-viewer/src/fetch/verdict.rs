@@ -2,10 +2,13 @@
 
 use std::cmp::Reverse;
 
-use gust_log::{ChannelControl, SignedHeader, Statement, StatementSet, is_conflict};
+use gust_log::{
+    BroadcastId, ChannelControl, SignedHeader, Statement, StatementSet, VerifiedPart, is_conflict,
+};
 use gust_wire::SegmentId;
 
 use super::branches::is_link_broken;
+use super::reaction::MissingReason;
 use super::types::FetchedSegment;
 
 /// The signed facts against which branches are judged.
@@ -15,6 +18,8 @@ pub(super) struct Judge<'a> {
     pub statements: &'a StatementSet,
     /// The last header of the preceding sequence.
     pub previous: Option<&'a SignedHeader>,
+    /// The broadcasts that have lost a fork by this sequence.
+    pub lost: &'a [BroadcastId],
 }
 
 impl Judge<'_> {
@@ -78,6 +83,7 @@ impl Judge<'_> {
             let (is_valid, is_linked) = (!branch.is_revoked, !branch.is_link_broken);
             Reverse((
                 is_valid,
+                !self.has_lost(branch.first_header()),
                 get_decider(branch),
                 branch.is_sealed,
                 branch.id.is_complete,
@@ -89,13 +95,24 @@ impl Judge<'_> {
         let mut segment = branches.remove(0);
         let is_decided = branches.iter().map(get_decider).max().flatten() < get_decider(&segment);
         segment.rivals = branches;
-        segment.is_disputed = !is_decided && self.is_disputed(&segment);
+        segment.defect = if segment.is_revoked {
+            Some(MissingReason::Revoked)
+        } else if self.has_lost(segment.first_header()) {
+            Some(MissingReason::Superseded)
+        } else {
+            (!is_decided && self.is_disputed(&segment)).then_some(MissingReason::Forked)
+        };
         Some(segment)
+    }
+
+    fn has_lost(&self, header: &SignedHeader) -> bool {
+        self.lost.contains(&header.broadcast)
     }
 
     fn annotate_branch(&self, branch: &mut FetchedSegment) {
         let (id, floor) = (branch.id, self.control.floor());
-        let seal = self.statements.find_seal(id.link(), id.serial);
+        let seal =
+            (self.statements.find_signed_end(id.link(), id.serial)).filter(|_| !id.is_complete);
         let vouch = self.statements.find_vouch(id.link(), floor);
         branch.is_sealed = id.is_complete || seal.is_some();
         branch.is_revoked = !self.is_valid(id);
@@ -105,7 +122,7 @@ impl Judge<'_> {
         branch.statements = seal
             .into_iter()
             .chain(resumption)
-            .chain(vouch)
+            .chain(vouch.filter(|&vouch| Some(vouch) != seal))
             .cloned()
             .collect();
     }
@@ -127,7 +144,7 @@ impl Judge<'_> {
         last.flags.is_last
             || self
                 .statements
-                .find_seal(last.link(), last.serial())
+                .find_signed_end(last.link(), last.serial())
                 .is_some()
     }
 
@@ -136,18 +153,26 @@ impl Judge<'_> {
             .is_some_and(|previous| is_link_broken(previous, branch.first_header()))
     }
 
-    /// Returns whether a newer key than that of `segment` vouches for another branch, and none for it.
+    /// Returns whether a newer key than that of `segment`, or its broadcast's index, names another branch and none names it.
     fn is_other_vouched(&self, segment: &FetchedSegment) -> bool {
-        let floor = self.control.floor();
-        self.find_voucher(segment.id.sequence) > Some(segment.id.serial)
-            && (segment.parts.iter()).all(|part| {
-                self.statements
-                    .find_vouch(part.header.link(), floor)
-                    .is_none()
+        let (id, broadcast) = (segment.id, segment.first_header().broadcast);
+        let statements = (self.statements.iter_range(id.sequence..=id.sequence))
+            .filter(|statement| !statement.is_void(self.control.floor()))
+            .filter(|statement| match statement {
+                Statement::Index(index) if index.broadcast == broadcast => {
+                    index.serial() >= id.serial && index.get_hash(id.sequence).is_some()
+                }
+                Statement::Index(index) if self.lost.contains(&index.broadcast) => false,
+                _ => statement.is_vouch() && statement.serial() > id.serial,
             })
+            .map(|statement| {
+                let is_named = |part: &VerifiedPart| statement.names_segment(part.header.link());
+                (statement.serial(), segment.parts.iter().any(is_named))
+            });
+        statements.max().is_some_and(|(_, is_named)| !is_named)
     }
 
-    /// A revoked key disputes nothing that is valid. A channel keeps only one proof, so while it is
+    /// A revoked key and a lost broadcast dispute nothing. A channel keeps only one proof, so while it is
     /// compromised, a listed branch disputes a segment even if nobody supplies it.
     fn is_disputed(&self, segment: &FetchedSegment) -> bool {
         let headers = segment.parts.iter().map(|part| &part.header);
@@ -155,11 +180,11 @@ impl Judge<'_> {
         let proven_rivals = proven
             .flat_map(|proof| [&proof.first, &proof.second])
             .filter(|rival| headers.clone().any(|header| is_conflict(header, rival)))
-            .map(|rival| self.control.is_revoked(rival.serial()));
-        let mut rivals = proven_rivals.chain(segment.rivals.iter().map(|rival| rival.is_revoked));
-        let has_valid_rival = rivals.any(|is_revoked| !is_revoked || segment.is_revoked);
-        has_valid_rival
+            .filter(|rival| !self.control.is_revoked(rival.serial()));
+        let rivals = segment.rivals.iter().filter(|rival| !rival.is_revoked);
+        (proven_rivals.chain(rivals.map(FetchedSegment::first_header)))
+            .any(|rival| !self.has_lost(rival))
             || segment.is_sealed && self.is_other_vouched(segment)
-            || segment.has_unsupplied_claim && self.control.is_compromised()
+            || segment.has_unsupplied_claim && self.control.is_compromised() && self.lost.is_empty()
     }
 }

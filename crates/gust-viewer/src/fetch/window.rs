@@ -7,12 +7,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use gust_log::{ConflictProof, MAX_SEQUENCE, RelayId, SignedHeader};
+use gust_log::{BroadcastId, ConflictProof, MAX_SEQUENCE, RelayId, SignedHeader};
 use gust_wire::{Instant, Outbox, SegmentId};
 
 use super::branches::BranchSet;
 use super::download::{Downloads, ReceivedPart, Urgency};
-use super::missing::Evidence;
 use super::search::Search;
 use super::types::{FetchMode, FetchedSegment};
 use super::verdict::Judge;
@@ -34,6 +33,8 @@ pub struct Window {
     slots: BTreeMap<u64, Slot>,
     /// The last valid header that was released.
     previous: Option<SignedHeader>,
+    /// Only this show is fetched.
+    show: Option<BroadcastId>,
 }
 
 #[derive(Debug, Default)]
@@ -44,12 +45,13 @@ struct Slot {
 }
 
 impl Window {
-    pub fn new(sequences: &RangeInclusive<u64>) -> Self {
+    pub fn new(sequences: &RangeInclusive<u64>, show: Option<BroadcastId>) -> Self {
         Self {
             cursor: *sequences.start(),
             last_sequence: MAX_SEQUENCE.min(*sequences.end()),
             slots: BTreeMap::new(),
             previous: None,
+            show,
         }
     }
 
@@ -62,8 +64,12 @@ impl Window {
         self.cursor..=self.last_sequence
     }
 
-    pub fn has_previous(&self) -> bool {
-        self.previous.is_some()
+    pub fn show(&self) -> Option<BroadcastId> {
+        self.show
+    }
+
+    pub fn previous(&self) -> Option<&SignedHeader> {
+        self.previous.as_ref()
     }
 
     pub fn set_previous(&mut self, header: Option<SignedHeader>) {
@@ -83,8 +89,9 @@ impl Window {
 
     pub fn get_judge<'a>(&'a self, search: &'a Search) -> Judge<'a> {
         Judge {
-            control: search.control(),
-            statements: search.statements(),
+            control: search.evidence().control(),
+            statements: search.evidence().statements(),
+            lost: &[],
             previous: self.previous.as_ref(),
         }
     }
@@ -94,7 +101,7 @@ impl Window {
     }
 
     /// Returns the branches of the next stored sequence after the cursor.
-    pub fn get_successors(&self, search: &Search) -> &[FetchedSegment] {
+    fn get_successors(&self, search: &Search) -> &[FetchedSegment] {
         let sequence = self.find_next_sequence(search, self.cursor + 1);
         sequence.map_or(&[], |sequence| self.get_branches(sequence))
     }
@@ -105,10 +112,39 @@ impl Window {
             .any(|branch| self.get_judge(search).is_playable(branch))
     }
 
+    pub fn has_valid_after(&self, search: &Search, sequence: u64) -> bool {
+        let later = self.slots.range(sequence.saturating_add(1)..);
+        (later.flat_map(|(_, slot)| slot.branches.iter()))
+            .any(|branch| self.get_judge(search).has_valid_prefix(branch))
+    }
+
     pub fn has_sealed_branch(&self, search: &Search, sequence: u64) -> bool {
         self.get_branches(sequence)
             .iter()
             .any(|branch| self.get_judge(search).has_signed_end(branch))
+    }
+
+    /// Returns whether substitutes may hold a branch of `sequence` that the homes lack. A channel keeps only one
+    /// proof, so the proof does not show which sequences or keys forked.
+    pub fn may_have_rival(search: &Search, sequence: u64) -> bool {
+        let evidence = search.evidence();
+        evidence.control().proof().is_some()
+            || evidence.forks().iter().any(|fork| fork.contains(&sequence))
+    }
+
+    /// Returns whether the item at the cursor would depend on segment `id`, if a relay supplied it.
+    pub fn lacks_segment(&self, search: &Search, id: SegmentId) -> bool {
+        self.is_relevant(search, id)
+            && (self.slots.get(&id.sequence)).is_none_or(|slot| slot.branches.needs_segment(id))
+    }
+
+    /// A viewer and the fetch of a show do not download what a record already explains as revoked.
+    fn is_relevant(&self, search: &Search, id: SegmentId) -> bool {
+        let evidence = search.evidence();
+        !evidence.control().is_revoked(id.serial)
+            || search.config().mode != FetchMode::Playback && self.show.is_none()
+            || self.get_judge(search).find_voucher(id.sequence).is_some()
+            || !evidence.has_revoked_record(id.sequence)
     }
 
     /// Returns whether segment `id` would add a part to the window.
@@ -139,13 +175,18 @@ impl Window {
         {
             awaited.extend(self.list_pending(search, successor));
         }
+        let credible = search
+            .holders()
+            .iter()
+            .filter(|holder| holder.is_credible());
+        awaited.retain(|&id| credible.clone().any(|holder| holder.can_supply(id)));
         awaited
     }
 
     /// Returns the claimed segments of `sequence` that remain to be retrieved.
     pub fn list_pending(&self, search: &Search, sequence: u64) -> Vec<SegmentId> {
         if search.config().mode == FetchMode::Playback
-            && search.control().proof().is_none()
+            && !Self::may_have_rival(search, sequence)
             && self.has_playable_branch(search, sequence)
         {
             return Vec::new();
@@ -156,14 +197,19 @@ impl Window {
             .flat_map(|holder| holder.get_claims(sequence))
             .filter(|&id| slot.is_none_or(|slot| slot.branches.needs_segment(id)))
             .collect();
+        if self.get_branches(sequence).is_empty()
+            && !pending.iter().any(|&id| self.is_relevant(search, id))
+        {
+            return Vec::new();
+        }
         pending.sort_unstable_by(|left, right| right.cmp(left));
         pending.dedup();
         let capacity = MAX_BRANCH_COUNT.saturating_sub(self.get_branches(sequence).len());
         if pending.len() > capacity {
             let is_vouched = |id: &SegmentId| {
-                let vouch = search
-                    .statements()
-                    .find_vouch(id.link(), search.control().floor());
+                let evidence = search.evidence();
+                let vouch =
+                    (evidence.statements()).find_vouch(id.link(), evidence.control().floor());
                 vouch.is_some_and(|vouch| vouch.serial() > id.serial)
             };
             pending.sort_by_cached_key(|id| Reverse(is_vouched(id)));
@@ -178,9 +224,13 @@ impl Window {
             .slots
             .range(sequence..)
             .find(|(_, slot)| !slot.branches.is_empty());
-        let claimed = search.answers().find_next_claimed(sequence);
+        let usable = search.holders().iter().filter(|holder| holder.is_usable());
+        let claimed = usable.filter_map(|holder| {
+            let mut claims = (holder.get_claims_from(sequence))
+                .take_while(|id| holder.is_credible() || id.sequence == self.cursor);
+            Some(claims.find(|&id| self.is_relevant(search, id))?.sequence)
+        });
         claimed
-            .into_iter()
             .chain(downloaded.map(|(&sequence, _)| sequence))
             .min()
     }
@@ -193,14 +243,13 @@ impl Window {
     }
 
     /// Requests the pending claims in the window. `urgency` is that of the item at the cursor. While
-    /// an older segment `awaits_upload`, the newest ones are left to the viewer's live source, since
-    /// that segment would queue behind them.
+    /// a viewer lacks an older segment, the newest ones are left to its live source, since that segment
+    /// would queue behind them.
     pub fn request_segments(
         &mut self,
         now: Instant,
         (search, downloads, outbox): (&mut Search, &mut Downloads, &mut Outbox),
         urgency: Urgency,
-        awaits_upload: bool,
     ) {
         let has_cursor_branch = !self.get_branches(self.cursor).is_empty();
         let urgent_count = 1 + usize::from(has_cursor_branch && self.needs_successor(search));
@@ -217,7 +266,7 @@ impl Window {
                     let Some(next) = self.find_next_sequence(search, sequence) else {
                         return;
                     };
-                    has_hole |= next > sequence && awaits_upload;
+                    has_hole |= next > sequence && search.config().mode == FetchMode::Playback;
                     let reserved_count = LIVE_SEQUENCE_COUNT * u64::from(has_hole);
                     if !is_urgent
                         && (next.saturating_add(reserved_count) > self.last_sequence
@@ -255,7 +304,7 @@ impl Window {
     }
 
     /// Returns the best branch of the sequence at the cursor, with the others as its rivals.
-    pub fn choose_branch(&self, search: &Search) -> Option<FetchedSegment> {
+    pub fn choose_branch(&self, search: &Search, lost: &[BroadcastId]) -> Option<FetchedSegment> {
         let holders = search.holders().iter().filter(|holder| !holder.is_banned());
         let has_unsupplied_claim = holders
             .flat_map(|holder| holder.get_claims(self.cursor))
@@ -264,36 +313,26 @@ impl Window {
         for branch in &mut branches {
             branch.has_unsupplied_claim = has_unsupplied_claim;
         }
-        self.get_judge(search)
-            .choose_branch(branches, search.config().mode == FetchMode::Evidence)
+        Judge {
+            lost,
+            ..self.get_judge(search)
+        }
+        .choose_branch(branches, search.config().mode == FetchMode::Evidence)
     }
 
-    /// Returns the last sequence of the gap at the cursor, as far as the relays have answered.
-    pub fn find_gap_end(&self, search: &Search) -> u64 {
+    /// Returns the last sequence of the gap at the cursor, as far as the relays that are not late at `now` have answered.
+    pub fn find_gap_end(&self, search: &Search, now: Instant) -> u64 {
         let next_sequence = self.find_next_sequence(search, self.cursor + 1);
         let end_sequence = next_sequence
             .unwrap_or(u64::MAX)
-            .min(search.answers().find_first_unanswered());
+            .min(search.holders().find_listed_end(now));
         (end_sequence.saturating_sub(1).min(self.last_sequence)).max(self.cursor)
     }
 
-    /// Returns whether every segment that was saved from the cursor to `last_sequence` is in the window,
-    /// or is claimed by a relay that still answers.
-    pub fn has_quorum(&self, search: &Search, last_sequence: u64) -> bool {
-        search
-            .answers()
-            .has_quorum(self.cursor..=last_sequence, |id| {
-                self.slots
-                    .get(&id.sequence)
-                    .is_none_or(|slot| slot.branches.needs_segment(id))
-            })
-    }
-
-    /// Returns what is known around the cursor. `start_sequence` is the time at which the fetch began.
-    pub fn collect_evidence<'a>(&'a self, search: &'a Search, start_sequence: u64) -> Evidence<'a> {
-        // A sequence was never published only if no valid branch indicates that it was.
+    /// Returns the branch after the cursor that indicates most of what was published before it, a valid one first.
+    pub fn select_successor(&self, search: &Search) -> Option<&FetchedSegment> {
         let judge = self.get_judge(search);
-        let next = self.get_successors(search).iter().max_by_key(|branch| {
+        self.get_successors(search).iter().max_by_key(|branch| {
             let header = branch.first_header();
             let backlink = header.previous.map(|link| link.position.sequence);
             (
@@ -301,38 +340,7 @@ impl Window {
                 backlink,
                 Reverse(header.broadcast.first_sequence),
             )
-        });
-        let floor = search.control().floor();
-        let mut vouched = search
-            .statements()
-            .iter_range(self.get_remaining())
-            .filter(|statement| statement.is_vouch() && !statement.is_void(floor))
-            .map(|vouch| *vouch.sequences().start()..vouch.sequences().end() + 1);
-        let vouched = vouched.next().map(|first| {
-            vouched.fold(first, |run, next| match next.start <= run.end {
-                true => run.start..run.end.max(next.end),
-                false => run,
-            })
-        });
-        let is_playback = search.config().mode == FetchMode::Playback;
-        Evidence {
-            previous: self.previous.as_ref(),
-            next: next.map(FetchedSegment::first_header),
-            is_next_revoked: next.is_some_and(|next| !judge.has_valid_prefix(next)),
-            is_next_resumption: next.is_some_and(|next| {
-                search
-                    .statements()
-                    .find_resumption(next.first_header())
-                    .is_some()
-            }),
-            vouched,
-            retained_from_sequence: search.answers().estimate_retained_from(),
-            has_home_quorum: search.answers().has_home_quorum(),
-            has_quorum: self.has_quorum(search, self.find_gap_end(search)),
-            has_tail_witnesses: is_playback || search.answers().has_tail_witnesses(self.cursor),
-            trusts_links: is_playback,
-            start_sequence,
-        }
+        })
     }
 
     /// Requests the pending claims of `sequence`, and returns its part count.

@@ -15,7 +15,7 @@ use super::link::{Link, REPLY_TIMEOUT};
 use super::pool::Pool;
 use super::revoked_range::RevokedRange;
 use super::timeline::{HOLE_TIMEOUT, Timeline};
-use crate::fetch::{
+use crate::old_fetch::{
     FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason, RangeFetcher,
     is_direct_continuation,
 };

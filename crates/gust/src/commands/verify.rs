@@ -18,7 +18,7 @@ use gust_viewer::fetch::{
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use indicatif::{DecimalBytes, ProgressStyle};
 
-use crate::exit::{UsageError, VerificationError};
+use crate::exit::{UnconfirmedError, UsageError, VerificationError};
 use crate::options::{ChannelArgument, NetworkOption};
 use crate::output_file::OutputKind;
 use crate::staged_output::StagedOutput;
@@ -50,6 +50,9 @@ pub struct VerifyArgs {
     /// Write --output although a key is revoked or compromised, to check the video before `gust key vouch`. The exit code is still 3
     #[arg(long, requires = "output")]
     review: bool,
+    /// Fail unless the streamer's closed record shows that the file has a whole show
+    #[arg(long)]
+    complete: bool,
 }
 
 pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
@@ -143,6 +146,12 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         unvouched_sequence = contents.segments.last().map(|id| id.sequence);
         (contents.segments, contents.payload_bytes) = (prefix.segments, prefix.payload_bytes);
     }
+    let whole_show = contents.find_whole_show();
+    if args.complete && whole_show.is_none() {
+        bail!(VerificationError(
+            "the signatures are valid, but no closed record of an unrevoked key shows that the file has a whole show".into()
+        ));
+    }
     let trust = contents
         .check_trust()
         .map_err(|error| VerificationError(error.to_string()));
@@ -169,8 +178,12 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
             sequences.end()
         );
     }
-    if let Some(note) = clip_note {
-        eprintln!("{note}");
+    match (clip_note, whole_show) {
+        (Some(note), _) => eprintln!("{note}"),
+        (None, Some(id)) => eprintln!("it is the whole show {id}, by the streamer's closed record"),
+        (None, None) => {
+            eprintln!("note: nothing signs that this is a whole show, so it may be an excerpt")
+        }
     }
     print_omissions(&contents);
     if let Some(sequence) = unvouched_sequence {
@@ -182,6 +195,11 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         eprintln!(
             "note: revocations issued after the recording was made were not checked; pass --network FILE"
         );
+    }
+    if contents.has_pending_omission {
+        bail!(UnconfirmedError(
+            "the recording omits segments that were not uploaded when it was made, and may exist now".into()
+        ));
     }
     Ok(())
 }

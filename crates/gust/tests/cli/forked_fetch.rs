@@ -406,7 +406,7 @@ fn revoked_segments_do_not_hide_that_the_streamers_own_may_be_unreachable() {
     };
     assert_failure(fetch_range(), 0, "revoked key");
     (0..3).for_each(|index| cluster.kill_relay(index));
-    assert_failure(fetch_range(), 1, "unreachable");
+    assert_failure(fetch_range(), 4, "unreachable");
 }
 
 #[tokio::main]
@@ -449,7 +449,7 @@ fn unvouched_segments_inside_a_broadcast_are_omitted_and_named() {
 
     let mut unrevoked = RecordingWriter::new(Vec::new()).unwrap();
     for part in [&parts[..5], &parts[10..]].concat() {
-        unrevoked.write_omission().unwrap();
+        unrevoked.write_omission(&[]).unwrap();
         unrevoked.write_part(&part).unwrap();
     }
     fs::write(
@@ -492,7 +492,7 @@ fn failure_for_vouched_segments_that_no_relay_has_names_the_remedy() {
         &sequences,
         &[],
     );
-    assert_failure(output, 1, "`gust publish` with its state directory");
+    assert_failure(output, 4, "`gust publish` with its state directory");
 }
 
 #[test]

@@ -94,6 +94,11 @@ fn verify_file(cluster: &Cluster, name: &str, options: &str) -> Vec<u8> {
 /// Fetches `range`, and returns the payload after an offline and an online check, with the notes.
 #[track_caller]
 fn fetch_payload(cluster: &Cluster, range: &str) -> (Vec<u8>, String) {
+    fetch_with_exit_code(cluster, range, 0)
+}
+
+#[track_caller]
+fn fetch_with_exit_code(cluster: &Cluster, range: &str, exit_code: i32) -> (Vec<u8>, String) {
     let output = run_line(
         cluster,
         &format!(
@@ -102,7 +107,7 @@ fn fetch_payload(cluster: &Cluster, range: &str) -> (Vec<u8>, String) {
         ),
     );
     let notes = String::from_utf8_lossy(&output.stderr).into_owned();
-    assert_success(output);
+    assert_failure(output, exit_code, "saved");
     verify_file(cluster, "recording", NETWORK);
     (verify_file(cluster, "recording", ""), notes)
 }
@@ -364,10 +369,11 @@ fn dead_publishers_show_is_fetched_recorded_and_survives_a_revocation() {
 
     cluster.kill_relay(0);
     let range = format!("--from {} --to {}", first - 9000, last + 100);
-    wait_until("the partial segment", TIMEOUT, || {
-        fetch_payload(&cluster, &range).1.contains("are partial")
-    });
-    let (payload, notes) = fetch_payload(&cluster, &range);
+    let (payload, notes) = fetch_with_exit_code(&cluster, &range, 4);
+    assert!(
+        notes.contains(&format!("{last} to ")) && notes.contains("has not closed"),
+        "{notes}"
+    );
     assert!(payload == show.get_input(last - 1));
     assert!(
         notes.contains("have expired") && notes.contains("were not found"),
@@ -376,12 +382,12 @@ fn dead_publishers_show_is_fetched_recorded_and_survives_a_revocation() {
     assert_failure(
         run_fetch(&cluster, &cluster.channel, &(last..=last), &[]),
         1,
-        "partial",
+        "has not closed",
     );
 
     assert_success(cluster.run(&[REVOKE, &["--state-directory", "streamer"]].concat()));
     let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(first));
-    assert!(fetch_payload(&cluster, &format!("--from {time}")).0 == payload);
+    assert!(fetch_with_exit_code(&cluster, &format!("--from {time}"), 4).0 == payload);
 
     // Only the publisher can seal its last segment.
     let next = Show::start(
@@ -486,46 +492,14 @@ fn fetch_keeps_trying_beside_rewinders_that_fill_the_relays_uplinks() {
 }
 
 #[test]
-fn default_fetch_and_status_name_three_departed_relays_and_work_once_one_is_denied() {
+fn default_fetch_and_status_work_without_three_departed_relays() {
     let (cluster, payload) = (Cluster::start(8, 8), generate_bytes(1, 100_000));
     (5..8).for_each(|index| cluster.kill_relay(index));
     let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
     publisher.feed_stdin(&payload, 100_000);
     assert_eq!(publisher.wait_for_exit(), Some(0));
     let status = ["status", &cluster.channel, "--network", "network.toml"];
-    let fetch = [
-        "fetch",
-        &cluster.channel,
-        "--network",
-        "network.toml",
-        "--output",
-        "recording",
-    ];
     assert!(assert_success(cluster.run(&status)).contains("ended the broadcast"));
-    // No later show can exist in the first seconds after an end.
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    {
-        let output = cluster.run(&fetch);
-        let message = String::from_utf8_lossy(&output.stderr);
-        for (index, relay) in cluster.relays.iter().enumerate() {
-            assert_eq!(
-                message.contains(&relay.id.to_string()),
-                index >= 5,
-                "{message}"
-            );
-        }
-        assert_failure(output, 1, "gust network deny");
-    }
-    let relay_id = cluster.relays[7].id.to_string();
-    assert_success(cluster.run(&[
-        "network",
-        "deny",
-        &relay_id,
-        "--authority",
-        "cluster-authority.key",
-        "--network",
-        "network.toml",
-    ]));
-    assert_success(cluster.run(&status));
-    assert_success(cluster.run(&fetch));
+    assert!(fetch_payload(&cluster, "").0 == payload);
+    assert!(fetch_payload(&cluster, "--from -10m").0 == payload);
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use gust_log::MAX_SEQUENCE;
 
-/// Why a [`super::RecordingFetch`] failed.
+/// Why a [`super::RecordingFetch`] does not exit with code 0.
 #[derive(Debug, thiserror::Error)]
 pub enum FetchError {
     /// The bounds give no valid range.
@@ -20,6 +20,9 @@ pub enum FetchError {
     /// have uploaded them since.
     #[error("sequences {0} to {1} were published, but no valid segment of them was found")]
     Omission(u64, u64),
+    /// The recording is valid, but is not confirmed as complete or as the newest.
+    #[error("unconfirmed: {0}")]
+    Unconfirmed(String),
     /// The system's random source failed.
     #[error("cannot read the system's random source")]
     Random(#[from] io::Error),
@@ -31,6 +34,7 @@ impl FetchError {
         match self {
             Self::InvalidRange(_) => 2,
             Self::Untrusted(_) => 3,
+            Self::Unconfirmed(_) => 4,
             Self::Unavailable(_) | Self::Omission(..) | Self::Random(_) => 1,
         }
     }

@@ -1,24 +1,27 @@
 //! The decisions of `gust fetch`: which range it fetches, which segments it keeps, and how it ends.
 
 mod error;
+mod omission;
 mod summary;
 
 use std::time::Duration;
 
-use gust_log::ChannelId;
+use gust_log::{BroadcastId, ChannelId, VerifiedBroadcastRecord};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{
-    Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason,
+    Action, Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, OutputKind,
+    select_reaction,
 };
 
 pub use self::error::FetchError;
 use self::error::check_range;
+use self::omission::list_records;
 pub use self::summary::FetchSummary;
 use super::Fetch;
 
 /// How long unreachable segments are retried. It outlasts the restart of a relay.
 const RETRY_DURATION: Duration = Duration::from_secs(15);
-/// Fetches of one range. Each further one follows an expiry, a late upload, a revocation or a conflict proof.
+/// Fetches of one range. Each further one follows an expiry, a late upload, a revocation or a fork.
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// Returns the settings of `gust fetch` with these values of `--from` and `--to`.
@@ -29,7 +32,7 @@ pub fn configure_recording(
     to: Option<Bound>,
 ) -> Result<FetchConfig, FetchError> {
     let to = to.unwrap_or(match from {
-        Bound::LastBroadcast => Bound::LastBroadcast,
+        Bound::LastBroadcast | Bound::Show(_) => from,
         _ => Bound::SecondsAgo(0),
     });
     let (sequences, bounds) = match [from, to] {
@@ -57,14 +60,14 @@ pub struct RecordingFetch {
 #[derive(Debug)]
 #[allow(missing_docs, reason = "each variant documents its fields")]
 pub enum RecordingEvent {
-    /// The next segment. With `follows_omission`, it links to segments that the recording omits.
+    /// The next segment. With `omission`, it links to segments that the recording omits, as those records allow.
     Segment {
         segment: FetchedSegment,
-        follows_omission: bool,
+        omission: Option<Vec<VerifiedBroadcastRecord>>,
     },
     /// Discard the segments so far. The `notes` are for the user.
     Restarted { notes: Vec<String> },
-    /// The recording is complete. It is the last event.
+    /// The last event. [`FetchSummary::check_confirmed`] then decides between the exit codes 0 and 4.
     Finished,
 }
 
@@ -82,7 +85,7 @@ impl RecordingFetch {
     /// Returns the next event. An error is final. Cancel-safe.
     pub async fn next_event(&mut self) -> Result<RecordingEvent, FetchError> {
         while let Some(item) = self.summary.receive_item(&mut self.fetch).await? {
-            if self.fetch.is_outdated() || self.summary.get_expired_gap().is_some() {
+            if self.fetch.fetcher().is_outdated() || self.summary.get_expired_gap().is_some() {
                 break;
             }
             let event = match self.accept_item(item) {
@@ -91,7 +94,7 @@ impl RecordingFetch {
                 }
                 result => result?,
             };
-            self.summary.check_reachable(&self.fetch)?;
+            self.summary.check_available(&self.fetch)?;
             if let Some(event) = event {
                 return Ok(event);
             }
@@ -109,28 +112,39 @@ impl RecordingFetch {
         &self.summary
     }
 
+    /// Returns the fetched show with its newest records, for [`gust_viewer::fetch::RecordingWriter::write_show_end`].
+    pub fn find_show_end(&self) -> Option<(BroadcastId, Vec<VerifiedBroadcastRecord>)> {
+        let range = self.fetch.fetcher().range();
+        let id = range.show()?;
+        Some((id, list_records(range, |record| record.show == id)))
+    }
+
     fn accept_item(&mut self, item: FetchItem) -> Result<Option<RecordingEvent>, FetchError> {
-        match item {
-            FetchItem::Segment(segment) => {
-                let verdict = self
-                    .summary
-                    .accept_segment(&segment, self.fetch.control())?;
-                Ok(verdict.map(|follows_omission| RecordingEvent::Segment {
-                    segment,
-                    follows_omission,
-                }))
+        let (defect, last_sequence) = (item.get_defect(), item.get_last_sequence());
+        match (item, defect) {
+            (FetchItem::Segment(segment), _)
+                if select_reaction(defect, OutputKind::Fetch).action == Action::Play =>
+            {
+                return (self.summary).accept_segment(segment, self.fetch.fetcher().range());
             }
-            FetchItem::Missing(range) => {
-                self.summary.add_missing(range);
-                Ok(None)
+            (FetchItem::Missing(range), _) => self.summary.add_missing(range),
+            (_, Some(reason)) => {
+                (self.summary).add_missing(MissingRange::from_sequence(last_sequence, reason))
             }
+            (_, None) => {}
         }
+        Ok(None)
     }
 
     fn finish_attempt(&mut self) -> Result<RecordingEvent, FetchError> {
         let config = &mut self.config;
         config.records = self.fetch.control().to_records();
-        if let Some((gap, sequences)) = self.summary.get_expired_gap().zip(self.fetch.sequences()) {
+        config.broadcasts = Some(self.fetch.fetcher().range().broadcasts().clone());
+        if let Some((gap, sequences)) = self
+            .summary
+            .get_expired_gap()
+            .zip(self.fetch.fetcher().sequences())
+        {
             let (first, last, sequence) = (sequences.start(), gap.start() - 1, gap.end() + 1);
             let expired = MissingRange {
                 first_sequence: *gap.start(),
@@ -138,9 +152,7 @@ impl RecordingFetch {
                 reason: MissingReason::Expired,
             };
             config.sequences = sequence..=*sequences.end();
-            config.bounds = config
-                .bounds
-                .map(|[_, last]| [Bound::Sequence(sequence), last]);
+            config.bounds = (config.bounds).map(|[_, last]| [Bound::Sequence(sequence), last]);
             return self.restart_fetch(vec![
                 format!(
                     "note: sequences {first} to {last} are left out, because a recording cannot span the expired ones after them; --from {first} --to {last} fetches those that remain"
@@ -148,11 +160,10 @@ impl RecordingFetch {
                 format!("note: {expired}"),
             ]);
         }
-        if self.fetch.is_outdated() {
+        if self.fetch.fetcher().is_outdated() {
             return self.restart_fetch(Vec::new());
         }
-        self.summary.check_not_empty()?;
-        self.summary.check_records(&self.fetch)?;
+        self.summary.check_not_empty(&self.fetch)?;
         Ok(RecordingEvent::Finished)
     }
 

@@ -5,22 +5,24 @@ use std::ops::RangeInclusive;
 
 use gust_log::{ChannelControl, SignedHeader};
 use gust_viewer::fetch::{
-    Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, is_link_broken,
+    Action, Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, OutputKind,
+    RangeFetcher, is_link_broken, select_reaction,
 };
 
+use super::RecordingEvent;
 use super::error::{FetchError, check_range};
+use super::omission::{Omission, judge_omission};
 use crate::client::{Fetch, append_silent_relays};
 
 const BRANCH_ADVICE: &str = "--all-branches saves every segment as evidence, and the streamer can restore its own with `gust key vouch`";
 
 /// The items of one [`Fetch`] so far.
 pub struct FetchSummary {
-    /// The range ends with the last show, so it names no later sequence.
-    ends_with_show: bool,
+    bounds: Option<[Bound; 2]>,
     /// The recording must start again after these sequences, which separate it from what a relay kept longer.
     expired_gap: Option<RangeInclusive<u64>>,
-    /// The sequences of the range that are not known to be missing.
-    expected_count: Option<u64>,
+    /// The sequences of the range that follow the latest item.
+    remaining_count: u64,
     sequence_count: u64,
     segment_count: u64,
     payload_bytes: u64,
@@ -28,11 +30,11 @@ pub struct FetchSummary {
     last_header: Option<SignedHeader>,
     forked_sequences: Option<RangeInclusive<u64>>,
     unsupplied_sequence: Option<u64>,
-    unconfirmed_sequence: Option<u64>,
     /// The sequences with a segment that lacks a last part, and whether that is sealed.
     shortened_sequences: BTreeSet<(u64, bool)>,
     /// What the recording lacks without being wrong.
     omitted: Vec<MissingRange>,
+    /// What makes the fetch fail.
     unavailable: Vec<MissingRange>,
 }
 
@@ -40,9 +42,9 @@ impl FetchSummary {
     /// Creates the summary of a fetch with `config`.
     pub fn new(config: &FetchConfig) -> Self {
         Self {
-            ends_with_show: matches!(config.bounds, Some([_, Bound::LastBroadcast])),
+            bounds: config.bounds,
             expired_gap: None,
-            expected_count: None,
+            remaining_count: 0,
             sequence_count: 0,
             segment_count: 0,
             payload_bytes: 0,
@@ -50,7 +52,6 @@ impl FetchSummary {
             last_header: None,
             forked_sequences: None,
             unsupplied_sequence: None,
-            unconfirmed_sequence: None,
             shortened_sequences: BTreeSet::new(),
             omitted: Vec::new(),
             unavailable: Vec::new(),
@@ -63,17 +64,20 @@ impl FetchSummary {
         fetch: &mut Fetch,
     ) -> Result<Option<FetchItem>, FetchError> {
         let item = fetch.next_item().await;
-        if let Some(sequences) = fetch.sequences().filter(|_| self.expected_count.is_none()) {
-            let (first, last) = sequences.into_inner();
+        if let Some((first, last)) = fetch.fetcher().sequences().map(RangeInclusive::into_inner) {
             check_range(first, last)?;
-            self.expected_count = Some((last - first).saturating_add(1));
+            self.remaining_count =
+                last.saturating_sub(item.as_ref().map_or(last, FetchItem::get_last_sequence));
         }
         Ok(item)
     }
 
     /// Returns the number of fetched sequences, and of those in the range that are not known to be missing.
     pub fn count_sequences(&self) -> (u64, u64) {
-        (self.sequence_count, self.expected_count.unwrap_or(0))
+        (
+            self.sequence_count,
+            self.sequence_count.saturating_add(self.remaining_count),
+        )
     }
 
     /// Returns the number of fetched segments, of every branch.
@@ -88,74 +92,63 @@ impl FetchSummary {
 
     /// Returns the ranges that the recording lacks, and that the user is told about.
     pub fn list_omissions(&self) -> Vec<MissingRange> {
-        let has_ended = self.ends_with_show
-            && (self.last_header.as_ref()).is_some_and(|last| last.flags.is_end);
-        let ranges = self.omitted.iter().copied();
+        let ends_with_show = matches!(
+            self.bounds,
+            Some([_, Bound::LastBroadcast | Bound::Show(_)])
+        );
+        let mut ranges = self.omitted.clone();
+        let last_sequence = self.last_header.as_ref().map(|last| last.position.sequence);
+        ranges.retain(|range| {
+            let is_skipped =
+                select_reaction(Some(range.reason), OutputKind::Fetch).action == Action::Skip;
+            !(ends_with_show
+                && is_skipped
+                && last_sequence.is_some_and(|sequence| sequence < range.first_sequence))
+        });
         ranges
-            .filter(|range| !has_ended || range.reason != MissingReason::BeyondHead)
-            .collect()
     }
 
     pub(super) fn get_expired_gap(&self) -> Option<&RangeInclusive<u64>> {
         self.expired_gap.as_ref()
     }
 
-    /// Decides whether a single recording takes `segment`. If so, returns whether it links to
-    /// segments that the recording omits.
+    /// Adds a playable `segment` to a single recording, unless no statement would let that omit the gap before it.
     pub(super) fn accept_segment(
         &mut self,
-        segment: &FetchedSegment,
-        control: &ChannelControl,
-    ) -> Result<Option<bool>, FetchError> {
+        segment: FetchedSegment,
+        range: &RangeFetcher,
+    ) -> Result<Option<RecordingEvent>, FetchError> {
         let (sequence, header) = (segment.id.sequence, segment.first_header());
-        if segment.is_disputed && !segment.is_revoked {
-            return Err(FetchError::Untrusted(format!(
-                "the channel forked at sequence {sequence}, and nothing shows which branch is the streamer's; {BRANCH_ADVICE}"
-            )));
-        }
-        if segment.is_unconfirmed {
-            self.unconfirmed_sequence = Some(sequence);
-            return Ok(None);
-        }
-        if segment.is_revoked || !segment.is_sealed {
-            self.add_missing(MissingRange {
-                first_sequence: sequence,
-                last_sequence: sequence,
-                reason: match segment.is_revoked {
-                    true => MissingReason::Revoked,
-                    false => MissingReason::Partial,
-                },
-            });
-            return Ok(None);
-        }
-        self.add_sequence(segment, [segment]);
-        let Some(previous) = self.last_header.replace(segment.last_header().clone()) else {
-            return Ok(Some(false));
-        };
-        let first_omitted = previous.position.sequence + 1;
-        let follows_omission = header
-            .previous
-            .is_some_and(|link| link.position.sequence >= first_omitted);
-        if is_link_broken(&previous, header) {
-            return Err(FetchError::Untrusted(format!(
-                "sequence {sequence} does not link to the preceding segment: the channel forked there; {BRANCH_ADVICE}"
-            )));
-        }
-        if follows_omission
-            && header.broadcast == previous.broadcast
-            && !control.is_revoked(previous.serial())
-            && !segment
-                .statements
-                .iter()
-                .any(|statement| statement.is_resumption_at(sequence))
-        {
-            let last_reason = self.omitted.last().map(|range| range.reason);
-            if last_reason != Some(MissingReason::Expired) {
-                return Err(FetchError::Omission(first_omitted, sequence - 1));
+        let mut omission = None;
+        if let Some(previous) = &self.last_header {
+            if is_link_broken(previous, header) {
+                return Err(FetchError::Untrusted(format!(
+                    "sequence {sequence} does not link to the preceding segment: the channel forked there; {BRANCH_ADVICE}"
+                )));
             }
-            self.expired_gap = Some(first_omitted..=sequence - 1);
+            let omitted = previous.position.sequence + 1..=sequence - 1;
+            let is_expired = (self.omitted.iter()).any(|range| {
+                range.reason == MissingReason::Expired && range.last_sequence >= *omitted.start()
+            });
+            match judge_omission(previous, &segment, range) {
+                Omission::Absent => {}
+                Omission::Allowed(records) => omission = Some(records),
+                _ if is_expired => self.expired_gap = Some(omitted),
+                Omission::Unstated => {
+                    self.add_missing(MissingRange::from_sequence(
+                        sequence,
+                        MissingReason::Pending,
+                    ));
+                    return Ok(None);
+                }
+                Omission::Forbidden => {
+                    return Err(FetchError::Omission(*omitted.start(), *omitted.end()));
+                }
+            }
         }
-        Ok(Some(follows_omission))
+        self.add_sequence(&segment, [&segment]);
+        self.last_header = Some(segment.last_header().clone());
+        Ok(Some(RecordingEvent::Segment { segment, omission }))
     }
 
     /// Adds the sequence of `segment`, of which the branches `saved` are written.
@@ -182,9 +175,6 @@ impl FetchSummary {
             let forked = self.forked_sequences.get_or_insert(sequence..=sequence);
             *forked = *forked.start()..=sequence;
         }
-        if segment.is_unconfirmed {
-            self.unconfirmed_sequence.get_or_insert(sequence);
-        }
         if segment.has_unsupplied_claim {
             self.unsupplied_sequence.get_or_insert(sequence);
         }
@@ -193,15 +183,8 @@ impl FetchSummary {
 
     /// Adds a range that the fetch released as missing.
     pub fn add_missing(&mut self, range: MissingRange) {
-        if !matches!(
-            range.reason,
-            MissingReason::EarlierRun | MissingReason::BlockedRun
-        ) && let Some(count) = &mut self.expected_count
-        {
-            *count = count.saturating_sub(range.last_sequence - range.first_sequence + 1);
-        }
-        let ranges = match range.reason {
-            MissingReason::Unreachable => &mut self.unavailable,
+        let ranges = match select_reaction(Some(range.reason), OutputKind::Fetch).action {
+            Action::Exit => &mut self.unavailable,
             _ => &mut self.omitted,
         };
         match ranges.last_mut() {
@@ -215,78 +198,91 @@ impl FetchSummary {
         }
     }
 
-    /// Fails if a sequence, or a possible branch of one, is unreachable.
-    pub fn check_reachable(&self, fetch: &Fetch) -> Result<(), FetchError> {
-        let mut causes = Vec::from_iter(self.unavailable.iter().map(ToString::to_string));
-        causes.extend(self.unconfirmed_sequence.map(|sequence| {
-            format!("relays that may hold another branch of sequence {sequence} are unreachable, still catching up or past their certificates' expiry, and the identity key has not vouched for this one")
-        }));
-        if causes.is_empty() {
+    /// Fails if a sequence is forked, or saved and unreachable.
+    pub fn check_available(&self, fetch: &Fetch) -> Result<(), FetchError> {
+        let Some((range, sequences)) = self.unavailable.first().zip(fetch.fetcher().sequences())
+        else {
             return Ok(());
-        } else if fetch.is_busy() {
-            causes.push("the relays are busy, so try again later".into());
-        } else if let Some(failure) = fetch.last_failure() {
-            causes.push(format!("the last connection failure was {failure}"));
-        }
-        if let count @ 1.. = fetch.count_blocking_relays() {
+        };
+        let mut causes = vec![join_ranges(&self.unavailable)];
+        if range.reason == MissingReason::Forked {
+            return Err(FetchError::Untrusted(format!(
+                "{}; {BRANCH_ADVICE}",
+                causes[0]
+            )));
+        } else if let Some(last) = &self.last_header {
+            let (first, last) = (sequences.start(), last.position.sequence);
             causes.push(format!(
-                "the channel is blocked on {count} of the relays that answered, by their operators or by the network's authority"
+                "--from {first} --to {last} fetches the part before it"
             ));
-        } else if !self.unavailable.is_empty()
-            && !fetch.is_busy()
-            && fetch.silent_relays().is_empty()
-        {
-            causes.push("if their publisher stopped before it uploaded them, `gust publish` with its state directory does that".into());
-        }
-        if let Some((sequences, last)) = fetch.sequences().zip(self.last_header.as_ref()) {
-            causes.push(format!(
-                "--from {} --to {} fetches the part before it",
-                sequences.start(),
-                last.position.sequence
-            ));
-        } else if let Some((sequences, range)) = fetch.sequences().zip(self.unavailable.first())
-            && range.last_sequence < *sequences.end()
-        {
+        } else if range.last_sequence < *sequences.end() {
             causes.push(format!("--from {} skips them", range.last_sequence + 1));
         }
-        let silent_relays = if fetch.is_busy() {
-            &[]
-        } else {
-            fetch.silent_relays()
+        Err(FetchError::Unavailable(describe_failure(causes, fetch)))
+    }
+
+    /// Fails if the finished `fetch` has no segment.
+    pub fn check_not_empty(&self, fetch: &Fetch) -> Result<(), FetchError> {
+        if self.segment_count > 0 {
+            return Ok(());
+        }
+        let (quorum_error, has_show) = (
+            fetch.fetcher().find_quorum_error(),
+            fetch.fetcher().sequences().is_some(),
+        );
+        let named_id = (self.bounds.iter().flatten()).find_map(|bound| match bound {
+            Bound::Show(id) => Some(id),
+            _ => None,
+        });
+        let message = match named_id {
+            _ if has_show => join_ranges(&self.omitted),
+            _ if quorum_error.is_some() => "the show is unreachable: no relay that answered has its record".into(),
+            Some(id) => format!("the channel has no show {id}; `gust shows` lists those that relays retain"),
+            None => "the channel has no show that relays retain; video from an earlier release needs --from and --to".into(),
         };
-        Err(FetchError::Unavailable(append_silent_relays(
-            &causes.join("; "),
-            silent_relays,
-        )))
+        Err(
+            if self.has_omission(|reason| {
+                matches!(reason, MissingReason::Revoked | MissingReason::Superseded)
+            }) {
+                FetchError::Untrusted(format!("{message}; {BRANCH_ADVICE}"))
+            } else if quorum_error.is_some() || self.has_omission(MissingReason::is_uncertain) {
+                FetchError::Unavailable(describe_failure(vec![message], fetch))
+            } else {
+                FetchError::Unavailable(message)
+            },
+        )
     }
 
-    /// Fails if the finished `fetch` may have missed a revocation.
-    pub fn check_records(&self, fetch: &Fetch) -> Result<(), FetchError> {
-        match fetch.lacks_records() {
-            true => Err(FetchError::Unavailable(
-                "the channel's current revocations are unreachable: no relay that answered has caught up with the network".into(),
-            )),
-            false => Ok(()),
-        }
-    }
-
-    /// Fails if no segment was fetched.
-    pub fn check_not_empty(&self) -> Result<(), FetchError> {
-        let message = join_ranges(&self.omitted);
-        match self.segment_count {
-            0 if self.omits_revoked() => {
-                Err(FetchError::Untrusted(format!("{message}; {BRANCH_ADVICE}")))
+    /// Fails if the output of the finished `fetch` may lack a segment or a later show, or may have a revoked key.
+    pub fn check_confirmed(&self, fetch: &Fetch) -> Result<(), FetchError> {
+        let uncertain = self
+            .omitted
+            .iter()
+            .find(|range| range.reason.is_uncertain());
+        let message = match (uncertain, fetch.fetcher().find_quorum_error()) {
+            (Some(range), _) => format!("the recording is valid, but {range}"),
+            (None, Some(_)) => {
+                "the recording is valid, but a later broadcast or a revocation may exist".into()
             }
-            0 => Err(FetchError::Unavailable(message)),
-            _ => Ok(()),
-        }
+            (None, None) => return Ok(()),
+        };
+        Err(FetchError::Unconfirmed(
+            match uncertain.map(|range| range.reason) {
+                Some(MissingReason::Pending | MissingReason::Unclosed) => {
+                    format!(
+                        "{message}; if the publisher has stopped, `gust publish` with its state directory completes the show"
+                    )
+                }
+                _ => describe_failure(vec![message], fetch),
+            },
+        ))
     }
 
     /// Returns the lines that tell the user what the result lacks.
     pub fn list_notes(&self, control: &ChannelControl) -> Vec<String> {
         let omissions = self.list_omissions().into_iter();
         let mut notes = Vec::from_iter(omissions.map(|range| format!("note: {range}")));
-        if self.omits_revoked() {
+        if self.has_omission(|reason| reason == MissingReason::Revoked) {
             notes.push(format!("note: {BRANCH_ADVICE}"));
         }
         for &(sequence, is_sealed) in &self.shortened_sequences {
@@ -331,11 +327,31 @@ impl FetchSummary {
         })
     }
 
-    fn omits_revoked(&self) -> bool {
-        self.omitted
-            .iter()
-            .any(|range| range.reason == MissingReason::Revoked)
+    fn has_omission(&self, predicate: impl Fn(MissingReason) -> bool) -> bool {
+        self.omitted.iter().any(|range| predicate(range.reason))
     }
+}
+
+/// Appends to `causes` what the relays of `fetch` did.
+fn describe_failure(mut causes: Vec<String>, fetch: &Fetch) -> String {
+    let fetcher = fetch.fetcher();
+    causes.extend(fetcher.find_quorum_error().map(|error| error.to_string()));
+    if fetch.is_busy() {
+        causes.push("the relays are busy, so try again later".into());
+    } else if let Some(failure) = fetch.last_failure() {
+        causes.push(format!("the last connection failure was {failure}"));
+    }
+    if let count @ 1.. = fetcher.range().count_blocking_relays() {
+        causes.push(format!(
+            "the channel is blocked on {count} of the relays that answered, by their operators or by the network's authority"
+        ));
+    }
+    let silent_relays = if fetch.is_busy() {
+        &[]
+    } else {
+        fetcher.silent_relays()
+    };
+    append_silent_relays(&causes.join("; "), silent_relays)
 }
 
 fn join_ranges(ranges: &[MissingRange]) -> String {

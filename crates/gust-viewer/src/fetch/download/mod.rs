@@ -119,7 +119,7 @@ impl Downloads {
             .clamp(RESPONSE_TIMEOUT, BUSY_TIMEOUT);
         // A viewer cannot wait for every relay that claims a segment and says that it is busy.
         let excuses_busy =
-            search.config().mode != FetchMode::Playback || search.answers().is_overloaded(now);
+            search.config().mode != FetchMode::Playback || search.holders().is_overloaded(now);
         for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
             pipeline.assume_interval(best_interval);
             let timeout = pipeline
@@ -165,7 +165,7 @@ impl Downloads {
                     && !pipeline.is_slow(now, self.assumed_interval)
             });
         let allows_rebuild = urgency != Urgency::Prefetch
-            || !has_plain_copy && search.answers().count_settled_homes() + 1 >= HOME_COUNT;
+            || !has_plain_copy && search.count_settled_homes() + 1 >= HOME_COUNT;
         // On a slow link every untried holder looks faster than a busy one, and would repeat what is read ahead.
         let requires_measurement = pending_count > 0
             && urgency == Urgency::Prefetch

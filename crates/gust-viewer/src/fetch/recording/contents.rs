@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use gust_log::{
-    ChannelControl, ChannelId, Manifest, NetworkId, Rejection, Statement, StatementSet,
-    VerifiedPart,
+    BroadcastId, ChannelControl, ChannelId, Manifest, NetworkId, Rejection, Statement,
+    StatementSet, VerifiedPart,
 };
 use gust_wire::SegmentId;
 
@@ -18,8 +18,12 @@ pub struct RecordingContents {
     pub segments: Vec<SegmentId>,
     /// The total length of the payloads.
     pub payload_bytes: u64,
-    /// Sequences between two broadcasts that were signed, and that the recording declares it omits.
+    /// Sequences that were signed, and that the recording declares it omits.
     pub omissions: Vec<RangeInclusive<u64>>,
+    /// It omits segments inside a broadcast that the streamer states only as pending, so they may exist.
+    pub has_pending_omission: bool,
+    /// The show whose closed records it matches, and the lowest serial of their keys.
+    pub(super) closed_show: Option<(BroadcastId, u64)>,
     /// The sequences in which the publisher left out the highest rendition, which is the one in a clip.
     pub highest_rendition_gaps: BTreeSet<u64>,
     /// That of the latest part.
@@ -73,6 +77,8 @@ impl RecordingContents {
             segments: Vec::new(),
             payload_bytes: 0,
             omissions: Vec::new(),
+            has_pending_omission: false,
+            closed_show: None,
             highest_rendition_gaps: BTreeSet::new(),
             omission_tracker: OmissionTracker::default(),
             manifest: None,
@@ -102,9 +108,20 @@ impl RecordingContents {
         Some(self.segments.first()?.sequence..=self.segments.last()?.sequence)
     }
 
+    /// Returns the show of which an unrevoked key states that the recording has every segment that was not abandoned.
+    pub fn find_whole_show(&self) -> Option<BroadcastId> {
+        let (id, serial) = self.closed_show?;
+        (serial >= self.floor.max(self.control.floor()) && self.iter_partial().next().is_none())
+            .then_some(id)
+    }
+
     /// Returns the segments whose end is not signed, which may be the start of a longer one.
     pub fn iter_partial(&self) -> impl Iterator<Item = &SegmentId> {
-        let is_sealed = |id: &SegmentId| self.statements.find_seal(id.link(), id.serial).is_some();
+        let is_sealed = |id: &SegmentId| {
+            self.statements
+                .find_signed_end(id.link(), id.serial)
+                .is_some()
+        };
         self.segments
             .iter()
             .filter(move |id| !id.is_complete && !is_sealed(id))

@@ -1,25 +1,31 @@
-//! Recordings: self-contained files of signed parts. `docs/storage.md` specifies the format.
+//! Recordings: self-contained files of signed parts. `docs/storage-formats.md` specifies the format.
 
 mod contents;
+mod progress;
 
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::RangeInclusive;
 
 use gust_log::{
-    ChannelId, ChannelVerifier, ControlRecord, Hash, Part, Position, Rejection, SignedHeader,
-    Statement, VerifiedPart,
+    BroadcastId, ChannelId, ChannelVerifier, ControlRecord, Hash, Part, Position, Rejection,
+    SaveState, SignedBroadcastRecord, SignedHeader, Statement, VerifiedBroadcastRecord,
+    VerifiedPart,
 };
 use gust_wire::MAX_FRAME_LENGTH;
 use serde::{Deserialize, Serialize};
 
 pub use self::contents::{RecordingContents, TrustError};
+pub use self::progress::{RecordedProgress, ShowError};
 use super::branches::is_link_broken;
 
 /// The first bytes of a recording. The version follows.
 pub const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
-/// Version of the recording format. Version 1 lacks only `Statement` and `Omission`.
-const RECORDING_VERSION: u8 = 2;
+/// Version of the recording format. Version 2 lacks `Record` and `Show`, and version 1 also `Statement` and `Omission`.
+const RECORDING_VERSION: u8 = 3;
 /// Replaces the version while a file may lack its end. No single bit error turns a version into it.
-const UNFINISHED_VERSION: u8 = 4;
+const UNFINISHED_VERSION: u8 = 8;
+/// The same for version 2.
+const OLD_UNFINISHED_VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
@@ -32,8 +38,11 @@ enum Entry {
     },
     Statement(Statement),
     /// The segments that the next part links to are omitted. Inside a broadcast, the previous key must be
-    /// revoked, or a resumption must precede the part.
+    /// revoked, or a resumption, record or index before the part must state that they are not saved.
     Omission,
+    Record(SignedBroadcastRecord),
+    /// The recording has all of this show, by the closed records before this entry.
+    Show(BroadcastId),
 }
 
 /// Why a recording is not valid. `offset` is that of the entry in the file.
@@ -52,6 +61,8 @@ pub enum RecordingError {
     InvalidEntry { offset: u64, reason: Rejection },
     #[error("published parts are missing before part {0}")]
     MissingParts(Position),
+    #[error("the recording claims to be the whole show {0}, but {1}")]
+    Shortened(BroadcastId, ShowError),
 }
 
 impl From<io::Error> for RecordingError {
@@ -72,6 +83,7 @@ pub struct RecordingWriter<W> {
     buffer: Vec<u8>,
     /// The statements that the last segment added, which the next one may repeat.
     recent_statements: Vec<Statement>,
+    progress: RecordedProgress,
 }
 
 impl<W: Write> RecordingWriter<W> {
@@ -98,9 +110,10 @@ impl<W: Write> RecordingWriter<W> {
         output.write_all(&[&RECORDING_MAGIC[..], &[version]].concat())?;
         Ok(Self {
             output,
-            digest: Hash::default(),
+            digest: compute_initial_digest(version),
             buffer: Vec::new(),
             recent_statements: Vec::new(),
+            progress: RecordedProgress::default(),
         })
     }
 
@@ -113,10 +126,37 @@ impl<W: Write> RecordingWriter<W> {
             .try_for_each(|statement| self.write_entry(&Entry::Statement(statement.clone())))
     }
 
-    /// Declares that signed segments are omitted before the next part, which must be of another broadcast
-    /// unless the key of the previous part is revoked, or a resumption precedes it.
-    pub fn write_omission(&mut self) -> io::Result<()> {
+    /// Declares that signed segments are omitted before the next part. Inside a broadcast, the key of the previous
+    /// part must be revoked, or `records` or the statements before the next part must state them as not saved.
+    pub fn write_omission(&mut self, records: &[VerifiedBroadcastRecord]) -> io::Result<()> {
+        self.write_records(records)?;
         self.write_entry(&Entry::Omission)
+    }
+
+    /// Appends `records` as the signed end of the show `id`, if they close it and the parts so far are all of it.
+    /// Returns whether they do. Call it after the last part.
+    pub fn write_show_end(
+        &mut self,
+        id: BroadcastId,
+        records: &[VerifiedBroadcastRecord],
+    ) -> io::Result<bool> {
+        let mut progress = self.progress.clone();
+        records
+            .iter()
+            .for_each(|record| progress.add_record(record.clone()));
+        let is_whole = progress.check_show(id).is_ok();
+        if is_whole {
+            self.write_records(records)?;
+            self.write_entry(&Entry::Show(id))?;
+        }
+        Ok(is_whole)
+    }
+
+    fn write_records(&mut self, records: &[VerifiedBroadcastRecord]) -> io::Result<()> {
+        records.iter().try_for_each(|record| {
+            self.progress.add_record(record.clone());
+            self.write_entry(&Entry::Record(record.to_signed()))
+        })
     }
 
     /// Returns the bytes that would end the file here.
@@ -147,6 +187,11 @@ impl<W: Write> RecordingWriter<W> {
     }
 
     fn write_entry(&mut self, entry: &Entry) -> io::Result<()> {
+        match entry {
+            Entry::Part(part) => self.progress.add_header(&part.header),
+            Entry::Statement(statement) => self.progress.add_statement(statement),
+            _ => {}
+        }
         encode_entry(entry, &mut self.buffer);
         self.digest = extend_digest(self.digest, entry, &self.buffer);
         self.output.write_all(&self.buffer)
@@ -157,7 +202,9 @@ impl<W: Write> RecordingWriter<W> {
 #[derive(Debug)]
 pub struct RecordingReader<R> {
     input: R,
+    version: u8,
     may_lack_end: bool,
+    progress: RecordedProgress,
     offset: u64,
     verifier: ChannelVerifier,
     contents: RecordingContents,
@@ -177,20 +224,24 @@ impl<R: Read> RecordingReader<R> {
             .by_ref()
             .take(RECORDING_MAGIC.len() as u64 + 1)
             .read_to_end(&mut header)?;
-        match header.strip_prefix(RECORDING_MAGIC) {
-            Some([1..=RECORDING_VERSION | UNFINISHED_VERSION]) => {}
+        let (version, may_lack_end) = match header.strip_prefix(RECORDING_MAGIC) {
+            Some(&[version @ 1..=RECORDING_VERSION]) => (version, false),
+            Some([UNFINISHED_VERSION]) => (RECORDING_VERSION, true),
+            Some([OLD_UNFINISHED_VERSION]) => (2, true),
             Some(&[version]) => return Err(RecordingError::UnsupportedVersion(version)),
             _ => return Err(RecordingError::UnknownFormat),
-        }
+        };
         Ok(Self {
             input,
-            may_lack_end: header.ends_with(&[UNFINISHED_VERSION]),
+            version,
+            may_lack_end,
+            progress: RecordedProgress::default(),
             offset: header.len() as u64,
             verifier: ChannelVerifier::new(channel),
             contents: RecordingContents::new(channel),
             previous: None,
             inner_omission: None,
-            digest: Hash::default(),
+            digest: compute_initial_digest(version),
             buffer: Vec::new(),
             canonical_buffer: Vec::new(),
         })
@@ -251,17 +302,12 @@ impl<R: Read> RecordingReader<R> {
                             .zip(header.previous.filter(|_| header.position.part == 0))
                             .ok_or(RecordingError::MissingParts(header.position))?;
                         let omitted = previous.position.sequence + 1..=link.position.sequence;
-                        self.contents.omissions.push(omitted);
-                        if previous.broadcast == header.broadcast
-                            && self.contents.statements.find_resumption(header).is_none()
-                        {
-                            // Only the end entry checks this omission, and no publisher writes one.
-                            self.may_lack_end = false;
-                            self.inner_omission = self
-                                .inner_omission
-                                .max(Some((previous.serial(), header.position)));
+                        if previous.broadcast == header.broadcast {
+                            self.check_inner_omission(&omitted, &previous, header);
                         }
+                        self.contents.omissions.push(omitted);
                     }
+                    self.progress.add_header(header);
                     self.previous = Some(header.clone());
                     if header.position.part == 0 {
                         self.contents.last_segment_offset = offset;
@@ -276,6 +322,26 @@ impl<R: Read> RecordingReader<R> {
                         .verify(self.verifier.channel())
                         .map_err(to_error)?;
                     self.contents.add_statement(&statement).map_err(to_error)?;
+                    self.progress.add_statement(&statement);
+                }
+                Entry::Record(_) | Entry::Show(_) if self.version < RECORDING_VERSION => {
+                    return Err(to_error(Rejection::Malformed(
+                        "the entry is newer than the file's version",
+                    )));
+                }
+                Entry::Record(record) if record.channel != self.verifier.channel() => {
+                    return Err(to_error(Rejection::WrongChannel));
+                }
+                Entry::Record(record) => {
+                    let network = record.network;
+                    let record =
+                        VerifiedBroadcastRecord::verify(record, network).map_err(to_error)?;
+                    self.progress.add_record(record);
+                }
+                Entry::Show(id) => {
+                    let serial = (self.progress.check_show(id))
+                        .map_err(|error| RecordingError::Shortened(id, error))?;
+                    self.contents.closed_show = Some((id, serial));
                 }
                 Entry::Control(record) => {
                     record
@@ -299,6 +365,25 @@ impl<R: Read> RecordingReader<R> {
                         _ => Ok(None),
                     };
                 }
+            }
+        }
+    }
+
+    fn check_inner_omission(
+        &mut self,
+        omitted: &RangeInclusive<u64>,
+        previous: &SignedHeader,
+        next: &SignedHeader,
+    ) {
+        let state = self.progress.find_omitted_state(omitted.clone(), next);
+        match state.filter(|_| self.version == RECORDING_VERSION) {
+            _ if self.contents.statements.find_resumption(next).is_some() => {}
+            Some(state) => self.contents.has_pending_omission |= state == SaveState::Pending,
+            None => {
+                // Only the end entry checks this omission, and no publisher writes one.
+                self.may_lack_end = false;
+                self.inner_omission =
+                    (self.inner_omission).max(Some((previous.serial(), next.position)));
             }
         }
     }
@@ -362,7 +447,7 @@ pub fn append_statements(
         (statement.verify(channel))
             .map_err(|reason| RecordingError::InvalidEntry { offset, reason })?;
     }
-    let mut writer = RecordingWriter::new(output)?;
+    let mut writer = RecordingWriter::with_version(output, reader.version.max(2))?;
     writer.digest = reader.digest;
     let end_length = writer.encode_end().len() * usize::from(!reader.contents.is_unfinished);
     let length = reader.offset - first_offset - end_length as u64;
@@ -403,6 +488,14 @@ fn encode_entry(entry: &Entry, buffer: &mut Vec<u8>) {
         .expect("entries contain only types that postcard encodes");
     let length = buffer.len() as u32 - 4;
     buffer[..4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// From version 3 on the digest covers the version, so that no bit error turns a file into one of another.
+fn compute_initial_digest(version: u8) -> Hash {
+    match version {
+        RECORDING_VERSION | UNFINISHED_VERSION => Hash::compute(&[RECORDING_VERSION]),
+        _ => Hash::default(),
+    }
 }
 
 fn extend_digest(digest: Hash, entry: &Entry, encoding: &[u8]) -> Hash {

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, MAX_SEQUENCE, RelayId};
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Contact, ControlMessage, Instant, Listing, MAX_LISTING_LENGTH,
-    MAX_LISTING_POINTERS, Message, Outbox, RelayQuery, SEARCH_STEP_DURATION, SegmentId,
-    SessionMessage,
+    ArchiveMessage, BroadcastMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
+    Message, Outbox, RecordRequest, RelayQuery, SegmentId, SessionMessage,
 };
 
 /// A relay that owes an answer and sends nothing for this long has failed.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long in all one relay can keep a search waiting that has enough other answers.
 const MAX_TOTAL_DELAY: Duration = Duration::from_secs(8);
+/// How long a relay's claims can keep a fetch waiting before it supplies a needed part. Later ones are only tried.
+const MAX_CLAIM_DELAY: Duration = Duration::from_secs(4);
 /// Sequences in one request for a listing. Their statements fit in the answer.
 const PAGE_LENGTH: u64 = MAX_LISTING_LENGTH as u64 / 4;
 /// Claims of one relay for one sequence that count. An honest relay stores at most 12 per key.
@@ -32,18 +33,23 @@ pub struct Holder {
     pub(super) relay: Option<Advertisement>,
     pub(super) origin: Origin,
     pub(super) state: HolderState,
-    pub(super) is_awaiting_relays: bool,
-    pub(super) has_named_order: bool,
+    pub(super) record_state: RecordState,
+    /// Unanswered requests for roster entries.
+    pub(super) pending_query_count: usize,
     /// The length of the storage order that it was last asked for.
-    pub(super) order_length: usize,
+    order_length: usize,
+    /// The relays whose entries it was asked for.
+    pub(super) queried_ids: BTreeSet<RelayId>,
     /// Its latest listing said that it does not carry the channel.
     pub(super) is_blocking: bool,
-    /// It said that it has lately blocked the channel.
-    pub(super) was_blocking: bool,
-    /// The pending query only repeats an earlier one, so the search does not wait for it.
+    /// One of its listings has said that it has caught up on the channel's revocations.
+    pub(super) was_synchronized: bool,
+    /// The pending query only repeats an earlier one, so the search waits only for sequences that it has not listed.
     pub(super) is_polled: bool,
     /// Repeated queries since the search last started.
     pub(super) poll_count: u32,
+    /// When its listing was last repeated. A request for a further page does not count.
+    pub(super) polled_at: Instant,
     /// A connection has closed since the relay last supplied a segment.
     pub(super) has_reconnected: bool,
     /// When a listing or the storage order was last requested.
@@ -56,23 +62,22 @@ pub struct Holder {
     pub(super) busy: Option<(Instant, Duration)>,
     /// Its latest listing without the segments and statements, while it is usable.
     pub(super) listing: Option<Listing>,
-    /// It was synchronized when it answered the latest request for the channel's records.
-    pub(super) has_records: bool,
-    /// An unknown authority has certified it.
-    pub(super) has_other_authority: bool,
     /// When its `Welcome` arrived, and its wall clock in Unix milliseconds.
     pub(super) clock: Option<(Instant, u64)>,
     /// How long it has kept the search waiting after enough others had answered.
     pub(super) total_delay: Duration,
+    /// How long the fetch has waited for its claims since it last supplied a needed part.
+    pub(super) claim_delay: Duration,
     /// Its last listing before it failed, until it is dialled anew.
     final_listing: Option<Listing>,
+    dialled_at: Instant,
     connected_at: Instant,
     round_trip: Duration,
     /// Counts the closed connections, each of which voids the pending requests.
     epoch: u32,
     /// Sorted.
     claims: VecDeque<SegmentId>,
-    /// The listed segments that the relay then refused, as it does when its queue is full.
+    /// The listed segments that the relay then refused, as it does when its queue is full, or failed to send.
     refused: BTreeSet<SegmentId>,
     /// The claims below this sequence have been discarded.
     first_retained_sequence: u64,
@@ -89,8 +94,16 @@ pub struct Holder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Origin {
     Bootstrap,
-    StorageOrder,
-    Pointer,
+    /// The storage order or a broadcast record.
+    Roster,
+}
+
+/// Only the first answer with the channel's records is awaited, since a relay drops requests beyond its rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RecordState {
+    Unrequested,
+    Awaited,
+    Received,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,9 +141,14 @@ impl Holder {
         self.busy.map(|(instant, _)| instant)
     }
 
-    /// Returns what the relay claims as its highest sequence below its latest listing.
-    pub fn previous_sequence(&self) -> Option<u64> {
-        self.listing.as_ref()?.previous_sequence
+    /// Returns whether the relay has sent the channel's records.
+    pub fn has_records(&self) -> bool {
+        self.record_state == RecordState::Received
+    }
+
+    /// Returns whether the fetch waits for what the relay claims.
+    pub fn is_credible(&self) -> bool {
+        self.is_usable() && self.claim_delay < MAX_CLAIM_DELAY
     }
 
     pub fn is_usable(&self) -> bool {
@@ -165,24 +183,26 @@ impl Holder {
             relay: None,
             origin,
             state: HolderState::Failed,
-            is_awaiting_relays: false,
-            has_named_order: false,
+            record_state: RecordState::Unrequested,
+            pending_query_count: 0,
+            queried_ids: BTreeSet::new(),
             order_length: 0,
             is_blocking: false,
-            was_blocking: false,
+            was_synchronized: false,
             is_polled: false,
             poll_count: 0,
+            polled_at: Instant::default(),
             has_reconnected: false,
             queried_at: Instant::default(),
             progressed_at: Instant::default(),
             response_timeout: RESPONSE_TIMEOUT,
             busy: None,
             listing: None,
-            has_records: false,
-            has_other_authority: false,
             clock: None,
             total_delay: Duration::ZERO,
+            claim_delay: Duration::ZERO,
             final_listing: None,
+            dialled_at: Instant::default(),
             connected_at: Instant::default(),
             round_trip: RESPONSE_TIMEOUT / 10,
             epoch: 0,
@@ -198,7 +218,7 @@ impl Holder {
     /// Sends `message`, dialling if necessary.
     pub(super) fn send_message(&mut self, outbox: &mut Outbox, message: impl Into<Message>) {
         if let Some((proxy, relay)) = self.proxy.zip(self.contact.id) {
-            // Control records come from the proxy itself.
+            // Records come from the proxy itself.
             if let Message::Archive(message) = message.into()
                 && let Ok(message) = message.try_into().map(Box::new)
             {
@@ -212,11 +232,14 @@ impl Holder {
         outbox.send_control(connection, message);
     }
 
-    pub(super) fn request_records(&mut self, outbox: &mut Outbox, channel: ChannelId) {
-        self.has_records = false;
-        self.send_message(outbox, ControlMessage::GetChannel(channel));
+    pub(super) fn request_records(&mut self, outbox: &mut Outbox, request: RecordRequest) {
+        if self.record_state == RecordState::Unrequested && self.proxy.is_none() {
+            self.record_state = RecordState::Awaited;
+        }
+        self.send_message(outbox, BroadcastMessage::GetRecords(request));
     }
 
+    /// Requests the first `count` ranks, unless it has been asked for as many.
     pub(super) fn request_order(
         &mut self,
         now: Instant,
@@ -224,15 +247,35 @@ impl Holder {
         channel: ChannelId,
         count: usize,
     ) {
-        if !std::mem::replace(&mut self.is_awaiting_relays, true) {
+        if self.order_length < count {
             self.order_length = count;
-            let (query, count) = (
+            self.send_query(
+                now,
+                outbox,
                 RelayQuery::StorageOrder { channel, offset: 0 },
-                count as u16,
+                count,
             );
-            self.send_message(outbox, SessionMessage::GetRelays { query, count });
+        }
+    }
+
+    /// Requests each entry of `ids` once, after the storage order has arrived.
+    pub(super) fn request_relays(&mut self, now: Instant, outbox: &mut Outbox, ids: &[RelayId]) {
+        if self.pending_query_count == 0 {
+            for &id in ids {
+                if self.queried_ids.insert(id) {
+                    self.send_query(now, outbox, RelayQuery::Relay(id), 1);
+                }
+            }
+        }
+    }
+
+    fn send_query(&mut self, now: Instant, outbox: &mut Outbox, query: RelayQuery, count: usize) {
+        if !self.is_searching() {
             self.queried_at = now;
         }
+        self.pending_query_count += 1;
+        let count = count as u16;
+        self.send_message(outbox, SessionMessage::GetRelays { query, count });
     }
 
     /// Requests the first page of `sequences`.
@@ -244,9 +287,17 @@ impl Holder {
         sequences: &RangeInclusive<u64>,
     ) {
         if !self.is_usable() {
-            self.claims.clear();
+            self.refused.extend(self.claims.drain(..));
             self.final_listing = None;
             self.relay.take_if(|_| self.proxy.is_none());
+        }
+        if !self.is_usable() {
+            self.dialled_at = now;
+        }
+        (self.queried_at, self.is_polled) = (now, false);
+        if sequences.is_empty() {
+            self.state = HolderState::Listed;
+            return;
         }
         let first_sequence = *sequences.start();
         let last_sequence = first_sequence
@@ -265,7 +316,6 @@ impl Holder {
             last_sequence,
         };
         self.first_unlisted_sequence = self.first_unlisted_sequence.max(first_sequence);
-        (self.queried_at, self.is_polled) = (now, false);
     }
 
     /// Discards the claims below `remaining`, and requests its next page once half a page is left.
@@ -315,6 +365,10 @@ impl Holder {
         // On a long path the handshake alone takes most of the timeout.
         self.progressed_at = now;
         self.connected_at = now;
+    }
+
+    pub(super) fn measure_dial(&self, now: Instant) -> Duration {
+        now - self.dialled_at
     }
 
     /// Takes the claims of `listing`, and returns whether it was requested.
@@ -375,9 +429,9 @@ impl Holder {
         self.round_trip = self
             .round_trip
             .min(now - self.queried_at.max(self.connected_at));
-        listing.pointers.truncate(MAX_LISTING_POINTERS);
+        listing.pointers.clear();
         self.is_blocking = listing.is_blocked;
-        self.was_blocking = listing.was_blocked;
+        self.was_synchronized |= listing.is_synchronized;
         self.listing = Some(listing);
         true
     }
@@ -403,17 +457,6 @@ impl Holder {
         }
     }
 
-    /// Returns the segments of `sequences` that the relay has listed and refused while it blocks the channel.
-    pub(super) fn iter_blocked(
-        &self,
-        sequences: RangeInclusive<u64>,
-    ) -> impl Iterator<Item = SegmentId> {
-        let refused = self.refused.iter().take_while(|_| self.is_blocking);
-        refused
-            .filter(move |id| sequences.contains(&id.sequence))
-            .copied()
-    }
-
     pub(super) fn remove_claim(&mut self, id: SegmentId) {
         self.claims.retain(|&claim| claim != id);
         self.refused.insert(id);
@@ -429,22 +472,23 @@ impl Holder {
     }
 
     /// Returns when the relay fails, if it owes the search an answer.
-    pub(super) fn compute_deadline(&self) -> Option<Instant> {
-        self.is_searching()
-            .then(|| self.progressed_at.max(self.queried_at) + self.response_timeout)
-    }
-
-    pub(super) fn is_synchronized(&self) -> bool {
-        self.listing
-            .as_ref()
-            .is_some_and(|listing| listing.is_synchronized)
+    pub(super) fn compute_deadline(&self, min_timeout: Duration) -> Option<Instant> {
+        self.is_searching().then(|| {
+            self.progressed_at.max(self.queried_at) + self.response_timeout.max(min_timeout)
+        })
     }
 
     /// Returns whether the relay has failed, or has not introduced itself in the usual time. A busy
     /// one is not silent: asking more relays would add to the load.
-    pub(super) fn is_silent(&self, now: Instant) -> bool {
-        let is_late = self.relay.is_none() && now - self.queried_at >= SEARCH_STEP_DURATION;
+    pub(super) fn is_silent(&self, now: Instant, usual_delay: Duration) -> bool {
+        let is_late = self.relay.is_none() && now - self.queried_at >= usual_delay;
         self.proxy.is_none() && self.busy.is_none() && (is_late || !self.is_usable())
+    }
+
+    /// Returns whether the relay has owed an answer for longer than a usual request takes, and is not busy.
+    pub(super) fn is_late(&self, now: Instant, usual_delay: Duration) -> bool {
+        self.busy_at() < Some(self.queried_at)
+            && now - self.queried_at.max(self.progressed_at) >= usual_delay
     }
 
     /// Returns the relay's listing, if that covers `sequences` and it has not failed with a claim among
@@ -462,8 +506,25 @@ impl Holder {
             self.first_unlisted_sequence > *sequences.end()
                 && !(self.refused.iter())
                     .any(|&id| sequences.contains(&id.sequence) && is_needed(id))
-                && (self.is_usable() || !claims.any(is_needed))
+                && (self.is_credible() || !claims.any(is_needed))
         })
+    }
+
+    /// Returns whether it has claimed a segment among `sequences` that `is_needed`, and has not been banned.
+    pub(super) fn has_listed(
+        &self,
+        sequences: &RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> bool {
+        let claims = self
+            .get_claims_from(*sequences.start())
+            .take_while(|id| id.sequence <= *sequences.end());
+        let refused = self
+            .refused
+            .iter()
+            .copied()
+            .filter(|id| sequences.contains(&id.sequence));
+        !self.is_banned() && claims.chain(refused).any(is_needed)
     }
 
     pub fn is_too_slow(&self) -> bool {
@@ -471,12 +532,12 @@ impl Holder {
     }
 
     /// Returns whether the search waits for the relay's pending answers.
-    pub(super) fn is_awaited(&self) -> bool {
-        !self.is_polled && !self.is_too_slow()
+    fn is_awaited(&self) -> bool {
+        (!self.is_polled || self.listing.is_some()) && !self.is_too_slow()
     }
 
     pub fn is_searching(&self) -> bool {
-        self.is_awaiting_relays || matches!(self.state, HolderState::AwaitingListing { .. })
+        self.is_awaiting_introduction() || matches!(self.state, HolderState::AwaitingListing { .. })
     }
 
     /// Returns the lowest sequence for which the search awaits the relay's answer.
@@ -484,9 +545,13 @@ impl Holder {
         (self.is_searching() && self.is_awaited()).then(|| self.first_unlisted_sequence())
     }
 
-    /// Until the relay has named the storage order, further relays may have to list everything.
+    fn is_awaiting_introduction(&self) -> bool {
+        self.pending_query_count > 0 || self.record_state == RecordState::Awaited
+    }
+
+    /// Until the relay has named the holders, further relays may have to list everything.
     pub(super) fn first_unlisted_sequence(&self) -> u64 {
-        self.first_unlisted_sequence * u64::from(!self.is_awaiting_relays)
+        self.first_unlisted_sequence * u64::from(!self.is_awaiting_introduction())
     }
 
     pub fn get_claims_from(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
@@ -505,7 +570,14 @@ impl Holder {
         if let Some(connection) = self.connection.take() {
             outbox.close(connection);
         }
-        (self.state, self.is_awaiting_relays) = (state, false);
+        if std::mem::take(&mut self.pending_query_count) > 0 {
+            self.order_length = 0;
+            self.queried_ids.clear();
+        }
+        if self.record_state == RecordState::Awaited {
+            self.record_state = RecordState::Unrequested;
+        }
+        self.state = state;
         self.epoch = self.epoch.wrapping_add(1);
     }
 

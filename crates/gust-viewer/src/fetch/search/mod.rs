@@ -1,8 +1,8 @@
-//! Finds who holds what: bootstrap relays, then the homes, then further ranks and pointers. It owns
-//! a fetch's connections, and the signed records that arrive on them.
+//! Finds who holds what: bootstrap relays, the holders that records name and the homes, then further ranks. It owns
+//! a fetch's connections, and the evidence that arrives on them.
 
-mod answers;
 mod holder;
+mod holders;
 mod proxy;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -10,35 +10,54 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelControl, ControlRecord, HOME_COUNT, Rejection, RelayId, StatementSet,
+    Advertisement, ControlRecord, HOME_COUNT, Rejection, RelayId, SAVED_DOMAIN_COUNT,
+    SEARCHED_RANK_COUNT, count_domains,
 };
 use gust_wire::{
-    ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, DATA_SHARD_COUNT, Input,
-    Instant, LISTING_WATCH_DURATION, MAX_CONTACT_COUNT, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH,
-    Message, Outbox, RetryBudget, SegmentId, SessionMessage, StorageOrder, compute_search_width,
+    ArchiveMessage, BroadcastMessage, CloseReason, ConnectionId, Contact, ControlMessage,
+    DATA_SHARD_COUNT, Input, Instant, LISTING_WATCH_DURATION, Listing, MAX_CONTACT_COUNT,
+    MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Outbox, RelayQuery, RetryBudget, SegmentId,
+    SessionMessage, StorageOrder, compute_search_width, merge_relays,
 };
 
-use self::answers::{Answers, WIDE_SEARCH_DEPTH};
 pub use self::holder::{Holder, RESPONSE_TIMEOUT};
-use self::holder::{HolderState, Origin};
+use self::holder::{HolderState, Origin, RecordState};
+pub use self::holders::Holders;
 use self::proxy::{ProxyConnections, route_input};
+use super::evidence::Evidence;
 use super::types::{FetchConfig, FetchMode};
 
 /// The first interval between repeated queries of one relay.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Relays that one fetch asks in all: every rank, as many introducers, and the holders of many shows.
+const MAX_HOLDER_COUNT: usize = 4 * MAX_RELAYS_PER_MESSAGE;
+
+/// Which relays a search asks, besides its introducers. Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    /// The homes, and the holders that records name.
+    Holders,
+    /// The ranks that hold further copies and shards.
+    FirstRanks,
+    /// Every rank to which repair can move a copy, by the order of every introducer.
+    AllRanks,
+}
 
 #[derive(Debug)]
 pub struct Search {
     config: FetchConfig,
     /// The sequences that are still needed.
     sequences: RangeInclusive<u64>,
-    holders: Vec<Holder>,
+    holders: Holders,
     order: StorageOrder,
-    control: ChannelControl,
-    statements: StatementSet,
-    /// When the search last started, and the first sequence that it then needed.
-    start: (Instant, u64),
-    is_wide: bool,
+    /// The holders that records name for the first needed sequence.
+    named_ids: Vec<RelayId>,
+    /// The roster entries of named holders that `order` lacked.
+    named_relays: Vec<Advertisement>,
+    evidence: Evidence,
+    /// When the search last started.
+    started_at: Instant,
+    scope: Scope,
     /// Bootstrap relays asked at once. It grows while most relays are silent.
     width: usize,
     unused_bootstrap: Vec<Contact>,
@@ -53,26 +72,20 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(now: Instant, mut config: FetchConfig, seed: u64) -> Self {
+    pub fn new(now: Instant, config: FetchConfig, seed: u64) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let bootstrap = std::mem::take(&mut config.bootstrap);
         let mut unused_bootstrap =
-            config
-                .known_peers
-                .order_contacts(&bootstrap, config.transport, &mut rng);
+            (config.known_peers).order_contacts(&config.bootstrap, config.transport, &mut rng);
         unused_bootstrap.reverse();
-        let mut control = ChannelControl::new(config.channel).with_network(config.network_id);
-        config
-            .records
-            .retain(|record| control.apply_record(record).is_ok());
         Self {
             sequences: config.sequences.clone(),
-            holders: Vec::new(),
+            holders: Holders::default(),
             order: StorageOrder::new(config.channel, config.authorities.clone()),
-            control,
-            statements: StatementSet::default(),
-            start: (now, *config.sequences.start()),
-            is_wide: false,
+            named_ids: Vec::new(),
+            named_relays: Vec::new(),
+            evidence: Evidence::new(&config),
+            started_at: now,
+            scope: Scope::Holders,
             width: MIN_SEARCH_WIDTH,
             unused_bootstrap,
             proxy_connections: ProxyConnections::default(),
@@ -90,35 +103,37 @@ impl Search {
         &self.config
     }
 
-    /// Returns the relays that were asked. Their indices never change.
-    pub fn holders(&self) -> &[Holder] {
+    pub fn holders(&self) -> &Holders {
         &self.holders
     }
 
-    pub fn answers(&self) -> Answers<'_> {
-        Answers::new(&self.holders, &self.order, &self.config)
+    pub fn evidence(&self) -> &Evidence {
+        &self.evidence
     }
 
-    pub fn control(&self) -> &ChannelControl {
-        &self.control
+    pub fn evidence_mut(&mut self) -> &mut Evidence {
+        &mut self.evidence
     }
 
-    pub fn statements(&self) -> &StatementSet {
-        &self.statements
+    /// Returns when the search last started.
+    pub fn started_at(&self) -> Instant {
+        self.started_at
     }
 
-    /// Returns when the search last started, and the first sequence that it then needed.
-    pub fn start(&self) -> (Instant, u64) {
-        self.start
+    pub fn scope(&self) -> Scope {
+        self.scope
     }
 
-    pub fn is_wide(&self) -> bool {
-        self.is_wide
+    /// Raises the scope to at least `scope`, and returns whether that has changed it.
+    pub fn widen_scope(&mut self, scope: Scope) -> bool {
+        let is_wider = scope > self.scope;
+        self.scope = self.scope.max(scope);
+        is_wider
     }
 
-    /// Includes the ranks beyond the homes, and pointers.
-    pub fn widen(&mut self) {
-        self.is_wide = true;
+    /// Ranks verified roster entries that another source has supplied.
+    pub fn add_relays(&mut self, relays: &[Advertisement]) {
+        let _ = self.order.add_relays(relays.to_vec());
     }
 
     /// Returns whether claims, holders or records have changed since the previous call.
@@ -139,93 +154,62 @@ impl Search {
         self.sequences = sequences;
     }
 
-    /// Drops the statements about sequences that are no longer needed.
-    pub fn remove_passed_statements(&mut self) {
-        self.statements.remove_before(*self.sequences.start());
-    }
-
     /// Contacts the relays that the search now includes, and continues their listings.
     pub fn send_requests(&mut self, now: Instant, outbox: &mut Outbox) {
-        self.update_width(now, outbox);
+        self.update_width(now);
         while self.needs_introducer(now)
             && let Some(contact) = self.unused_bootstrap.pop()
         {
             self.add_holder(now, outbox, Holder::new(contact, Origin::Bootstrap));
         }
         self.update_proxy_connections(outbox);
-        let wide_depth = self.compute_wide_depth(now);
-        let depth = match self.is_wide {
-            true => wide_depth.max(self.width),
-            false => HOME_COUNT,
+        self.named_ids = match self.sequences.is_empty() {
+            true => Vec::new(),
+            false => self.evidence.list_holders(*self.sequences.start()),
         };
-        if wide_depth > WIDE_SEARCH_DEPTH && self.order.len() >= WIDE_SEARCH_DEPTH {
-            self.extend_order(now, outbox);
-        }
-        let is_asked = |relay: &&Advertisement| {
-            self.answers()
-                .find_holder(relay)
-                .is_some_and(|holder| holder.origin != Origin::Pointer)
-        };
-        let unasked = self
-            .order
-            .iter()
-            .take(depth)
-            .filter(|relay| !is_asked(relay));
-        let mut relays: Vec<_> = unasked
-            .map(|relay| (relay.clone(), Origin::StorageOrder))
-            .collect();
-        relays.extend(
-            self.take_pointers()
-                .into_iter()
-                .map(|relay| (relay, Origin::Pointer)),
-        );
-        for (relay, origin) in relays {
+        let depth = self.compute_depth();
+        self.request_entries(now, outbox, depth);
+        let named = self.named_ids.iter().filter_map(|&id| self.find_entry(id));
+        let unasked = (named.chain(self.order.iter().take(depth)))
+            .filter(|relay| self.holders.find_holder(relay).is_none());
+        for relay in Vec::from_iter(unasked.cloned()) {
             if !self.config.is_pinned {
                 if let Some(contact) = Contact::from_advertisement(&relay, self.config.transport) {
-                    self.add_holder(now, outbox, Holder::new(contact, origin));
+                    self.add_holder(now, outbox, Holder::new(contact, Origin::Roster));
                 }
             } else if let Some(proxy) = self.find_proxy() {
-                let mut holder = Holder::new(Contact::from_relay(&relay), origin);
+                let mut holder = Holder::new(Contact::from_relay(&relay), Origin::Roster);
                 (holder.proxy, holder.relay) = (Some(proxy), Some(relay));
                 self.add_holder(now, outbox, holder);
             }
         }
-        for holder in &mut self.holders {
+        for holder in self.holders.iter_mut() {
             holder.continue_listing(now, outbox, self.config.channel, &self.sequences);
         }
     }
 
     /// Asks every relay again, the failed ones included, because listings age and relays return.
     pub fn restart(&mut self, now: Instant, outbox: &mut Outbox) {
-        self.start = (now, *self.sequences.start());
-        let may_omit_failed = !self.config.retry_duration.is_zero()
-            || self.config.mode == FetchMode::Playback
-                && self.answers().is_conclusive(now, *self.sequences.start());
+        self.started_at = now;
         for index in 0..self.holders.len() {
             let holder = &self.holders[index];
             let state = holder.state;
             let is_redial =
                 state == HolderState::Failed || holder.is_polled && holder.listing.is_none();
             self.holders[index].invalidate_listing();
-            match state {
-                HolderState::AwaitingListing { .. } => {
-                    self.holders[index].request_records(outbox, self.config.channel)
-                }
-                HolderState::Listed => self.query_holder(now, outbox, index),
-                HolderState::Failed if self.try_redial(now, index) => {
-                    self.query_holder(now, outbox, index);
-                }
-                HolderState::Failed | HolderState::Banned => {}
+            if state == HolderState::Listed
+                || state == HolderState::Failed && self.try_redial(now, index)
+            {
+                self.query_holder(now, outbox, index);
             }
-            // A viewer, or a fetch that retries, waits for a relay that has failed only if it has no quorum without it.
-            self.holders[index].is_polled = is_redial && may_omit_failed;
+            // No search waits twice for the same silent relay.
+            self.holders[index].is_polled = is_redial;
         }
     }
 
     /// Repeats listings at growing intervals, and redials failed relays within the retry budget. A
     /// relay announces what it stores in between. The search does not wait for these answers.
     pub fn poll_holders(&mut self, now: Instant, outbox: &mut Outbox) {
-        self.start.1 = *self.sequences.start();
         // All listings together then take one request in each interval.
         let max_interval =
             (POLL_INTERVAL * self.holders.len() as u32).min(LISTING_WATCH_DURATION / 2);
@@ -234,11 +218,10 @@ impl Search {
             let holder = &mut self.holders[index];
             let interval = POLL_INTERVAL.saturating_mul(2_u32.saturating_pow(holder.poll_count));
             let (state, age) = (holder.state, now - holder.queried_at);
-            if state == HolderState::Listed && age >= interval.min(max_interval) {
-                holder.poll_count += 1;
-                if !holder.has_records {
-                    holder.request_records(outbox, self.config.channel);
-                }
+            let due_at = holder.polled_at.max(self.started_at) + interval.min(max_interval);
+            if state == HolderState::Listed && now >= due_at {
+                (holder.poll_count, holder.polled_at) = (holder.poll_count + 1, now);
+                holder.request_records(outbox, self.evidence.create_request());
                 holder.request_listing(now, outbox, self.config.channel, &self.sequences);
             } else if state == HolderState::Failed
                 && age >= POLL_INTERVAL.mul_f64(1.5 + 2.0 * self.rng.f64())
@@ -249,14 +232,6 @@ impl Search {
                 continue;
             }
             self.holders[index].is_polled = true;
-        }
-    }
-
-    /// Stops waiting for the relays that have yet to answer.
-    pub fn settle(&mut self) {
-        self.start.1 = *self.sequences.start();
-        for holder in &mut self.holders {
-            holder.is_polled = true;
         }
     }
 
@@ -283,12 +258,24 @@ impl Search {
         outbox: &mut Outbox,
         record: ControlRecord,
     ) -> Result<(), Rejection> {
-        if self.control.apply_record(&record)? && matches!(record, ControlRecord::Conflict(_)) {
+        if self.evidence.add_control_record(&record)?
+            && matches!(record, ControlRecord::Conflict(_))
+        {
             for connection in self.holders.iter().filter_map(|holder| holder.connection) {
                 outbox.send_control(connection, ControlMessage::Records(vec![record.clone()]));
             }
         }
         Ok(())
+    }
+
+    /// Records that the holder at `index` has sent a part that was still needed.
+    pub fn record_needed_part(&mut self, index: usize) {
+        self.holders[index].claim_delay = Duration::ZERO;
+    }
+
+    /// Records that the fetch has waited for `delay` on a claim of the holder at `index`.
+    pub fn charge_claim(&mut self, index: usize, delay: Duration) {
+        self.holders[index].claim_delay += delay;
     }
 
     /// Records that a relay sent a requested part, which `completes_segment` or not.
@@ -347,7 +334,6 @@ impl Search {
     pub fn ban_holder(&mut self, outbox: &mut Outbox, index: usize, rejection: Rejection) {
         self.rejections
             .push_back((self.holders[index].contact.id, rejection));
-        self.holders[index].has_other_authority = rejection == Rejection::UnknownAuthority;
         self.holders[index].disconnect(outbox, HolderState::Banned);
         self.has_changed = true;
     }
@@ -383,7 +369,10 @@ impl Search {
         let mut result = Ok(None);
         match input {
             Input::Message { message, .. } => result = self.handle_message(now, index, message),
-            Input::Connected { peer, .. } => self.holders[index].handle_connected(now, peer),
+            Input::Connected { peer, .. } => {
+                self.holders.record_handshake(now, index);
+                self.holders[index].handle_connected(now, peer);
+            }
             Input::Closed {
                 reason: CloseReason::InvalidFrame(rejection),
                 ..
@@ -411,16 +400,109 @@ impl Search {
         }
         let elapsed = now - std::mem::replace(&mut self.last_tick_at, now);
         self.charge_delay(elapsed.min(POLL_INTERVAL));
+        let min_timeout = self.holders.get_usual_delay() * 3;
         self.fail_holders(outbox, |holder| {
             holder
-                .compute_deadline()
+                .compute_deadline(min_timeout)
                 .is_some_and(|deadline| now >= deadline)
         });
     }
 
     /// Returns whether every contacted relay has failed, or has listed the first two needed sequences.
     pub fn is_settled(&self) -> bool {
-        self.answers().find_first_unanswered() > self.sequences.start().saturating_add(1)
+        self.holders.find_first_unanswered(None) > self.sequences.start().saturating_add(1)
+    }
+
+    /// The same for the relays that are not late.
+    pub fn is_answered(&self, now: Instant) -> bool {
+        self.holders.find_first_unanswered(Some(now)) > self.sequences.start().saturating_add(1)
+    }
+
+    /// Returns how many homes have answered or failed.
+    pub fn count_settled_homes(&self) -> usize {
+        let homes = self.order.iter().take(HOME_COUNT);
+        let holders = homes.filter_map(|relay| self.holders.find_holder(relay));
+        holders.filter(|home| !home.is_searching()).count()
+    }
+
+    /// Returns how many homes have failed, or have listed `sequence` and do not offer it.
+    pub fn count_homes_without(&self, sequence: u64) -> usize {
+        let homes = self.order.iter().take(HOME_COUNT);
+        let holders = homes.filter_map(|relay| self.holders.find_holder(relay));
+        let lacks_segment = |home: &&Holder| {
+            !home.is_usable()
+                || home.first_unlisted_sequence() > sequence
+                    && home.get_claims(sequence).next().is_none()
+        };
+        holders.filter(lacks_segment).count()
+    }
+
+    /// Returns how many domains the first ranks span.
+    pub fn count_known_domains(&self) -> usize {
+        count_domains(self.order.iter().map(|relay| relay.domain()))
+    }
+
+    /// Returns the holders of `sequences`, by their records or else the homes, that may have acknowledged a segment
+    /// that `is_needed` and do not offer it: because they are silent or refuse it (`true`), or are rebuilding.
+    pub fn list_possible_holders(
+        &self,
+        sequences: &RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> Vec<(&Advertisement, bool)> {
+        // A relay that has kept running rebuilds only what it never acknowledged.
+        let shows_absence = |listing: &Listing| {
+            listing.shows_absence_of(*sequences.start())
+                || listing.started_at_sequence <= *sequences.start()
+        };
+        let mut relays =
+            Vec::from_iter(self.named_ids.iter().filter_map(|&id| self.find_entry(id)));
+        if relays.is_empty() {
+            relays.extend(self.order.iter().take(HOME_COUNT));
+        }
+        let classify_relay = |relay| {
+            let holder = self.holders.find_holder(relay);
+            match holder.and_then(|holder| holder.find_full_answer(sequences, &is_needed)) {
+                Some(listing) if shows_absence(listing) => None,
+                None if holder.is_some_and(Holder::is_banned) => None,
+                answer => Some((relay, answer.is_none())),
+            }
+        };
+        relays.into_iter().filter_map(classify_relay).collect()
+    }
+
+    /// Returns whether those span too few domains to have saved such a segment. If none is silent, no wait can reveal more.
+    pub fn has_denial(
+        &self,
+        sequences: &RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> bool {
+        let is_synchronized = |holder: &Holder| {
+            (holder.find_full_answer(sequences, &is_needed))
+                .is_some_and(|listing| listing.is_synchronized)
+        };
+        let possible = self.list_possible_holders(sequences, &is_needed);
+        self.holders.iter().any(is_synchronized)
+            && (self.config.is_single_disk()
+                || possible.iter().all(|&(_, is_silent)| !is_silent)
+                || count_domains(possible.iter().map(|(relay, _)| relay.domain()))
+                    < SAVED_DOMAIN_COUNT)
+    }
+
+    /// Returns whether homes in three domains have listed such a segment.
+    pub fn is_withheld(
+        &self,
+        sequences: &RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> bool {
+        let claimants = self.order.iter().take(HOME_COUNT).filter(|relay| {
+            (self.holders.find_holder(relay))
+                .is_some_and(|home| home.has_listed(sequences, &is_needed))
+        });
+        count_domains(claimants.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
+    }
+
+    fn find_entry(&self, id: RelayId) -> Option<&Advertisement> {
+        (self.order.iter().chain(&self.named_relays)).find(|relay| relay.id() == id)
     }
 
     /// Adds `delay` to the total of the relays that keep the search from settling although it has enough
@@ -429,13 +511,11 @@ impl Search {
         let sequence = *self.sequences.start();
         if self.config.mode == FetchMode::Playback
             || self.is_settled()
-            || !self
-                .answers()
-                .has_enough_listings(sequence..=sequence, |_| true)
+            || !self.has_denial(&(sequence..=sequence), |_| true)
         {
             return;
         }
-        for holder in &mut self.holders {
+        for holder in self.holders.iter_mut() {
             if holder
                 .find_first_unanswered()
                 .is_some_and(|first| first <= sequence + 1)
@@ -451,28 +531,38 @@ impl Search {
         index: usize,
         message: Message,
     ) -> Result<Option<ArchiveMessage>, Rejection> {
-        let (holder, channel) = (&mut self.holders[index], self.config.channel);
+        let holder = &mut self.holders[index];
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) => {
                 welcome.verify(&self.config.authorities, holder.contact.id)?;
                 holder.clock = Some((now, welcome.unix_ms));
                 holder.relay = Some(welcome.advertisement);
             }
-            Message::Session(SessionMessage::Relays { relays, .. })
-                if holder.is_awaiting_relays =>
-            {
-                (holder.is_awaiting_relays, holder.has_named_order) = (false, true);
-                self.order.add_relays(relays)?;
+            Message::Session(SessionMessage::Relays {
+                query, mut relays, ..
+            }) if holder.pending_query_count > 0 => {
+                holder.pending_query_count -= 1;
+                match query {
+                    RelayQuery::Relay(id) => {
+                        relays.retain(|relay| relay.id() == id && holder.queried_ids.contains(&id));
+                        merge_relays(&mut self.named_relays, relays, &self.config.authorities)?;
+                    }
+                    _ => self.order.add_relays(relays)?,
+                }
             }
-            Message::Control(ControlMessage::Channel {
+            Message::Broadcast(BroadcastMessage::Records {
                 records,
-                is_synchronized,
+                control_records,
                 ..
             }) => {
-                holder.has_records = is_synchronized && holder.relay.is_some();
-                for record in records.iter().filter(|record| record.channel().is_some()) {
-                    self.control.apply_record(record)?;
+                holder.record_state = RecordState::Received;
+                for record in control_records
+                    .iter()
+                    .filter(|record| record.channel().is_some())
+                {
+                    self.evidence.add_control_record(record)?;
                 }
+                self.evidence.add_records(records)?;
             }
             Message::Archive(_) if holder.relay.is_none() => return Ok(None),
             Message::Archive(ArchiveMessage::Listing(mut listing)) => {
@@ -480,19 +570,13 @@ impl Search {
                     let coded = BTreeSet::from_iter(listing.coded_sequences.drain(..));
                     listing.segments.retain(|id| !coded.contains(&id.sequence));
                 }
-                // A fetch decides by seals and vouches.
-                (listing.statements)
-                    .retain(|statement| !statement.is_index() || statement.is_vouch());
                 let statements = listing.statements.clone();
                 let is_requested = holder.handle_listing(now, *listing);
                 if !holder.expired_coded.is_empty() {
                     self.claim_rebuildable();
                 }
-                for statement in statements.iter().filter(|_| is_requested) {
-                    statement
-                        .delegation()
-                        .check_network(self.config.network_id)?;
-                    self.statements.insert(channel, statement)?;
+                if is_requested {
+                    self.evidence.add_statements(&statements)?;
                 }
             }
             Message::Archive(ArchiveMessage::Stored { id, .. }) => {
@@ -524,7 +608,7 @@ impl Search {
         for &id in self.holders.iter().flat_map(|holder| &holder.expired_coded) {
             *shard_counts.entry(id).or_default() += 1;
         }
-        for holder in &mut self.holders {
+        for holder in self.holders.iter_mut() {
             holder.claim_expired(|id| shard_counts[id] >= DATA_SHARD_COUNT);
         }
     }
@@ -562,59 +646,59 @@ impl Search {
             && self.redials.try_acquire(now)
     }
 
-    /// The first contacts may all come from one seed or cache, and collude. They suffice to start
-    /// playback, but absence and a recording need those of every source.
+    /// The first contacts may all come from one seed or cache, and collude. A viewer, which
+    /// reads no quorum, then needs those of every source to find the holders.
     fn needs_introducer(&self, now: Instant) -> bool {
         let introducers = (self.holders.iter()).filter(|holder| holder.origin == Origin::Bootstrap);
         let usable = introducers.clone().filter(|holder| holder.is_usable());
-        let expected = introducers.clone().filter(|holder| !holder.is_silent(now));
+        let expected = introducers
+            .clone()
+            .filter(|holder| !holder.is_silent(now, self.holders.get_usual_delay()));
         usable.count() < self.width
-            || (self.is_wide || self.config.mode != FetchMode::Playback)
+            || (self.scope == Scope::AllRanks
+                || self.scope == Scope::FirstRanks && self.config.mode == FetchMode::Playback)
                 && expected.count() < MAX_CONTACT_COUNT
                 && introducers.count() < MAX_RELAYS_PER_MESSAGE
     }
 
-    fn update_width(&mut self, now: Instant, outbox: &mut Outbox) {
+    fn update_width(&mut self, now: Instant) {
         // Refused connections settle a search before any time has passed.
-        let width = match self.is_wide && self.is_settled() {
+        let width = match self.scope > Scope::Holders && self.is_settled() {
             true => MAX_RELAYS_PER_MESSAGE,
-            false => compute_search_width(now - self.start.0),
+            false => compute_search_width(now - self.started_at),
         };
-        let silent = self.holders.iter().filter(|holder| holder.is_silent(now));
-        if width <= self.width || silent.count() * 2 <= self.holders.len() {
-            return;
+        let silent = self
+            .holders
+            .iter()
+            .filter(|holder| holder.is_silent(now, self.holders.get_usual_delay()));
+        if silent.count() * 2 > self.holders.len() {
+            self.width = self.width.max(width);
         }
-        self.width = width;
-        for holder in &mut self.holders {
-            if holder.origin == Origin::Bootstrap && holder.is_usable() && holder.relay.is_some() {
-                holder.request_order(now, outbox, self.config.channel, MAX_RELAYS_PER_MESSAGE);
+    }
+
+    /// Returns how many ranks are asked. Those that block the channel do not count.
+    fn compute_depth(&self) -> usize {
+        match self.scope {
+            Scope::Holders => HOME_COUNT,
+            Scope::FirstRanks => {
+                (SEARCHED_RANK_COUNT + self.holders.count_blocking()).max(self.width)
             }
+            Scope::AllRanks => MAX_RELAYS_PER_MESSAGE,
         }
     }
 
-    /// Returns how many ranks a wide search asks. Without pointers it asks all, unless it is a viewer's
-    /// search of a channel that the homes store: after an outage, every viewer runs one.
-    fn compute_wide_depth(&self, now: Instant) -> usize {
-        let answers = self.answers();
-        if self.is_wide
-            && (self.config.mode != FetchMode::Playback || !answers.has_home_claim())
-            && answers.may_lack_pointers(now)
-        {
-            return MAX_RELAYS_PER_MESSAGE;
-        }
-        answers.compute_search_depth()
-    }
-
-    /// Asks the introducers for the ranks beyond those that they have named.
-    fn extend_order(&mut self, now: Instant, outbox: &mut Outbox) {
-        for holder in &mut self.holders {
-            if holder.origin == Origin::Bootstrap
-                && holder.is_usable()
-                && holder.proxy.is_none()
-                && holder.order_length < MAX_RELAYS_PER_MESSAGE
-            {
-                holder.has_named_order = false;
-                holder.request_order(now, outbox, self.config.channel, MAX_RELAYS_PER_MESSAGE);
+    /// Asks each introducer for the first `depth` ranks, and then for the named holders that no answer had.
+    fn request_entries(&mut self, now: Instant, outbox: &mut Outbox, depth: usize) {
+        let is_unknown = |&id: &RelayId| self.find_entry(id).is_none();
+        let unknown_ids = Vec::from_iter(self.named_ids.iter().copied().filter(is_unknown));
+        let count = match depth > SEARCHED_RANK_COUNT {
+            true => MAX_RELAYS_PER_MESSAGE,
+            false => SEARCHED_RANK_COUNT,
+        };
+        for holder in self.holders.iter_mut() {
+            if holder.origin == Origin::Bootstrap && holder.is_usable() && holder.proxy.is_none() {
+                holder.request_order(now, outbox, self.config.channel, count);
+                holder.request_relays(now, outbox, &unknown_ids);
             }
         }
     }
@@ -641,24 +725,7 @@ impl Search {
     /// Returns the connection through which a pinned fetch reaches what its relay does not hold.
     fn find_proxy(&self) -> Option<ConnectionId> {
         let connection = self.holders.iter().find_map(|holder| holder.connection);
-        connection.filter(|_| self.is_wide && self.config.allows_proxy)
-    }
-
-    /// Pointers are followed one hop, which bounds the dials that a malicious relay can cause.
-    fn take_pointers(&mut self) -> Vec<Advertisement> {
-        let holders = self.holders.iter_mut();
-        holders
-            .filter(|holder| self.is_wide && holder.origin != Origin::Pointer)
-            .flat_map(|holder| &mut holder.listing)
-            .flat_map(|listing| {
-                listing.pointers.extract_if(.., |relay| {
-                    self.config
-                        .authorities
-                        .contains(&relay.certificate.authority)
-                })
-            })
-            .filter(|relay| relay.verify(&self.config.authorities).is_ok())
-            .collect()
+        connection.filter(|_| self.scope > Scope::Holders && self.config.allows_proxy)
     }
 
     fn add_holder(&mut self, now: Instant, outbox: &mut Outbox, holder: Holder) {
@@ -669,16 +736,12 @@ impl Search {
                     .id
                     .is_none_or(|id| Some(id) == holder.contact.id)
         };
+        let is_full = self.holders.len() >= MAX_HOLDER_COUNT;
         match self.holders.iter_mut().find(is_same) {
-            Some(known) if known.origin == Origin::Pointer => known.origin = holder.origin,
-            Some(known) if known.origin != holder.origin && holder.origin == Origin::Bootstrap => {
-                // Colluders must not keep an introducer from being asked by naming it.
-                known.origin = Origin::Bootstrap;
-                if known.is_usable() && known.proxy.is_none() {
-                    known.request_order(now, outbox, self.config.channel, WIDE_SEARCH_DEPTH);
-                }
-            }
+            // Colluders must not keep an introducer from being asked by naming it.
+            Some(known) if holder.origin == Origin::Bootstrap => known.origin = Origin::Bootstrap,
             Some(_) => {}
+            None if is_full => {}
             None => {
                 self.holders.push(holder);
                 self.query_holder(now, outbox, self.holders.len() - 1);
@@ -702,11 +765,7 @@ impl Search {
         }
         holder.poll_count = 0;
         holder.invalidate_listing();
-        holder.send_message(outbox, ControlMessage::GetChannel(channel));
-        // A holder outside the known order suggests that the bootstrap relays concealed entries.
-        if holder.origin != Origin::StorageOrder && holder.proxy.is_none() {
-            holder.request_order(now, outbox, channel, WIDE_SEARCH_DEPTH.max(self.width));
-        }
+        holder.request_records(outbox, self.evidence.create_request());
         holder.request_listing(now, outbox, channel, &self.sequences);
     }
 }

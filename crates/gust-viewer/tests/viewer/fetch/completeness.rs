@@ -4,152 +4,53 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use gust_log::BroadcastState::{Aborted, Ended, Interrupted, Open};
 use gust_log::fixtures::{create_session_key, derive_key};
-use gust_log::{
-    BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload, SessionKey, Statement,
-    delegate_key,
-};
-use gust_viewer::fetch::{
-    Bound, FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason, RecordingReader,
-    RecordingWriter,
-};
+use gust_log::{BroadcastId, BroadcastRecord, Part, Progress, SaveState, SessionKey, Statement};
+use gust_viewer::fetch::{Bound, FetchConfig, FetchItem, FetchMode, MissingReason};
 use gust_wire::SegmentId;
 
 use super::model::check_seeds;
 use super::network::{
-    FIRST, ModelNetwork, RELAY_COUNT, collect_parts, configure_fetch, create_relays,
-    expect_segment, sign_revocation, sign_seal,
+    FIRST, ModelNetwork, ROUND_TRIP_MS, collect_parts, configure_fetch, create_relays,
+    expect_segment, sign_revocation,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
+use super::shows::*;
 
-const LAST_SHOW: [Bound; 2] = [Bound::LastBroadcast; 2];
-const PARTS_PER_SEGMENT: usize = 2;
+fn name_show(parts: &[Part]) -> [Bound; 2] {
+    [Bound::Show(parts[0].header.broadcast); 2]
+}
 
-/// Signs `segment_count` segments from `FIRST + offset`, which link to the last of `previous`.
-fn sign_broadcast(
-    previous: &[Part],
-    serial: u64,
-    offset: u64,
-    segment_count: usize,
-    has_end: bool,
-) -> Vec<Part> {
-    // A key expires with its broadcast.
-    let key = create_session_key(
-        &derive_key("channel", 0),
-        serial,
-        FIRST..=FIRST + offset + segment_count as u64 - 1,
+fn has_defect(items: &[FetchItem], reason: MissingReason) -> bool {
+    items.iter().any(|item| item.get_defect() == Some(reason))
+}
+
+/// Returns relays with a final show on the homes, and its parts.
+fn create_final_show() -> (Vec<ModelRelay>, Vec<Part>) {
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 10, 3, true));
+    add_show(&mut relays, &get_identity_key(), &parts, Ended, 0..5);
+    (relays, parts)
+}
+
+/// Returns relays with an earlier show and a later one with a pause, and the parts of the later one.
+fn create_two_shows() -> (Vec<ModelRelay>, Vec<Part>) {
+    let (mut relays, key) = (create_relays(), get_identity_key());
+    let earlier = sign_broadcast(&[], 1, 0, 3, true);
+    let first = sign_broadcast(&earlier, 1, 10, 4, false);
+    let (second, show) = (
+        sign_broadcast(&first, 2, 400, 4, true),
+        first[0].header.broadcast,
     );
-    sign_with_key(previous, &key, offset, segment_count, has_end)
-}
-
-fn sign_with_key(
-    previous: &[Part],
-    key: &SessionKey,
-    offset: u64,
-    segment_count: usize,
-    has_end: bool,
-) -> Vec<Part> {
-    let broadcast = BroadcastId {
-        first_sequence: FIRST + offset,
-        nonce: 0,
+    add_show(&mut relays, &key, &earlier, Ended, 0..5);
+    add_show(&mut relays, &key, &first, Interrupted, 0..5);
+    let record = BroadcastRecord {
+        show,
+        previous: Some(show),
+        ..create_record(&key, &second, Ended, 0..5)
     };
-    let mut writer = LogWriter::new(broadcast, previous.last().map(|part| part.header.link()));
-    let part_count = segment_count * PARTS_PER_SEGMENT;
-    let sign_part = |number: usize| {
-        let flags = PartFlags {
-            is_last: number.is_multiple_of(PARTS_PER_SEGMENT),
-            is_end: has_end && number == part_count,
-            ..PartFlags::default()
-        };
-        let draft = PartDraft {
-            payload: Payload::new("a"),
-            flags,
-            ..PartDraft::default()
-        };
-        writer.append_part(key, draft).unwrap()
-    };
-    (1..=part_count).map(sign_part).collect()
-}
-
-fn sign_identity_vouches(parts: &[Part]) -> Vec<Statement> {
-    let links = parts
-        .chunks(PARTS_PER_SEGMENT)
-        .map(|parts| parts[parts.len() - 1].header.link());
-    Statement::sign_vouches(
-        &SessionKey::from_identity(&derive_key("channel", 0)),
-        &Vec::from_iter(links),
-    )
-}
-
-/// Returns relays whose homes hold `parts`, and that all know the revocation `floor`.
-fn store_on_homes(parts: &[Part], floor: u64) -> Vec<ModelRelay> {
-    let mut relays = create_relays();
-    relays[..5]
-        .iter_mut()
-        .for_each(|relay| relay.store_parts(parts));
-    let revocation = sign_revocation(floor);
-    relays
-        .iter_mut()
-        .for_each(|relay| relay.records.push(revocation.clone()));
-    relays
-}
-
-fn silence_relays(relays: &mut [ModelRelay]) {
-    relays
-        .iter_mut()
-        .for_each(|relay| relay.behaviour = Behaviour::Silent);
-}
-
-fn create_bounds(first_offset: u64, last_offset: u64) -> [Bound; 2] {
-    [first_offset, last_offset].map(|offset| Bound::Sequence(FIRST + offset))
-}
-
-/// Starts a fetch with the settings of `gust fetch`.
-fn start_fetch(relays: &[ModelRelay], bounds: [Bound; 2]) -> ModelNetwork {
-    let (sequences, bounds) = match bounds {
-        [Bound::Sequence(first), Bound::Sequence(last)] => (first..=last, None),
-        bounds => (0..=0, Some(bounds)),
-    };
-    let config = FetchConfig {
-        bounds,
-        requires_confirmation: true,
-        retry_duration: Duration::from_secs(15),
-        ..configure_fetch(sequences)
-    };
-    ModelNetwork::new(relays, config, 0)
-}
-
-fn is_failure(item: &FetchItem) -> bool {
-    match item {
-        FetchItem::Segment(segment) => {
-            segment.is_unconfirmed || segment.is_disputed && !segment.is_revoked
-        }
-        FetchItem::Missing(range) => range.reason == MissingReason::Unreachable,
-    }
-}
-
-/// Returns the parts that `gust fetch` would write, or `None` if it would fail.
-fn collect_output(mut items: Vec<FetchItem>) -> Option<Vec<Part>> {
-    let has_failed = items.iter().any(is_failure);
-    items.retain(|item| matches!(item, FetchItem::Segment(segment) if !segment.is_revoked));
-    (!has_failed).then(|| collect_parts(&items))
-}
-
-#[track_caller]
-fn assert_output(relays: &[ModelRelay], bounds: [Bound; 2], expected: Option<&[Part]>) {
-    let parts = collect_output(start_fetch(relays, bounds).finish_fetch());
-    assert_eq!(
-        parts.as_deref().map(list_positions),
-        expected.map(list_positions)
-    );
-}
-
-fn list_positions(parts: &[Part]) -> Vec<(u64, u64)> {
-    Vec::from_iter(
-        parts
-            .iter()
-            .map(|part| (part.header.position.sequence - FIRST, part.header.serial())),
-    )
+    add_broadcast(&mut relays, &key, &second, record);
+    (relays, [first, second].concat())
 }
 
 #[test]
@@ -157,19 +58,28 @@ fn successful_fetch_has_or_names_every_saved_segment() {
     check_seeds(|seed| {
         let (mut rng, mut relays) = (Rng::with_seed(seed), create_relays());
         let (mut parts, mut offset, mut serial) = (Vec::new(), 0, 1);
-        for _ in 0..rng.usize(1..=4) {
+        let (rank_count, mut unended) = (rng.choice([5, 8]).unwrap(), None::<BroadcastRecord>);
+        for remaining_count in (0..rng.usize(1..=4)).rev() {
             let segment_count = rng.usize(1..=4);
-            parts.extend(sign_broadcast(
-                &parts,
-                serial,
-                offset,
-                segment_count,
-                rng.bool(),
-            ));
+            let has_end = rng.bool();
+            let signed = sign_broadcast(&parts, serial, offset, segment_count, has_end);
+            let state = match (has_end, remaining_count) {
+                (true, _) => Ended,
+                (false, 0) => Aborted,
+                (false, _) => Interrupted,
+            };
+            let key = get_exported_key(&signed);
+            let mut record = create_record(&key, &signed, state, 0..rank_count);
+            if let Some(previous) = unended {
+                (record.show, record.previous) = (previous.show, Some(previous.broadcast));
+            }
+            unended = (!has_end).then(|| record.clone());
+            flood_record(&mut relays, &key, record);
+            parts.extend(signed);
             offset += segment_count as u64 + rng.choice([0, 1, 20, 400]).unwrap();
             serial += rng.u64(..2);
         }
-        let (floor, rank_count) = (rng.u64(..=serial + 1), rng.choice([5, 8]).unwrap());
+        let floor = rng.u64(..=serial + 1);
         // For each sequence: the start of its show, whether it is valid, and its ackers.
         let (mut saved, mut show_start) = (BTreeMap::new(), None);
         for segment in parts.chunks(PARTS_PER_SEGMENT) {
@@ -228,163 +138,230 @@ fn successful_fetch_has_or_names_every_saved_segment() {
             ),
         ] {
             let mut network = start_fetch(&relays, bounds);
-            let items = network.finish_fetch();
-            if let Some(item) = items.iter().find(|item| is_failure(item)) {
-                assert!(fault_count > 2, "{bounds:?} failed with {item:?}");
+            let (exit_code, parts, items) = judge_fetch(&mut network);
+            // A clock reading is accurate to a second.
+            let is_age = matches!(bounds[0], Bound::SecondsAgo(_));
+            let fetched = (parts.iter().step_by(PARTS_PER_SEGMENT))
+                .map(|part| part.header.position.sequence)
+                .filter(|sequence| !is_age || sequence + 1 != *sequences.start());
+            let valid = saved.range(sequences.clone()).filter(|(_, entry)| entry.1);
+            let expected = Vec::from_iter(valid.map(|(&sequence, _)| sequence));
+            let defects = Vec::from_iter(items.iter().filter_map(FetchItem::get_defect));
+            if fault_count > 2 && exit_code != 0 {
                 continue;
             }
+            assert_eq!(Vec::from_iter(fetched), expected, "{bounds:?}: {defects:?}");
+            assert!(
+                exit_code == 0 || expected.is_empty(),
+                "{bounds:?}: {defects:?}"
+            );
             assert!(
                 fault_count > 2 || network.time_ms <= 10_000,
                 "{bounds:?} took {} ms",
                 network.time_ms
-            );
-            let fetched = items.iter().filter_map(|item| match item {
-                FetchItem::Segment(segment) => Some((segment.id.sequence, !segment.is_revoked)),
-                FetchItem::Missing(_) => None,
-            });
-            // A clock reading is accurate to a second.
-            let is_age = matches!(bounds[0], Bound::SecondsAgo(_));
-            let fetched =
-                fetched.filter(|(sequence, _)| !is_age || sequence + 1 != *sequences.start());
-            let expected = saved
-                .range(sequences.clone())
-                .map(|(&sequence, entry)| (sequence, entry.1));
-            assert_eq!(
-                Vec::from_iter(fetched),
-                Vec::from_iter(expected),
-                "{bounds:?}"
             );
         }
     });
 }
 
 #[test]
-fn three_silent_domains_may_hide_the_rest_of_a_show_or_a_later_one() {
-    for has_end in [false, true] {
-        let parts = sign_broadcast(&[], 1, 0, 3, has_end);
-        let mut relays = store_on_homes(&parts, 0);
-        relays[0].statements = sign_identity_vouches(&parts);
-        for (silent_count, expected) in [(2, Some(&parts[..])), (3, None)] {
-            silence_relays(&mut relays[3..][..silent_count]);
-            assert_output(&relays, LAST_SHOW, expected);
-            assert_output(&relays, create_bounds(0, 20), expected);
-            assert_output(&relays, create_bounds(0, 2), Some(&parts));
+fn silent_relays_neither_fail_nor_delay_the_fetch_of_a_final_show() {
+    let (mut relays, parts) = create_final_show();
+    let min_times_ms = [name_show(&parts), create_bounds(10, 12), LAST_SHOW]
+        .map(|bounds| (bounds, assert_output(&relays, bounds, 0, &parts).1));
+    // Three homes, three further registrars and one bootstrap relay.
+    for ranks in [1..4, 12..15, 22..23] {
+        silence_relays(&mut relays[ranks]);
+    }
+    for (bounds, min_time_ms) in min_times_ms {
+        let (_, time_ms) = assert_output(&relays, bounds, 0, &parts);
+        println!("{bounds:?}: {min_time_ms} ms, and {time_ms} ms with silent relays");
+        let max_delay_ms = if bounds == LAST_SHOW {
+            1500
+        } else {
+            ROUND_TRIP_MS
+        };
+        assert!(time_ms <= min_time_ms + max_delay_ms);
+    }
+    assert_output(&relays, create_bounds(0, 20), 0, &parts);
+    assert_output(
+        &relays,
+        [Bound::Sequence(0), Bound::SecondsAgo(0)],
+        0,
+        &parts,
+    );
+}
+
+#[test]
+fn only_a_final_show_or_an_exact_range_is_confirmed_without_a_read_quorum() {
+    let (mut relays, parts) = create_two_shows();
+    silence_relays(&mut relays[2..13]);
+    assert_output(&relays, name_show(&parts), 0, &parts);
+    assert_output(&relays, create_bounds(10, 403), 0, &parts);
+    assert_output(&relays, LAST_SHOW, 4, &parts);
+    let (items, time_ms) = assert_output(&relays, create_bounds(5, 500), 4, &parts);
+    assert!(
+        has_defect(&items, MissingReason::Unconfirmed)
+            && !has_defect(&items, MissingReason::BeyondHead)
+    );
+    assert!(time_ms < 20_000, "the retries were repeated for each gap");
+}
+
+#[test]
+fn exported_key_is_unconfirmed_without_a_read_quorum() {
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 20, true));
+    add_show(&mut relays, &get_exported_key(&parts), &parts, Ended, 0..5);
+    silence_relays(&mut relays[2..12]);
+    for exit_code in [0, 4] {
+        for bounds in [name_show(&parts), create_bounds(0, 19)] {
+            assert!(assert_output(&relays, bounds, exit_code, &parts).1 < 20_000);
+        }
+        silence_relays(&mut relays[12..13]);
+    }
+}
+
+#[test]
+fn saved_segment_that_nobody_supplies_is_unreachable() {
+    let (relays, parts) = create_two_shows();
+    for fault in [
+        |relay: &mut ModelRelay| relay.behaviour = Behaviour::Silent,
+        |relay: &mut ModelRelay| relay.behaviour = Behaviour::Block,
+        |relay: &mut ModelRelay| relay.segments.retain(|id, _| id.sequence < FIRST + 403),
+        ModelRelay::replace_authority,
+    ] {
+        let mut relays = relays.clone();
+        relays[..5].iter_mut().for_each(fault);
+        for bounds in [LAST_SHOW, name_show(&parts), create_bounds(0, 500)] {
+            assert!(has_defect(
+                &assert_output(&relays, bounds, 1, &[]).0,
+                MissingReason::Unreachable
+            ));
         }
     }
 }
 
 #[test]
-fn last_show_spans_its_broadcasts_back_to_an_end_marker() {
-    let earlier = sign_broadcast(&[], 1, 0, 3, true);
-    let mut parts = sign_broadcast(&earlier, 1, 10, 3, false);
-    parts.extend(sign_broadcast(&parts, 1, 500, 3, false));
-    parts.extend(sign_broadcast(&parts, 2, 504, 3, true));
-    let mut relays = store_on_homes(&[&earlier[..], &parts].concat(), 2);
-    relays[0].statements = sign_identity_vouches(&parts);
-    assert_output(&relays, LAST_SHOW, Some(&parts));
+fn last_show_spans_its_broadcasts_and_omits_another_show_in_its_pause() {
+    let (mut relays, parts) = create_two_shows();
+    assert_output(&relays, LAST_SHOW, 0, &parts);
+    let stolen = sign_broadcast(&[], 3, 100, 3, true);
+    add_show(
+        &mut relays,
+        &get_exported_key(&stolen),
+        &stolen,
+        Ended,
+        0..5,
+    );
+    assert_output(&relays, name_show(&parts), 0, &parts);
+    let unknown = BroadcastId {
+        first_sequence: FIRST,
+        nonce: 7,
+    };
+    assert_output(&relays, [Bound::Show(unknown); 2], 1, &[]);
 }
 
 #[test]
-fn revoked_broadcast_that_outlasts_the_last_show_is_named_and_hides_nothing() {
-    let earlier = sign_broadcast(&[], 2, 0, 3, true);
-    let (parts, revoked) = (
-        sign_broadcast(&earlier, 2, 20, 3, true),
-        sign_broadcast(&earlier, 1, 10, 300, true),
+fn revoked_show_after_the_last_one_is_named_and_not_downloaded() {
+    let (mut relays, parts) = create_final_show();
+    let stolen = sign_broadcast(&[], 0, 11, 300, true);
+    add_show(
+        &mut relays,
+        &get_exported_key(&stolen),
+        &stolen,
+        Ended,
+        0..5,
     );
-    let mut relays = store_on_homes(&[&earlier[..], &parts, &revoked].concat(), 2);
-    relays[0].statements = sign_identity_vouches(&parts);
-    let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
-    assert!(
-        items[3..290]
-            .iter()
-            .all(|item| expect_segment(item).is_revoked)
-    );
-    assert!(collect_output(items) == Some(parts));
+    relays[20].records.push(sign_revocation(1));
+    let mut network = start_fetch(&relays, LAST_SHOW);
+    let (exit_code, fetched, items) = judge_fetch(&mut network);
+    let defects = Vec::from_iter(items.iter().map(FetchItem::get_defect));
+    assert!(exit_code == 0 && fetched == parts, "{defects:?}");
+    assert_eq!(defects[0], Some(MissingReason::Revoked));
+    assert!(network.received_bytes < 100, "{}", network.received_bytes);
 }
 
 #[test]
-fn vouch_for_a_tail_that_was_never_uploaded_does_not_hide_the_last_show() {
-    let earlier = sign_broadcast(&[], 2, 0, 3, true);
-    let parts = sign_broadcast(&earlier, 1, 10, 5, false);
-    let mut relays = store_on_homes(&[&earlier[..], &parts[..7]].concat(), 2);
-    relays[0].statements = sign_identity_vouches(&parts);
-    let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
-    assert!(
-        matches!(items[3], FetchItem::Missing(range) if range.reason == MissingReason::NotStored)
+fn revoked_show_is_the_last_one_as_far_as_it_is_vouched() {
+    let (mut relays, earlier) = create_final_show();
+    let parts = sign_broadcast(&earlier, 1, 20, 5, false);
+    add_show(
+        &mut relays,
+        &get_exported_key(&parts),
+        &parts[..7],
+        Open,
+        0..5,
     );
-    assert!(collect_output(items).as_deref() == Some(&parts[..6]));
+    relays[20].records.push(sign_revocation(2));
+    assert_output(&relays, LAST_SHOW, 0, &earlier);
+    relays[0].statements.extend(sign_identity_vouches(&parts));
+    let (items, _) = assert_output(&relays, LAST_SHOW, 4, &parts[..6]);
+    assert_eq!(items[3].get_defect(), Some(MissingReason::Pending));
 }
 
 #[test]
 fn slow_local_clock_shortens_no_range() {
-    let parts = sign_broadcast(&[], 1, 3650, 40, true);
-    let mut relays = store_on_homes(&parts, 0);
-    relays
-        .iter_mut()
-        .for_each(|relay| relay.clock_offset_ms = 100_500);
-    assert_output(&relays, LAST_SHOW, Some(&parts));
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 3650, 40, true));
+    add_show(&mut relays, &get_identity_key(), &parts, Ended, 0..5);
+    (relays.iter_mut()).for_each(|relay| relay.clock_offset_ms = 100_500);
+    assert_output(&relays, LAST_SHOW, 0, &parts);
     assert_output(
         &relays,
         [Bound::SecondsAgo(20), Bound::SecondsAgo(0)],
-        Some(&parts[60..]),
+        0,
+        &parts[60..],
     );
 }
 
 #[test]
-fn unfinished_tail_is_unreachable_if_two_homes_are_silent_and_two_were_down() {
-    let parts = sign_broadcast(&[], 1, 0, 3, false);
-    let mut relays = store_on_homes(&parts, 0);
-    silence_relays(&mut relays[..2]);
-    for (rank, expected) in [(3, Some(&parts[..])), (4, None)] {
-        relays[rank].started_at_sequence = FIRST + 10;
-        assert_output(&relays, LAST_SHOW, expected);
-        assert_output(&relays, create_bounds(0, 9), expected);
+fn show_without_an_end_marker_is_confirmed_once_it_is_closed() {
+    let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 5, false));
+    for (state, exit_code) in [(Open, 4), (Aborted, 0)] {
+        let mut relays = store_on_homes(&parts, 0);
+        // An open record is older than the last saves.
+        let counted = if state == Open { &parts[..2] } else { &parts };
+        add_show(&mut relays, &key, counted, state, 0..5);
+        relays.iter_mut().for_each(|relay| relay.round_trip_ms = 10);
+        silence_relays(&mut relays[..2]);
+        for bounds in [LAST_SHOW, name_show(&parts), create_bounds(0, 9)] {
+            let (_, time_ms) = assert_output(&relays, bounds, exit_code, &parts);
+            assert!(time_ms < 2500, "{time_ms} ms");
+        }
     }
 }
 
 #[test]
-fn unvouched_segment_or_seal_is_unconfirmed_while_three_domains_are_silent() {
-    let parts = sign_broadcast(&[], 1, 0, 1, false);
-    for parts in [&parts[..], &parts[..1]] {
-        let mut relays = store_on_homes(parts, 0);
-        relays[0].statements.push(sign_seal(&parts[..1], 2));
-        assert_output(&relays, create_bounds(0, 0), Some(parts));
-        silence_relays(&mut relays[5..8]);
-        assert_output(&relays, create_bounds(0, 0), None);
-    }
-}
-
-#[test]
-fn revoked_rival_disputes_an_unvouched_segment_unless_it_follows_the_revocation() {
-    let (serial, identity) = ((FIRST - 100) * 1000, derive_key("channel", 0));
-    // The floor, whether the newer key carries it, when that key was issued, and the result.
-    for (floor, is_floor_known, issue_sequence, is_disputed) in [
-        ((FIRST + 20) * 1000, true, FIRST + 20, true),
-        (serial + 1, false, FIRST - 90, true),
-        (serial + 2000, false, FIRST - 90, true),
-        ((FIRST - 20) * 1000, true, FIRST - 19, false),
-        ((FIRST + 57) * 1000, true, FIRST - 1, false),
+fn gap_is_abandoned_only_if_all_but_two_holders_deny_it() {
+    let (key, signed) = (get_identity_key(), sign_broadcast(&[], 1, 0, 5, true));
+    let parts = [&signed[..2], &signed[6..]].concat();
+    for (state, reason) in [
+        (SaveState::Abandoned, MissingReason::Abandoned),
+        (SaveState::Pending, MissingReason::Pending),
     ] {
-        let (revoked, sequences) = (
-            sign_broadcast(&[], serial, 0, 3, true),
-            issue_sequence - 60..=FIRST + 100,
-        );
-        let key = delegate_key(
-            &identity,
-            derive_key("session", 0),
-            sequences,
-            floor + 1,
-            floor * u64::from(is_floor_known),
-        );
-        let parts = sign_with_key(&[], &key, 0, 3, true);
-        let mut relays = store_on_homes(&[&revoked[..], &parts].concat(), floor);
-        assert_output(
+        let (mut relays, mut record) = (create_relays(), create_record(&key, &signed, Ended, 0..5));
+        record.progress = Progress::try_from(vec![
+            (1, SaveState::Saved),
+            (2, state),
+            (2, SaveState::Saved),
+        ])
+        .unwrap();
+        add_broadcast(&mut relays, &key, &parts, record);
+        silence_relays(&mut relays[..2]);
+        // A relay that has kept running rebuilds only what it never acknowledged.
+        relays[2].rebuilding_through_sequence = Some(FIRST + 4);
+        let (items, _) = assert_output(
             &relays,
-            create_bounds(0, 2),
-            (!is_disputed).then_some(&parts),
+            LAST_SHOW,
+            4 * i32::from(reason.is_uncertain()),
+            &parts,
         );
-        relays[0].statements = sign_identity_vouches(&parts);
-        assert_output(&relays, create_bounds(0, 2), Some(&parts));
+        assert!(has_defect(&items, reason));
+        relays[2].started_at_sequence = FIRST + 100;
+        assert!(has_defect(
+            &assert_output(&relays, LAST_SHOW, 4, &parts).0,
+            MissingReason::Unconfirmed
+        ));
+        relays[17].store_parts(&signed);
+        assert_output(&relays, LAST_SHOW, 0, &signed);
     }
 }
 
@@ -394,59 +371,49 @@ fn revocation_during_a_fetch_makes_it_outdated() {
     let mut network = start_fetch(&relays, create_bounds(0, 2));
     network.fetch_next();
     network.run_until(5000);
-    network.relays[1].records.push(sign_revocation(2));
+    network.relays[21].records.push(sign_revocation(2));
     network.finish_fetch();
-    assert!(network.fetcher.is_outdated());
+    assert!(network.get_fetcher().is_outdated());
+}
+
+#[test]
+fn fork_that_becomes_known_during_a_fetch_makes_it_outdated() {
+    let (relays, _) = create_final_show();
+    let mut network = start_fetch(&relays, create_bounds(10, 20));
+    network.fetch_next();
+    let rival = sign_broadcast(&[], 2, 9, 2, true);
+    add_show(
+        &mut network.relays,
+        &get_identity_key(),
+        &rival,
+        Ended,
+        5..10,
+    );
+    network.finish_fetch();
+    assert!(network.get_fetcher().is_outdated());
 }
 
 #[test]
 fn segment_of_an_unsynchronized_relay_waits_for_its_records() {
     let mut relays = store_on_homes(&sign_broadcast(&[], 1, 0, 1, true), 0);
-    relays
-        .iter_mut()
-        .for_each(|relay| relay.behaviour = Behaviour::CatchUp);
+    (relays.iter_mut()).for_each(|relay| relay.behaviour = Behaviour::CatchUp);
     let mut network = start_fetch(&relays, create_bounds(0, 0));
-    network.run_until(2000);
-    assert_eq!(
-        network
-            .fetcher
-            .poll_item(network.now(), &mut network.outbox),
-        None
-    );
+    for time_ms in (0..8000).step_by(50) {
+        network.run_until(time_ms);
+        assert_eq!(network.poll_item(), None);
+    }
     (network.relays[0].behaviour, network.relays[0].records) =
         (Behaviour::Honest, vec![sign_revocation(2)]);
     assert!(expect_segment(&network.finish_fetch()[0]).is_revoked);
 }
 
 #[test]
-fn one_relay_that_conceals_the_silent_others_shows_no_absence() {
-    let mut relays = create_relays();
-    silence_relays(&mut relays);
-    relays[24].behaviour = Behaviour::Lure { first_rank: 24 };
-    assert_output(&relays, create_bounds(0, 9), None);
-}
-
-#[test]
-fn unsealed_fragment_of_an_old_key_ends_at_the_next_link_if_every_home_answers() {
-    let mut parts = sign_broadcast(&[], 1, 0, 2, false)[..3].to_vec();
-    parts.extend(sign_broadcast(&parts, 2, 10, 1, true));
-    let mut relays = store_on_homes(&parts, 0);
-    assert_output(&relays, create_bounds(0, 1), Some(&parts[..3]));
-    silence_relays(&mut relays[..1]);
-    assert_output(&relays, create_bounds(0, 1), Some(&parts[..2]));
-}
-
-#[test]
 fn colluders_change_neither_the_start_nor_the_end_of_the_last_show() {
-    let earlier = sign_broadcast(&[], 1, 0, 3, true);
-    let mut parts = sign_broadcast(&earlier, 1, 10, 4, false);
-    parts.extend(sign_broadcast(&parts, 2, 400, 4, true));
-    let stored = [&earlier[..], &parts].concat();
-    let mut honest = store_on_homes(&stored, 2);
-    let vouches = sign_identity_vouches(&stored);
-    honest[..5]
+    let (mut honest, parts) = create_two_shows();
+    let revocation = sign_revocation(2);
+    honest
         .iter_mut()
-        .for_each(|relay| relay.statements = vouches.clone());
+        .for_each(|relay| relay.records.push(revocation.clone()));
     for seed in 0..300 {
         let (mut rng, mut relays) = (Rng::with_seed(seed), honest.clone());
         relays
@@ -465,7 +432,7 @@ fn colluders_change_neither_the_start_nor_the_end_of_the_last_show() {
                 },
             ];
             relay.behaviour = rng.choice(behaviours).unwrap();
-            (relay.records, relay.statements) = Default::default();
+            (relay.records, relay.statements, relay.broadcasts) = Default::default();
             relay.segments.retain(|_, _| rng.bool());
             for _ in 0..rng.usize(..4) {
                 let id = SegmentId {
@@ -476,54 +443,24 @@ fn colluders_change_neither_the_start_nor_the_end_of_the_last_show() {
                 relay.segments.insert(id, parts[..1].to_vec());
             }
         }
-        let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
-        let failure = items.iter().find(|item| is_failure(item)).cloned();
-        // Three relays that claim a later segment and withhold it look like its three ackers.
-        let claimants = relays
-            .iter()
-            .filter(|relay| relay.segments.keys().any(|id| !id.is_complete));
-        if failure.is_some() && claimants.count() >= 3 {
-            continue;
-        }
-        let positions = collect_output(items).as_deref().map(list_positions);
-        assert_eq!(
-            positions,
-            Some(list_positions(&parts)),
-            "seed {seed}: {failure:?}"
-        );
+        println!("seed {seed}");
+        assert_output(&relays, LAST_SHOW, 0, &parts);
     }
 }
 
 #[test]
-fn run_that_crashed_before_the_last_show_is_named() {
-    let earlier = sign_broadcast(&[], 1, 0, 3, false);
-    let parts = sign_broadcast(&earlier[..5], 2, 10, 3, true);
-    let relays = store_on_homes(&[&earlier[..5], &parts].concat(), 0);
-    let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
-    assert!(
-        matches!(items[0], FetchItem::Missing(range) if (range.first_sequence, range.reason) == (FIRST, MissingReason::EarlierRun))
-    );
-    assert!(collect_output(items) == Some(parts));
-}
-
-#[test]
-fn home_that_repairs_without_a_restart_still_counts_while_two_are_silent() {
-    let parts = sign_broadcast(&[], 1, 0, 3, true);
-    let mut relays = store_on_homes(&parts, 0);
-    silence_relays(&mut relays[..2]);
-    relays[2].rebuilding_through_sequence = Some(FIRST + 2);
-    assert_output(&relays, LAST_SHOW, Some(&parts));
-}
-
-#[test]
-fn silent_relays_delay_the_probes_of_a_fetch_only_once() {
-    let parts = sign_broadcast(&[], 1, 0, 3, false);
-    let mut relays = store_on_homes(&parts[..5], 0);
-    relays.iter_mut().for_each(|relay| relay.round_trip_ms = 10);
-    silence_relays(&mut relays[..2]);
-    let mut network = start_fetch(&relays, LAST_SHOW);
-    assert!(collect_output(network.finish_fetch()).as_deref() == Some(&parts[..4]));
-    assert!(network.time_ms < 4500, "{} ms", network.time_ms);
+fn colluders_that_invent_segments_without_end_cannot_keep_a_fetch_from_ending() {
+    let (mut relays, parts) = create_final_show();
+    for rank in [0, 3, 6, 9, 21] {
+        relays[rank].behaviour = Behaviour::Invent { claim_count: 256 };
+    }
+    for bounds in [
+        LAST_SHOW,
+        [Bound::Sequence(FIRST - 3000), Bound::SecondsAgo(0)],
+    ] {
+        let (_, time_ms) = assert_output(&relays, bounds, 0, &parts);
+        assert!(time_ms < 15_000, "{time_ms} ms");
+    }
 }
 
 #[test]
@@ -536,71 +473,8 @@ fn fetch_from_one_disk_ignores_what_the_relay_would_rebuild() {
         let mut config = configure_fetch(FIRST..=FIRST);
         config.bootstrap.truncate(1);
         (config.is_pinned, config.allows_proxy) = (true, false);
-        let output = collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch());
-        assert_eq!(
-            output.as_ref() == Some(&parts),
-            behaviour == Behaviour::Honest
-        );
-    }
-}
-
-#[test]
-fn explicit_range_names_a_short_tail_that_a_crash_left_unsaved() {
-    for (lost_count, is_linked) in [(1, false), (4, true), (5, true)] {
-        let signed = sign_broadcast(&[], 1, 0, 3 + lost_count, false);
-        let stored = &signed[..3 * PARTS_PER_SEGMENT];
-        let next = sign_broadcast(if is_linked { &signed } else { stored }, 2, 20, 3, true);
-        let parts = [stored, &next].concat();
-        let mut relays = store_on_homes(&parts, 0);
-        relays[0].statements = sign_identity_vouches(&signed);
-        let items = start_fetch(&relays, create_bounds(0, 22)).finish_fetch();
-        let is_named = matches!(items[3], FetchItem::Missing(range) if range.reason == MissingReason::NotStored);
-        assert_eq!(is_named, lost_count <= 4);
-        assert!(collect_output(items) == is_named.then_some(parts));
-        silence_relays(&mut relays[2..5]);
-        assert_output(&relays, create_bounds(0, 22), None);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_three_departed_relays_fail_the_fetch_of_a_later_show() {
-    let parts = sign_broadcast(&[], 1, 0, 3, true);
-    let mut relays = store_on_homes(&parts, 0);
-    relays[0].statements = sign_identity_vouches(&parts);
-    silence_relays(&mut relays[12..15]);
-    assert_output(&relays, create_bounds(0, 2), Some(&parts));
-    let output = collect_output(start_fetch(&relays, LAST_SHOW).finish_fetch());
-    assert!(output == Some(parts), "known issue");
-}
-
-#[test]
-fn bootstrap_relays_that_still_have_the_old_authority_may_hold_a_show() {
-    let parts = sign_broadcast(&[], 1, 10, 3, true);
-    for (old_count, expected) in [(2, Some(&parts[..])), (3, None)] {
-        let mut relays = store_on_homes(&parts, 0);
-        relays[RELAY_COUNT - old_count..]
-            .iter_mut()
-            .for_each(ModelRelay::replace_authority);
-        assert_output(&relays, create_bounds(0, 12), expected);
-    }
-}
-
-#[test]
-fn former_holders_of_a_replaced_authority_may_hide_a_show_unless_few_relays_name_them() {
-    let parts = sign_broadcast(&[], 1, 0, 3, true);
-    let former = [100, 101, 102].map(|index| {
-        gust_log::fixtures::create_relay(&derive_key("leaked", 0), index, &format!("d{index}"), 100)
-            .1
-    });
-    for (source_count, expected) in [(5, Some(&parts[..])), (20, None)] {
-        let mut relays = store_on_homes(&parts, 0);
-        relays[0].statements = sign_identity_vouches(&parts);
-        for relay in &mut relays[..source_count] {
-            relay.pointers = former.to_vec();
-        }
-        assert_output(&relays, LAST_SHOW, expected);
-        assert_output(&relays, create_bounds(0, 2), Some(&parts));
+        let (_, output, _) = judge_fetch(&mut ModelNetwork::new(&relays, config, 0));
+        assert_eq!(output == parts, behaviour == Behaviour::Honest);
     }
 }
 
@@ -612,6 +486,8 @@ fn shards_past_retention_count_only_if_they_can_restore_a_segment() {
         (8, Behaviour::Rebuild, &parts[..]),
     ] {
         let mut relays = store_on_homes(&parts[6..], 0);
+        let key = get_identity_key();
+        flood_record(&mut relays, &key, create_record(&key, &parts, Ended, 0..5));
         for relay in &mut relays[5..][..holder_count] {
             relay.store_parts(&parts[..6]);
             relay.behaviour = behaviour;
@@ -619,95 +495,64 @@ fn shards_past_retention_count_only_if_they_can_restore_a_segment() {
         for relay in &mut relays {
             relay.retained_from_sequence = FIRST + 3;
         }
-        assert_output(&relays, LAST_SHOW, Some(expected));
-        assert_output(&relays, create_bounds(0, 5), Some(expected));
+        assert_output(&relays, LAST_SHOW, 0, expected);
+        assert_output(&relays, create_bounds(0, 5), 0, expected);
     }
 }
 
 #[test]
-fn segments_that_the_publisher_abandoned_are_named_and_the_rest_is_recorded() {
-    let key = create_session_key(&derive_key("channel", 0), 1, FIRST..=FIRST + 100);
-    let mut signed = sign_with_key(&[], &key, 0, 2, false);
-    signed.extend(sign_with_key(&signed, &key, 10, 12, true));
-    // The second broadcast loses its start, or its middle.
-    for first_index in [4, 8] {
-        let (parts, next) = (
-            [&signed[..first_index], &signed[22..]].concat(),
-            &signed[22].header,
-        );
-        let mut relays = store_on_homes(&parts, 0);
-        assert_output(&relays, create_bounds(0, 21), None);
-        let resumption =
-            Statement::sign_resumption(&key, next.position.sequence, signed[21].header.hash());
-        relays[0].statements.extend(resumption);
-        assert_output(&relays, LAST_SHOW, Some(&parts));
-        let items = start_fetch(&relays, create_bounds(0, 21)).finish_fetch();
-        assert!(items.contains(&FetchItem::Missing(MissingRange {
-            first_sequence: signed[first_index].header.position.sequence,
-            last_sequence: next.position.sequence - 1,
-            reason: MissingReason::NotStored,
-        })));
-        for has_statements in [true, false] {
-            let mut writer = RecordingWriter::new(Vec::new()).unwrap();
-            for item in &items {
-                let FetchItem::Segment(segment) = item else {
-                    writer.write_omission().unwrap();
-                    continue;
-                };
-                if has_statements {
-                    writer.write_statements(&segment.statements).unwrap();
-                }
-                (segment.parts.iter()).for_each(|part| writer.write_part(part).unwrap());
-            }
-            let bytes = writer.finish(Vec::new()).unwrap();
-            let mut reader = RecordingReader::new(&bytes[..], next.channel).unwrap();
-            let is_valid =
-                std::iter::from_fn(|| reader.read_part().transpose()).all(|part| part.is_ok());
-            assert_eq!(is_valid, has_statements || first_index == 4);
-        }
-        silence_relays(&mut relays[2..5]);
-        assert_output(&relays, create_bounds(0, 21), None);
-    }
-}
-
-#[test]
-fn search_asks_a_further_rank_for_each_relay_that_blocks_the_channel() {
-    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 3, true));
-    (relays[..5].iter_mut()).for_each(|relay| relay.behaviour = Behaviour::Block);
-    (relays[22..].iter_mut()).for_each(|relay| relay.store_parts(&parts));
-    for expected in [Some(parts), None] {
-        let mut config = configure_fetch(FIRST..=FIRST + 2);
-        config.bootstrap.truncate(2);
-        assert!(collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch()) == expected);
+fn show_on_late_ranks_is_found_by_its_record_and_never_hidden_by_their_silence() {
+    let (mut relays, earlier) = create_final_show();
+    let parts = sign_broadcast(&earlier, 2, 20, 3, true);
+    add_show(&mut relays, &get_identity_key(), &parts, Ended, 22..25);
+    let mut config = configure_fetch(FIRST + 20..=FIRST + 22);
+    config.bootstrap.truncate(2);
+    let mut network = ModelNetwork::new(
+        &relays,
+        FetchConfig {
+            mode: FetchMode::Playback,
+            ..config.clone()
+        },
+        0,
+    );
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+    config.bounds = Some(LAST_SHOW);
+    for (exit_code, expected) in [(0, parts), (1, Vec::new())] {
+        let (actual_code, output, _) =
+            judge_fetch(&mut ModelNetwork::new(&relays, config.clone(), 0));
+        assert!((actual_code, output) == (exit_code, expected));
         silence_relays(&mut relays[22..]);
     }
 }
 
 #[test]
-fn show_behind_relays_that_have_restarted_without_their_block_is_found() {
-    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 3, true));
-    (relays[22..].iter_mut()).for_each(|relay| relay.store_parts(&parts));
-    (relays[..5].iter_mut()).for_each(|relay| relay.started_at_sequence = FIRST + 3585);
-    for silent_count in [0, 2] {
-        silence_relays(&mut relays[..silent_count]);
-        for mode in [FetchMode::Recording, FetchMode::Playback] {
-            let mut config = configure_fetch(FIRST..=FIRST + 2);
-            config.bootstrap.truncate(2);
-            config.mode = mode;
-            let mut network = ModelNetwork::new(&relays, config, 0);
-            assert!(collect_output(network.finish_fetch()).as_ref() == Some(&parts));
-            assert!(network.time_ms <= 10_000);
-        }
-    }
+fn copy_that_repair_moved_beyond_the_first_ranks_is_found() {
+    let (mut relays, parts) = create_final_show();
+    relays[..5]
+        .iter_mut()
+        .for_each(|relay| relay.segments.clear());
+    relays[24].store_parts(&parts);
+    let mut config = configure_fetch(FIRST + 10..=FIRST + 12);
+    config.bootstrap.truncate(2);
+    assert!(judge_fetch(&mut ModelNetwork::new(&relays, config, 0)).1 == parts);
 }
 
 #[test]
-fn silent_ranks_beyond_the_searched_ones_fail_no_fetch_after_a_restart() {
-    let parts = sign_broadcast(&[], 1, 0, 3, true);
-    let mut relays = store_on_homes(&parts, 0);
-    (relays.iter_mut()).for_each(|relay| relay.started_at_sequence = FIRST + 3599);
-    silence_relays(&mut relays[22..]);
-    assert_output(&relays, LAST_SHOW, Some(&parts));
+fn viewer_asks_only_the_holders_for_a_pending_segment() {
+    let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 3, false));
+    let (mut relays, mut record) = (create_relays(), create_record(&key, &parts, Open, 0..5));
+    record.progress = Progress::from_run(3, SaveState::Pending);
+    add_broadcast(&mut relays, &key, &parts[2..], record);
+    let config = FetchConfig {
+        mode: FetchMode::Playback,
+        ..configure_fetch(FIRST..=FIRST + 2)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    network.awaits_upload = true;
+    network.run_until(10_000);
+    network.relays[3].store_parts(&parts);
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+    assert_eq!(network.dials.len(), 10);
 }
 
 #[test]
@@ -722,150 +567,54 @@ fn fetch_through_a_blocking_relay_is_not_retried_and_names_no_silent_relay() {
     (relays.iter_mut()).for_each(|relay| relay.behaviour = Behaviour::Delay { delay_ms: 60_000 });
     relays[0].behaviour = Behaviour::Block;
     let mut network = ModelNetwork::new(&relays, config, 0);
-    assert!(collect_output(network.finish_fetch()).is_none());
-    assert!(network.time_ms < 10_000 && network.fetcher.silent_relays().is_empty());
-    assert_eq!(network.fetcher.count_blocking_relays(), 1);
+    assert!(judge_fetch(&mut network).0 == 1);
+    assert!(network.time_ms < 10_000 && network.get_fetcher().silent_relays().is_empty());
+    assert_eq!(network.get_range().count_blocking_relays(), 1);
 }
 
 #[test]
-fn blocked_earlier_show_is_named_unless_it_may_be_the_same_run() {
-    let earlier = sign_broadcast(&[], 1, 0, 3, true);
-    // The next show has a new key, the same key, or a key that follows a revocation.
-    for (serial, floor, is_other_run) in [(2, 0, true), (1, 0, false), (2, 2, false)] {
-        let (identity, session) = (derive_key("channel", 0), derive_key("session", serial));
-        let key = delegate_key(&identity, session, FIRST..=FIRST + 100, serial, floor);
-        let parts = sign_with_key(&earlier, &key, 4, 3, true);
-        let mut relays = store_on_homes(&earlier, 0);
-        (relays[..5].iter_mut()).for_each(|relay| relay.behaviour = Behaviour::Block);
-        (relays[5..10].iter_mut()).for_each(|relay| relay.store_parts(&parts));
-        let mut network = start_fetch(&relays, LAST_SHOW);
-        let items = network.finish_fetch();
-        let is_named = items.contains(&FetchItem::Missing(MissingRange {
-            first_sequence: FIRST + 2,
-            last_sequence: FIRST + 2,
-            reason: MissingReason::BlockedRun,
-        }));
-        assert!(collect_output(items) == is_other_run.then_some(parts));
-        assert_eq!(is_named, is_other_run);
-        assert!(!is_other_run || network.time_ms <= 10_000);
-    }
-}
-
-/// Returns what a default fetch writes if the homes hold one show, and the last three ranks the next, which
-/// are the second result. The others have `behaviour`.
-fn fetch_show_on_late_ranks(
-    behaviour: Behaviour,
-    are_holders_silent: bool,
-) -> (Option<Vec<Part>>, Vec<Part>) {
-    let earlier = sign_broadcast(&[], 1, 0, 3, true);
-    let parts = sign_broadcast(&earlier, 2, 20, 3, true);
-    let mut relays = store_on_homes(&earlier, 0);
-    (relays.iter_mut()).for_each(|relay| relay.behaviour = behaviour);
-    (relays[22..].iter_mut()).for_each(|relay| relay.store_parts(&parts));
-    if are_holders_silent {
-        silence_relays(&mut relays[22..]);
-    }
-    let mut config = FetchConfig {
-        bounds: Some(LAST_SHOW),
-        requires_confirmation: true,
-        ..configure_fetch(0..=0)
-    };
-    config.bootstrap.truncate(2);
-    (
-        collect_output(ModelNetwork::new(&relays, config, 0).finish_fetch()),
-        parts,
-    )
+fn blocked_earlier_show_does_not_concern_the_last_one() {
+    let (mut relays, earlier) = create_final_show();
+    let parts = sign_broadcast(&earlier, 2, 14, 3, true);
+    (relays[..5].iter_mut()).for_each(|relay| relay.behaviour = Behaviour::Block);
+    add_show(&mut relays, &get_identity_key(), &parts, Ended, 5..10);
+    assert!(assert_output(&relays, LAST_SHOW, 0, &parts).1 < 3000);
 }
 
 #[test]
-fn holders_behind_formerly_blocking_relays_are_searched_and_their_silence_counts() {
-    let (output, expected) = fetch_show_on_late_ranks(Behaviour::Unblock, false);
-    assert!(output == Some(expected));
-    assert!(
-        fetch_show_on_late_ranks(Behaviour::Unblock, true)
-            .0
-            .is_none()
-    );
-}
-
-#[test]
-fn one_explicit_vouch_decides_between_two_automatic_ones() {
-    let branches = [1, 2].map(|serial| sign_broadcast(&[], serial, 0, 3, true));
-    let key = SessionKey::derive_explicit_voucher(&derive_key("channel", 0));
-    // The explicitly vouched branches, the stored ones, and the result.
-    for (vouched, stored, expected) in [
-        (0..0, 0..2, None),
-        (0..1, 0..2, Some(&branches[0][..])),
-        (1..2, 0..2, Some(&branches[1][..])),
-        (0..2, 0..2, None),
-        // A dead primary never uploaded what its state directory lists.
-        (0..1, 1..2, Some(&branches[1][..])),
-    ] {
-        let mut relays = store_on_homes(&branches[stored].concat(), 3);
-        let statements = &mut relays[0].statements;
-        statements.extend(
-            branches
-                .iter()
-                .flat_map(|parts| sign_identity_vouches(parts)),
-        );
-        for parts in &branches[vouched] {
-            let links = parts
-                .chunks(PARTS_PER_SEGMENT)
-                .map(|parts| parts[1].header.link());
-            statements.extend(Statement::sign_vouches(&key, &Vec::from_iter(links)));
-        }
-        assert_output(&relays, create_bounds(0, 2), expected);
-    }
-}
-
-#[test]
-fn broadcast_with_only_a_partial_segment_does_not_hide_the_last_show() {
-    for has_end in [true, false] {
-        let parts = sign_broadcast(&[], 1, 0, 3, has_end);
+fn show_with_only_a_partial_segment_does_not_hide_the_last_one() {
+    for (state, exit_code) in [(Open, 4), (Aborted, 0)] {
+        let (mut relays, parts) = create_final_show();
         let fragment = &sign_broadcast(&parts, 2, 20, 1, false)[..1];
-        let relays = store_on_homes(&[&parts[..], fragment].concat(), 0);
-        let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
-        assert!(items.contains(&FetchItem::Missing(MissingRange {
-            first_sequence: FIRST + 20,
-            last_sequence: FIRST + 20,
-            reason: MissingReason::Partial,
-        })));
-        assert!(collect_output(items) == Some(parts));
+        add_show(&mut relays, &get_identity_key(), fragment, state, 0..5);
+        let (items, _) = assert_output(&relays, LAST_SHOW, exit_code, &parts);
+        assert!(items[0].get_defect().is_some() && items[0].get_last_sequence() == FIRST + 20);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_branch_that_outlasts_the_explicitly_vouched_one_breaks_the_recording() {
-    let (winner, loser) = (
-        sign_broadcast(&[], 1, 0, 3, true),
-        sign_broadcast(&[], 2, 0, 5, true),
-    );
-    let mut relays = store_on_homes(&[&winner[..], &loser].concat(), 3);
+fn branch_that_outlasts_the_explicitly_vouched_one_is_left_out() {
+    let (mut relays, winner) = create_final_show();
+    let loser_key = create_session_key(&derive_key("channel", 0), 2, FIRST..=FIRST + 100);
+    let loser = sign_with_key(&[], &loser_key, 11, 5, true);
+    add_show(&mut relays, &get_identity_key(), &loser, Ended, 0..5);
+    assert_output(&relays, name_show(&winner), 3, &[]);
     let key = SessionKey::derive_explicit_voucher(&derive_key("channel", 0));
-    let links = winner
-        .chunks(PARTS_PER_SEGMENT)
-        .map(|parts| parts[1].header.link());
-    relays[0].statements = [
-        sign_identity_vouches(&winner),
-        sign_identity_vouches(&loser),
-        Statement::sign_vouches(&key, &Vec::from_iter(links)),
-    ]
-    .concat();
-    assert_output(&relays, create_bounds(0, 2), Some(&winner));
-    let output = collect_output(start_fetch(&relays, LAST_SHOW).finish_fetch());
-    assert!(output == Some(winner), "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_vouch_for_unsent_segments_fails_a_range_across_a_takeover() {
-    let signed = sign_broadcast(&[], 1, 0, 13, false);
-    let stored = &signed[..3 * PARTS_PER_SEGMENT];
-    let parts = [stored, &sign_broadcast(stored, 2, 70, 3, true)].concat();
-    let mut relays = store_on_homes(&parts, 0);
-    assert_output(&relays, create_bounds(0, 72), Some(&parts));
-    relays[0].statements = sign_identity_vouches(&signed);
-    let output = collect_output(start_fetch(&relays, create_bounds(0, 72)).finish_fetch());
-    assert!(output == Some(parts), "known issue");
+    let links = Vec::from_iter(
+        winner
+            .chunks(PARTS_PER_SEGMENT)
+            .map(|parts| parts[1].header.link()),
+    );
+    relays[2]
+        .statements
+        .extend(Statement::sign_vouches(&key, &links));
+    for bounds in [LAST_SHOW, name_show(&winner), create_bounds(0, 20)] {
+        assert_output(&relays, bounds, 0, &winner);
+    }
+    for bounds in [name_show(&loser), create_bounds(14, 15)] {
+        assert!(has_defect(
+            &assert_output(&relays, bounds, 1, &[]).0,
+            MissingReason::Superseded
+        ));
+    }
 }

@@ -5,7 +5,8 @@ use gust_viewer::fetch::{FetchConfig, FetchItem, MissingReason};
 
 use super::network::{
     FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, expect_segment,
-    sign_branch, sign_parts, sign_revocation, sign_seal, sign_vouches, start_broadcast,
+    is_disputed, sign_branch, sign_parts, sign_revocation, sign_seal, sign_vouches,
+    start_broadcast,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
@@ -75,7 +76,7 @@ fn revoked_branches_are_returned_but_dispute_nothing() {
     let mut expected = [&unrevoked[..], &first, &second];
     expected[1..].sort_by_key(|parts| std::cmp::Reverse(get_segment_id(parts)));
     assert_branches(&items[0], &expected);
-    assert!(!expect_segment(&items[0]).is_disputed);
+    assert!(!is_disputed(expect_segment(&items[0])));
 }
 
 #[test]
@@ -86,7 +87,7 @@ fn complete_segment_is_preferred_to_a_linked_fragment() {
     let items = fetch_items(&relays, FIRST + 1);
     assert_branches(&items[0], &[&stopped[..5], &continued[..5]]);
     assert_branches(&items[1], &[&continued, &stopped]);
-    assert!(expect_segment(&items[1]).is_disputed);
+    assert!(is_disputed(expect_segment(&items[1])));
 }
 
 #[test]
@@ -109,7 +110,8 @@ fn vouch_decides_a_fork_only_if_its_key_is_unrevoked_and_newer_than_every_branch
         add_record(&mut relays, &sign_revocation(floor));
         let items = fetch_items(&relays, FIRST + 1);
         for segment in items.iter().map(expect_segment) {
-            assert_eq!(segment.is_disputed, !is_decided);
+            assert_eq!(segment.defect.is_some(), !is_decided);
+            assert_eq!(is_disputed(segment), !is_decided && floor < 3);
             assert_eq!(segment.is_revoked, floor == 3);
         }
         assert!(!is_decided || collect_parts(&items) == parts);
@@ -117,16 +119,16 @@ fn vouch_decides_a_fork_only_if_its_key_is_unrevoked_and_newer_than_every_branch
 }
 
 #[test]
-fn vouch_for_a_lost_segment_disputes_the_remaining_rival_or_makes_it_unreachable() {
+fn vouch_for_a_lost_segment_disputes_the_remaining_rival_or_makes_it_pending() {
     let [parts, rival] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 10, payload));
     let mut relays = create_relays();
     relays[0].store_parts(&rival[..5]);
     add_vouches(&mut relays[0], &parts, 2);
     let items = fetch_items(&relays, FIRST + 2);
-    assert!(expect_segment(&items[0]).is_disputed);
+    assert!(is_disputed(expect_segment(&items[0])));
     assert!(
         matches!(items[1..], [FetchItem::Missing(lost), FetchItem::Missing(tail)]
-        if (lost.reason, tail.reason) == (MissingReason::Unreachable, MissingReason::BeyondHead))
+        if (lost.reason, tail.reason) == (MissingReason::Pending, MissingReason::Unclosed))
     );
 }
 
@@ -178,7 +180,7 @@ fn rival_broadcast_cannot_make_a_lost_sequence_never_published() {
     relays[1].store_parts(&sign_parts(start_broadcast(FIRST + 1, 1), 2, 5, b"b"));
     let items = fetch_items(&relays, FIRST);
     assert!(
-        matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unreachable)
+        matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Pending)
     );
 }
 
@@ -191,7 +193,7 @@ fn conflict_in_an_unfinished_download_is_proven_and_reported() {
         .segments
         .insert(get_segment_id(&rival), rival[..2].to_vec());
     let mut network = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST), 0);
-    assert!(expect_segment(&network.finish_fetch()[0]).is_disputed);
+    assert!(is_disputed(expect_segment(&network.finish_fetch()[0])));
     assert!(matches!(
         network.reported_records[..],
         [ControlRecord::Conflict(_), ..]
@@ -228,18 +230,6 @@ fn saved_fragment_is_fetched_although_a_thief_continued_its_broadcast() {
         fetch_items(&unsealed, FIRST)[0],
         FetchItem::Missing(_)
     ));
-}
-
-#[test]
-fn holder_behind_a_pointer_reveals_the_homes_that_bootstrap_relays_conceal() {
-    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
-    relays[0].store_parts(&parts);
-    relays[9].store_parts(&parts[..1]);
-    let pointers = vec![relays[9].advertisement.clone()];
-    for relay in &mut relays[20..] {
-        (relay.behaviour, relay.pointers) = (Behaviour::ConcealOrder, pointers.clone());
-    }
-    assert_eq!(collect_parts(&fetch_items(&relays, FIRST)), parts);
 }
 
 #[test]
@@ -321,9 +311,13 @@ fn withheld_branch_disputes_a_segment_only_while_the_channel_is_compromised() {
     let [saved, rival] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 10, payload));
     let mut relays = store_chains(&[(&saved, 0..1), (&rival, 1..4)]);
     relays[0].behaviour = Behaviour::Withhold;
-    assert!(expect_segment(&fetch_items(&relays, FIRST + 1)[1]).is_disputed);
+    assert!(is_disputed(expect_segment(
+        &fetch_items(&relays, FIRST + 1)[1]
+    )));
     add_record(&mut relays, &sign_revocation(2));
-    assert!(!expect_segment(&fetch_items(&relays, FIRST + 1)[1]).is_disputed);
+    assert!(!is_disputed(expect_segment(
+        &fetch_items(&relays, FIRST + 1)[1]
+    )));
 }
 
 #[test]

@@ -112,8 +112,11 @@ impl Case {
         match item {
             FetchItem::Segment(segment) => Some(segment.parts.len()),
             FetchItem::Missing(range) => {
-                let reasons = [MissingReason::Unreachable, MissingReason::Partial];
-                assert!(reasons.contains(&range.reason), "{self:?}");
+                let is_revoked = self.is_revoked && range.reason == MissingReason::Revoked;
+                assert!(
+                    range.reason.is_uncertain() || is_revoked,
+                    "{self:?}: {range}"
+                );
                 None
             }
         }
@@ -210,10 +213,7 @@ fn seal_counts_only_if_it_is_authentic_and_its_key_is_not_older() {
 
 #[test]
 fn segments_that_unreachable_substitutes_could_have_saved_are_not_skipped() {
-    for (silent_count, expected) in [
-        (2, MissingReason::BeyondHead),
-        (3, MissingReason::Unreachable),
-    ] {
+    for silent_count in [2, 3] {
         let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
         for relay in &mut relays[..5] {
             relay.store_parts(&parts);
@@ -224,7 +224,9 @@ fn segments_that_unreachable_substitutes_could_have_saved_are_not_skipped() {
         let items =
             ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST + 5), 0).finish_fetch();
         assert_eq!(collect_parts(&items[..1]), parts);
-        assert!(matches!(items[1], FetchItem::Missing(range) if range.reason == expected));
+        assert!(
+            matches!(items[1], FetchItem::Missing(range) if range.reason == MissingReason::Unclosed)
+        );
     }
 }
 

@@ -8,8 +8,8 @@ use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, FetchedSegment, Miss
 use gust_wire::SegmentId;
 
 use super::network::{
-    FIRST, ModelNetwork, RELAY_COUNT, configure_fetch, create_relays, get_channel, sign_branch,
-    sign_parts, sign_revocation, sign_seal, start_broadcast,
+    FIRST, ModelNetwork, RELAY_COUNT, configure_fetch, create_relays, get_channel, is_disputed,
+    sign_branch, sign_parts, sign_revocation, sign_seal, start_broadcast,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
@@ -209,7 +209,11 @@ impl World {
             let may_be_omitted =
                 mode == FetchMode::Recording && !id.is_complete && !self.is_sealed(id);
             assert!(may_be_omitted, "{range}, but {id:?} is available");
-            assert!([MissingReason::Unreachable, MissingReason::Partial].contains(&range.reason));
+            assert!(
+                range.reason.is_uncertain()
+                    || [MissingReason::Forked, MissingReason::Revoked].contains(&range.reason),
+                "{range}"
+            );
         }
         range.last_sequence
     }
@@ -243,11 +247,11 @@ impl World {
             .iter()
             .any(|rival| is_unrevoked(rival) || !is_unrevoked(segment));
         assert!(
-            segment.is_disputed || !has_dispute,
+            is_disputed(segment) || segment.is_revoked || !has_dispute,
             "a dispute is not reported"
         );
         assert!(
-            !segment.is_disputed || self.control.proof().is_some(),
+            !is_disputed(segment) || self.control.proof().is_some(),
             "a dispute has no fork"
         );
     }

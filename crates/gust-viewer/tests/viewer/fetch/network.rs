@@ -11,10 +11,12 @@ use gust_log::{
 };
 use gust_testnet::{EventQueue, ScriptedRelays, create_input, create_welcome};
 use gust_viewer::ViewerConfig;
-use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RangeFetcher};
+use gust_viewer::fetch::{
+    FetchConfig, FetchItem, FetchMode, FetchedSegment, Fetcher, MissingReason, RangeFetcher,
+};
 use gust_wire::{
-    Admission, ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant,
-    Message, Network, Now, Outbox, SegmentId, StorageOrder,
+    Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input,
+    Instant, Message, Network, Node, Now, Outbox, SegmentId, StorageOrder,
 };
 
 use super::relay::{Behaviour, ModelRelay};
@@ -45,8 +47,9 @@ static KEYS: LazyLock<[SessionKey; 4]> = LazyLock::new(|| {
 pub struct ModelNetwork {
     /// In storage order.
     pub relays: Vec<ModelRelay>,
-    pub fetcher: RangeFetcher,
-    pub outbox: Outbox,
+    client: Client,
+    /// A viewer takes no item with a defect, since it expects an upload.
+    pub awaits_upload: bool,
     pub time_ms: u64,
     /// Shared equally by the connections that have data in transit.
     pub downlink_bytes_per_ms: usize,
@@ -56,6 +59,12 @@ pub struct ModelNetwork {
     /// The control records that the fetcher sent.
     pub reported_records: Vec<ControlRecord>,
     connections: BTreeMap<ConnectionId, Connection>,
+}
+
+/// A viewer drives its range itself.
+enum Client {
+    Fetch(Box<Fetcher>),
+    Playback(Box<RangeFetcher>, Outbox),
 }
 
 struct Connection {
@@ -80,7 +89,7 @@ pub fn create_relays() -> Vec<ModelRelay> {
         segments: BTreeMap::new(),
         statements: Vec::new(),
         records: Vec::new(),
-        pointers: Vec::new(),
+        broadcasts: Vec::new(),
         behaviour: Behaviour::Honest,
         round_trip_ms: ROUND_TRIP_MS,
         downtime_ms: 0..0,
@@ -176,6 +185,10 @@ pub fn expect_segment(item: &FetchItem) -> &FetchedSegment {
     }
 }
 
+pub fn is_disputed(segment: &FetchedSegment) -> bool {
+    segment.defect == Some(MissingReason::Forked)
+}
+
 /// Returns the parts of `items`, which must all be segments.
 pub fn collect_parts(items: &[FetchItem]) -> Vec<Part> {
     let parts = items.iter().flat_map(|item| &expect_segment(item).parts);
@@ -184,11 +197,18 @@ pub fn collect_parts(items: &[FetchItem]) -> Vec<Part> {
 
 impl ModelNetwork {
     pub fn new(relays: &[ModelRelay], config: FetchConfig, seed: u64) -> Self {
-        let mut outbox = Outbox::default();
+        let (now, mut outbox) = (convert_to_now(0), Outbox::default());
+        let client = match config.mode {
+            FetchMode::Playback => Client::Playback(
+                RangeFetcher::new(now, config, seed, &mut outbox).into(),
+                outbox,
+            ),
+            _ => Client::Fetch(Fetcher::new(now, config, seed).into()),
+        };
         Self {
             relays: relays.to_vec(),
-            fetcher: RangeFetcher::new(convert_to_now(0), config, seed, &mut outbox),
-            outbox,
+            client,
+            awaits_upload: false,
             time_ms: 0,
             downlink_bytes_per_ms: 1 << 30,
             received_bytes: 0,
@@ -202,35 +222,70 @@ impl ModelNetwork {
         convert_to_now(self.time_ms)
     }
 
+    pub fn get_fetcher(&self) -> &Fetcher {
+        match &self.client {
+            Client::Fetch(fetcher) => fetcher,
+            Client::Playback(..) => panic!("expected a fetch"),
+        }
+    }
+
+    pub fn get_range(&self) -> &RangeFetcher {
+        match &self.client {
+            Client::Fetch(fetcher) => fetcher.range(),
+            Client::Playback(range, _) => range,
+        }
+    }
+
+    pub fn update_range(&mut self, update: impl FnOnce(&mut RangeFetcher, Now, &mut Outbox)) {
+        match &mut self.client {
+            Client::Playback(range, outbox) => update(range, convert_to_now(self.time_ms), outbox),
+            Client::Fetch(_) => panic!("expected a playback"),
+        }
+    }
+
+    pub fn poll_item(&mut self) -> Option<FetchItem> {
+        let now = self.now();
+        match &mut self.client {
+            Client::Fetch(fetcher) => fetcher.poll_item(now),
+            Client::Playback(range, outbox) => {
+                let has_defect = range.peek_item(now, outbox)?.get_defect().is_some();
+                (!has_defect || !self.awaits_upload).then(|| range.take_item(now, outbox))?
+            }
+        }
+    }
+
     pub fn finish_fetch(&mut self) -> Vec<FetchItem> {
         std::iter::from_fn(|| self.fetch_next()).collect()
     }
 
     pub fn fetch_next(&mut self) -> Option<FetchItem> {
         let deadline_ms = self.time_ms + 120_000;
-        while !self.fetcher.is_finished() {
-            if let Some(item) = self.fetcher.poll_item(self.now(), &mut self.outbox) {
-                return Some(item);
+        loop {
+            let item = self.poll_item();
+            if item.is_some() || self.client.is_finished() {
+                return item;
             }
             assert!(
-                self.fetcher.poll_timeout().is_some(),
+                self.client.poll_timeout().is_some(),
                 "the fetch waits without a timer"
             );
             assert!(self.time_ms < deadline_ms, "the fetch makes no progress");
             self.advance_time(deadline_ms);
         }
-        None
     }
 
     /// Runs the network without consuming items.
     pub fn run_until(&mut self, time_ms: u64) {
         while self.time_ms < time_ms {
+            if self.awaits_upload {
+                self.update_range(|range, now, outbox| _ = range.peek_item(now, outbox));
+            }
             self.advance_time(time_ms);
         }
     }
 
     fn advance_time(&mut self, limit_ms: u64) {
-        while let Some(command) = self.outbox.poll_command() {
+        while let Some(command) = self.client.poll_command() {
             self.execute_command(command);
         }
         self.announce_segments();
@@ -238,9 +293,9 @@ impl ModelNetwork {
         let now = self.now();
         for input in self.take_inputs() {
             self.received_bytes += measure_input(&input);
-            self.fetcher.handle_input(now, &mut self.outbox, input);
+            self.client.handle_input(now, input);
         }
-        self.fetcher.handle_timeout(now, &mut self.outbox);
+        self.client.handle_timeout(now);
     }
 
     fn announce_segments(&mut self) {
@@ -269,7 +324,7 @@ impl ModelNetwork {
 
     fn find_next_event(&self) -> u64 {
         let timer = self
-            .fetcher
+            .client
             .poll_timeout()
             .map(|due_at| (due_at - convert_to_now(0).instant).as_millis() as u64);
         let events = self.connections.values().flat_map(|connection| {
@@ -316,15 +371,58 @@ impl ModelNetwork {
                 state.transferred_bytes = 0;
             } else {
                 let byte_count = self.downlink_bytes_per_ms / active_count.max(1);
-                (self.fetcher).handle_partial_frame(
-                    convert_to_now(time_ms),
-                    connection,
-                    byte_count,
-                );
+                self.client
+                    .handle_partial_frame(convert_to_now(time_ms), connection, byte_count);
             }
             true
         });
         inputs
+    }
+}
+
+impl Client {
+    fn is_finished(&self) -> bool {
+        match self {
+            Self::Fetch(fetcher) => fetcher.is_finished(),
+            Self::Playback(range, _) => range.is_finished(),
+        }
+    }
+}
+
+impl Node for Client {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        match self {
+            Self::Fetch(fetcher) => fetcher.handle_input(now, input),
+            Self::Playback(range, outbox) => range.handle_input(now, outbox, input),
+        }
+    }
+
+    fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
+        match self {
+            Self::Fetch(fetcher) => fetcher.handle_partial_frame(now, connection, byte_count),
+            Self::Playback(range, _) => range.handle_partial_frame(now, connection, byte_count),
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        match self {
+            Self::Fetch(fetcher) => fetcher.handle_timeout(now),
+            Self::Playback(range, outbox) => range.handle_timeout(now, outbox),
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        match self {
+            Self::Fetch(fetcher) => fetcher.poll_timeout(),
+            Self::Playback(range, _) => range.poll_timeout(),
+        }
+    }
+
+    fn poll_command(&mut self) -> Option<Command> {
+        match self {
+            Self::Fetch(fetcher) => fetcher.poll_command(),
+            Self::Playback(_, outbox) => outbox.poll_command(),
+        }
     }
 }
 

@@ -23,7 +23,7 @@ fn busy_holders_are_waited_for_without_redials() {
         };
         let mut network = ModelNetwork::new(&relays, config, 0);
         network.run_until(10_000);
-        assert!(network.fetcher.is_busy(network.now().instant));
+        assert!(network.get_range().is_busy(network.now().instant));
         assert_eq!(collect_parts(&network.finish_fetch()), parts);
         assert!(network.dials.len() <= relays.len(), "{:?}", network.dials);
     }
@@ -64,7 +64,7 @@ fn fetch_outlasts_a_restart_of_every_relay_and_then_gives_up() {
         let mut network = ModelNetwork::new(&relays, config, 0);
         match &network.finish_fetch()[..] {
             [FetchItem::Missing(range)] => {
-                assert!(!is_expected && range.reason == MissingReason::Unreachable)
+                assert!(!is_expected && range.reason == MissingReason::Unconfirmed)
             }
             items => assert!(is_expected && collect_parts(items) == parts),
         }
@@ -83,9 +83,7 @@ fn redials_during_an_outage_stay_within_the_retry_budget() {
         ..configure_fetch(FIRST..=FIRST)
     };
     let mut network = ModelNetwork::new(&relays, config, 0);
-    network
-        .fetcher
-        .set_upload_deadline(network.now().instant + Duration::from_secs(100));
+    network.awaits_upload = true;
     network.run_until(20_000);
     network.dials.clear();
     network.run_until(30_000);

@@ -1,7 +1,5 @@
 //! A playback fetch that outlasts an outage, while the publisher uploads its backlog.
 
-use std::time::Duration;
-
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingReason};
 
 use super::network::{
@@ -25,9 +23,7 @@ fn upload_after_a_restart_of_all_relays_arrives_within_three_round_trips() {
         .for_each(|relay| relay.downtime_ms = 0..2000);
     for upload_ms in (3500..4000).step_by(70) {
         let mut network = start_playback(&relays, FIRST + 2);
-        network
-            .fetcher
-            .set_upload_deadline(network.now().instant + Duration::from_secs(20));
+        network.awaits_upload = true;
         network.run_until(upload_ms);
         network.relays[12].store_parts(&parts);
         assert_eq!(collect_parts(&network.finish_fetch()), parts);
@@ -49,9 +45,7 @@ fn retry_keeps_connections_and_bans() {
     network.relays[1].store_parts(&parts);
     network.dials.clear();
     let retried_at_ms = network.time_ms;
-    network
-        .fetcher
-        .retry_from(network.now(), &mut network.outbox, FIRST);
+    network.update_range(|range, now, outbox| range.retry_from(now, outbox, FIRST));
     assert_eq!(collect_parts(&network.finish_fetch()), parts);
     assert_eq!(
         (network.time_ms - retried_at_ms, network.dials.len()),
@@ -65,12 +59,8 @@ fn range_can_be_extended_and_skipped_while_listings_are_pending() {
     relays[0].store_parts(&parts);
     let mut network = start_playback(&relays, FIRST);
     network.run_until(4 * ROUND_TRIP_MS);
-    network
-        .fetcher
-        .extend_to(network.now(), &mut network.outbox, FIRST + 4);
-    network
-        .fetcher
-        .skip_to(network.now(), &mut network.outbox, FIRST + 2);
+    network.update_range(|range, now, outbox| range.extend_to(now, outbox, FIRST + 4));
+    network.update_range(|range, now, outbox| range.skip_to(now, outbox, FIRST + 2));
     assert_eq!(collect_parts(&network.finish_fetch()), parts[10..]);
     assert_eq!(network.time_ms, 8 * ROUND_TRIP_MS);
 }
@@ -96,7 +86,7 @@ fn end_of_a_crashed_broadcast_is_not_unreachable_because_homes_lie_or_catch_up()
         }
         let items = network.finish_fetch();
         assert!(
-            matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::BeyondHead),
+            matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unclosed),
             "{behaviour:?}: {items:?}"
         );
     }
@@ -109,8 +99,7 @@ fn holder_that_once_dripped_the_only_copy_does_not_slow_later_hedging() {
     relays[1].behaviour = Behaviour::Withhold;
     relays[2].behaviour = Behaviour::Withhold;
     let mut network = start_playback(&relays, FIRST + 11);
-    let deadline = network.now().instant + Duration::from_secs(100);
-    network.fetcher.set_upload_deadline(deadline);
+    network.awaits_upload = true;
     for (index, segment) in parts.chunks(5).enumerate() {
         for relay in &mut network.relays[..3] {
             relay.store_parts(segment);
@@ -134,9 +123,7 @@ fn newest_segments_are_not_requested_while_older_ones_await_their_upload() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 30, b"a"));
     relays[0].store_parts(&parts[10..]);
     let mut network = start_playback(&relays, FIRST + 5);
-    network
-        .fetcher
-        .set_upload_deadline(network.now().instant + Duration::from_secs(5));
+    network.awaits_upload = true;
     network.run_until(2000);
     // The first one may show that the older sequences were never published.
     assert_eq!(network.received_bytes, 5);

@@ -1,11 +1,15 @@
 //! A model of one relay's archive, honest or malicious.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use gust_log::fixtures::derive_key;
-use gust_log::{Advertisement, ControlRecord, Hash, Part, Payload, Signed, Statement};
+use gust_log::{
+    Advertisement, ControlRecord, Hash, Part, Payload, Signed, SignedBroadcastRecord, Statement,
+};
 use gust_wire::{
-    ArchiveMessage, ControlMessage, FetchMessage, Listing, Message, SegmentId, SessionMessage,
+    ArchiveMessage, BroadcastMessage, FetchMessage, Listing, Message, RegistrarAnswer,
+    RegistrarRefusal, RelayQuery, SegmentId, SessionMessage,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +33,6 @@ pub enum Behaviour {
     Delay {
         delay_ms: u64,
     },
-    /// Reports an empty storage order.
-    ConcealOrder,
     /// Names only the relays from `first_rank` on.
     Lure {
         first_rank: usize,
@@ -41,8 +43,10 @@ pub enum Behaviour {
     },
     /// Does not carry the channel.
     Block,
-    /// Has lately stopped blocking the channel.
-    Unblock,
+    /// Lists false segments at the first `claim_count` sequences of each request, and refuses them after 300 ms.
+    Invent {
+        claim_count: u64,
+    },
     /// Replaces payloads.
     Alter,
     /// Holds its segments only as shards.
@@ -62,7 +66,7 @@ pub struct ModelRelay {
     pub segments: BTreeMap<SegmentId, Vec<Part>>,
     pub statements: Vec<Statement>,
     pub records: Vec<ControlRecord>,
-    pub pointers: Vec<Advertisement>,
+    pub broadcasts: Vec<SignedBroadcastRecord>,
     pub behaviour: Behaviour,
     pub round_trip_ms: u64,
     /// During this interval the relay has no connections and refuses new ones.
@@ -115,6 +119,7 @@ impl ModelRelay {
         let compute_delay = |index: u64| match self.behaviour {
             Behaviour::Delay { delay_ms } => delay_ms,
             Behaviour::Refuse { delay_ms } | Behaviour::Busy { delay_ms } if is_get => delay_ms,
+            Behaviour::Invent { .. } if is_get => 300,
             Behaviour::Drip { interval_ms } if is_get => interval_ms * index,
             Behaviour::Paginate { .. } if is_list => 2500,
             _ => 0,
@@ -145,18 +150,15 @@ impl ModelRelay {
 
     fn build_answers(&self, message: Message, order: &[Advertisement]) -> Vec<Message> {
         let is_synchronized = self.behaviour != Behaviour::CatchUp;
+        let order = match self.behaviour {
+            Behaviour::Lure { first_rank } => order.get(first_rank..).unwrap_or_default(),
+            _ => order,
+        };
         match message {
             Message::Session(SessionMessage::GetRelays { query, count }) => {
-                let count = if self.behaviour == Behaviour::ConcealOrder {
-                    0
-                } else {
-                    count
-                };
-                let order = match self.behaviour {
-                    Behaviour::Lure { first_rank } => &order[first_rank..],
-                    _ => order,
-                };
-                let relays = order.iter().take(count.into()).cloned().collect();
+                let selected = (order.iter())
+                    .filter(|relay| !matches!(query, RelayQuery::Relay(id) if id != relay.id()));
+                let relays = selected.take(count.into()).cloned().collect();
                 vec![
                     SessionMessage::Relays {
                         query,
@@ -166,16 +168,18 @@ impl ModelRelay {
                     .into(),
                 ]
             }
-            Message::Control(ControlMessage::GetChannel(channel)) => {
-                let records = self.records.clone();
-                vec![
-                    ControlMessage::Channel {
-                        channel,
-                        records,
-                        is_synchronized,
-                    }
-                    .into(),
-                ]
+            Message::Broadcast(BroadcastMessage::GetRecords(request)) => {
+                let answer = RegistrarAnswer {
+                    registrars: order.iter().take(20).map(|relay| relay.id()).collect(),
+                    refusal: (!is_synchronized).then_some(RegistrarRefusal::Unknown),
+                };
+                let message = BroadcastMessage::Records {
+                    request_id: request.request_id,
+                    answer,
+                    records: self.broadcasts.clone(),
+                    control_records: self.records.clone(),
+                };
+                vec![message.into()]
             }
             Message::Archive(ArchiveMessage::List {
                 channel,
@@ -188,7 +192,7 @@ impl ModelRelay {
                 let mut listing = Listing {
                     channel,
                     segments: ids.filter(|id| sequences.contains(&id.sequence)).collect(),
-                    statements: self.statements.clone(),
+                    statements: self.list_statements(&sequences),
                     previous_sequence: self
                         .segments
                         .keys()
@@ -196,18 +200,30 @@ impl ModelRelay {
                         .rfind(|&sequence| sequence < first_sequence),
                     coded_sequences: Vec::new(),
                     is_truncated: false,
-                    pointers: self.pointers.clone(),
+                    pointers: Vec::new(),
                     retained_from_sequence: self.retained_from_sequence,
                     rebuilding_through_sequence: self.rebuilding_through_sequence,
                     save_ages_seconds: Vec::new(),
                     started_at_sequence: self.started_at_sequence,
                     is_blocked: self.behaviour == Behaviour::Block,
-                    was_blocked: self.behaviour == Behaviour::Unblock,
+                    was_blocked: false,
                     is_synchronized,
                 };
                 if matches!(self.behaviour, Behaviour::Rebuild | Behaviour::FailRebuild) {
                     listing.coded_sequences =
                         listing.segments.iter().map(|id| id.sequence).collect();
+                }
+                if let Behaviour::Invent { claim_count } = self.behaviour {
+                    let create_claim = |sequence| SegmentId {
+                        sequence,
+                        serial: 9,
+                        is_complete: true,
+                        last_part: 0,
+                        last_hash: Hash::compute(self.advertisement.address.as_bytes()),
+                    };
+                    listing.segments = (first_sequence..first_sequence + claim_count)
+                        .map(create_claim)
+                        .collect();
                 }
                 if let Behaviour::Paginate { page_length } = self.behaviour {
                     let create_claim = |index: u64| SegmentId {
@@ -231,6 +247,14 @@ impl ModelRelay {
                 .collect(),
             _ => Vec::new(),
         }
+    }
+
+    fn list_statements(&self, sequences: &RangeInclusive<u64>) -> Vec<Statement> {
+        let is_listed = |statement: &&Statement| {
+            statement.sequences().start() <= sequences.end()
+                && statement.sequences().end() >= sequences.start()
+        };
+        self.statements.iter().filter(is_listed).cloned().collect()
     }
 
     fn answer_get(&self, request: u32, last_hash: Hash) -> Vec<ArchiveMessage> {

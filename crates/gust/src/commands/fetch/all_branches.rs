@@ -8,7 +8,8 @@ use anyhow::{Context, bail};
 use gust_log::{ControlRecord, SignedHeader};
 use gust_net::client::{Fetch, FetchSummary};
 use gust_viewer::fetch::{
-    FetchConfig, FetchItem, FetchMode, FetchedSegment, RecordingWriter, is_link_broken,
+    FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
+    RecordingWriter, is_link_broken,
 };
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -67,9 +68,9 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
         progress.print_results(&summary, &fetch, output_directory);
         eprintln!("note: recordings written: {recording_count}");
     }
-    summary.check_reachable(&fetch)?;
-    summary.check_records(&fetch)?;
-    Ok(summary.check_not_empty()?)
+    summary.check_available(&fetch)?;
+    summary.check_not_empty(&fetch)?;
+    Ok(summary.check_confirmed(&fetch)?)
 }
 
 fn move_recordings(source: &Path, destination: &Path) -> io::Result<()> {
@@ -104,6 +105,12 @@ async fn download_branches(
                     return Ok(());
                 }
             }
+            // Evidence of a fork is the purpose of this fetch, so only its absence is a failure.
+            Some(FetchItem::Missing(range)) if range.reason == MissingReason::Forked => summary
+                .add_missing(MissingRange {
+                    reason: MissingReason::Unreachable,
+                    ..range
+                }),
             Some(FetchItem::Missing(range)) => summary.add_missing(range),
             None => return Ok(()),
         }

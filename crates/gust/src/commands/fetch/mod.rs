@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use clap::Args;
+use gust_log::{BroadcastId, VerifiedBroadcastRecord};
 use gust_net::client::{RecordingEvent, RecordingFetch, configure_recording};
 use gust_viewer::fetch::{Bound, FetchConfig, FetchedSegment, RecordingWriter};
 use tokio::sync::mpsc;
@@ -28,7 +29,10 @@ const WRITE_QUEUE_LENGTH: usize = 16;
 pub struct FetchArgs {
     #[command(flatten)]
     viewer: ViewerOptions,
-    /// Start: a sequence (the Unix time of a segment), a time such as 2027-01-08T19:00Z, an age such as -10m, or `last` for the start of the last broadcast
+    /// Save this show of `gust shows` [default: the last one]
+    #[arg(long, value_name = "ID", conflicts_with_all = ["from", "to"])]
+    show: Option<BroadcastId>,
+    /// Start: a sequence (the Unix time of a segment), a time such as 2027-01-08T19:00Z, an age such as -10m, or `last` for the start of the last show
     #[arg(
         long,
         value_name = "TIME",
@@ -37,7 +41,7 @@ pub struct FetchArgs {
         allow_hyphen_values = true
     )]
     from: Bound,
-    /// Inclusive end, in the same forms [default: now, or the end of the last broadcast]
+    /// Inclusive end, in the same forms [default: now, or the end of the last show]
     #[arg(long, value_name = "TIME", value_parser = parse_bound, allow_hyphen_values = true)]
     to: Option<Bound>,
     /// Recording to write, or - for standard output. A failed fetch leaves it unchanged
@@ -55,7 +59,12 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
     let (link, config) = args.viewer.resolve_config().await?;
     let config = FetchConfig {
         allows_proxy: !args.no_proxy,
-        ..configure_recording(&config, link.channel, args.from, args.to)?
+        ..configure_recording(
+            &config,
+            link.channel,
+            args.show.map_or(args.from, Bound::Show),
+            args.to,
+        )?
     };
     if args.all_branches {
         return all_branches::save_all_branches(config, &args.output).await;
@@ -74,7 +83,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
     let (summary, fetch) = (recording.get_summary(), recording.get_fetch());
     progress.print_results(summary, fetch, &args.output);
     progress.print_lines(summary.describe_fork(fetch.control()));
-    Ok(())
+    Ok(summary.check_confirmed(fetch)?)
 }
 
 /// Downloads the recording for `path`, into a new file for each attempt.
@@ -95,13 +104,10 @@ async fn stage_recording(
                 continue;
             };
             match event? {
-                RecordingEvent::Segment {
-                    segment,
-                    follows_omission,
-                } => {
+                RecordingEvent::Segment { segment, omission } => {
                     progress.update_bar(recording.get_summary());
                     // Only a failed writer closes the queue.
-                    if sender.send((segment, follows_omission)).await.is_err() {
+                    if sender.send((segment, omission)).await.is_err() {
                         break;
                     }
                 }
@@ -115,7 +121,12 @@ async fn stage_recording(
         drop(sender);
         let records = recording.get_fetch().control().to_records();
         (writer.await?)
-            .and_then(|writer| writer.finish(records))
+            .and_then(|mut writer| {
+                if let Some((id, show_records)) = recording.find_show_end() {
+                    writer.write_show_end(id, &show_records)?;
+                }
+                writer.finish(records)
+            })
             .with_context(describe_failure)?;
         return Ok(output);
     }
@@ -123,12 +134,12 @@ async fn stage_recording(
 
 fn write_segments(
     file: File,
-    mut segments: mpsc::Receiver<(FetchedSegment, bool)>,
+    mut segments: mpsc::Receiver<(FetchedSegment, Option<Vec<VerifiedBroadcastRecord>>)>,
 ) -> io::Result<RecordingWriter<File>> {
     let mut writer = RecordingWriter::new(file)?;
-    while let Some((segment, follows_omission)) = segments.blocking_recv() {
-        if follows_omission {
-            writer.write_omission()?;
+    while let Some((segment, omission)) = segments.blocking_recv() {
+        if let Some(records) = omission {
+            writer.write_omission(&records)?;
         }
         writer.write_statements(&segment.statements)?;
         segment

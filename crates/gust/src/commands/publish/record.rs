@@ -92,7 +92,7 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
             PublisherEvent::Published(part) => {
                 // A new broadcast may link to the segments of another encoder.
                 if part.header.is_broadcast_start() && index > 0 {
-                    writer.write_omission()?;
+                    writer.write_omission(&[])?;
                 }
                 writer.write_part(&part)?;
             }

@@ -7,7 +7,7 @@ use gust_log::{Advertisement, HOME_COUNT, PublicKey, SAVED_DOMAIN_COUNT, count_d
 use gust_wire::{Contact, Instant, Listing, Now, SegmentId, StorageOrder};
 
 use super::holder::{Holder, Origin, RESPONSE_TIMEOUT};
-use crate::fetch::types::FetchConfig;
+use crate::old_fetch::types::FetchConfig;
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 pub(super) const WIDE_SEARCH_DEPTH: usize = gust_log::SEARCHED_RANK_COUNT;

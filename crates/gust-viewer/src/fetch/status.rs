@@ -1,0 +1,208 @@
+//! Explains a sequence without a playable segment, from signed statements and the holders' denials.
+
+use std::ops::Range;
+
+use gust_log::{
+    BroadcastId, BroadcastState, SaveState, SegmentResolver, SegmentStatus, Show, SignedHeader,
+};
+
+use super::evidence::Evidence;
+use super::reaction::MissingReason;
+use super::types::{FetchedSegment, MissingRange};
+
+/// What is known around sequences that no relay supplied.
+pub(super) struct Surroundings<'a> {
+    pub evidence: &'a Evidence,
+    pub resolver: &'a SegmentResolver<'a>,
+    /// Only this show's broadcasts count.
+    pub show: Option<&'a Show>,
+    /// The last valid header before them.
+    pub previous: Option<&'a SignedHeader>,
+    /// The first segment after them.
+    pub next: Option<&'a FetchedSegment>,
+    pub is_next_revoked: bool,
+    pub has_read_quorum: bool,
+    /// The holders that have not denied them are too few to have saved one.
+    pub has_denial: bool,
+    /// Enough holders to have saved one of them list it, and do not send it. It may have no record.
+    pub is_withheld: bool,
+    /// The sequences that are neither past retention, nor later than the start of a fetch.
+    pub current: Range<u64>,
+}
+
+impl Surroundings<'_> {
+    /// Returns a prefix of the inclusive range that is absent for one reason.
+    pub fn explain_range(&self, first_sequence: u64, last_sequence: u64) -> MissingRange {
+        let next = self.next.map(FetchedSegment::first_header);
+        let vouches = (self.evidence.statements())
+            .iter_range(first_sequence..=last_sequence)
+            .filter(|statement| statement.is_vouch())
+            .flat_map(|vouch| [*vouch.sequences().start(), vouch.sequences().end() + 1]);
+        let reason = self.explain_sequence(first_sequence);
+        let boundaries = [
+            Some(self.current.start),
+            Some(self.current.end),
+            next.map(|next| next.broadcast.first_sequence),
+            next.and_then(|next| Some(next.previous?.position.sequence + 1)),
+        ];
+        let run_end = self
+            .resolver
+            .find_run_end(first_sequence)
+            .min(last_sequence);
+        let changes = (boundaries.into_iter().flatten().chain(vouches)).filter(|&sequence| {
+            sequence > first_sequence
+                && sequence <= run_end
+                && self.explain_sequence(sequence) != reason
+        });
+        MissingRange {
+            first_sequence,
+            last_sequence: changes.min().map_or(run_end, |sequence| sequence - 1),
+            reason,
+        }
+    }
+
+    /// Returns why the rest of `fragment`, which is valid and has no signed end, is absent.
+    pub fn explain_fragment(&self, fragment: &FetchedSegment) -> MissingReason {
+        let has_record = self.has_record(fragment.last_header());
+        match self.explain_sequence(fragment.id.sequence) {
+            MissingReason::NeverPublished | MissingReason::BeyondHead => {
+                self.require_denial(match has_record {
+                    true => MissingReason::Abandoned,
+                    false => MissingReason::Unclosed,
+                })
+            }
+            reason => reason,
+        }
+    }
+
+    /// Returns the status of `sequence`, of which a revoked key has signed a segment.
+    pub fn explain_revoked(&self, sequence: u64) -> MissingReason {
+        let alone = Surroundings {
+            next: None,
+            current: self.current.clone(),
+            ..*self
+        };
+        (alone.explain_published(sequence)).unwrap_or(self.require_denial(MissingReason::Revoked))
+    }
+
+    pub fn explain_sequence(&self, sequence: u64) -> MissingReason {
+        (self.explain_published(sequence)).unwrap_or_else(|| self.explain_uncounted(sequence))
+    }
+
+    /// Returns whether a record puts `broadcast` in another show than the selected one.
+    pub fn is_other_show(&self, broadcast: BroadcastId) -> bool {
+        self.show.is_some_and(|show| {
+            self.evidence.broadcasts().has_record(broadcast)
+                && show.broadcasts().iter().all(|own| own.id() != broadcast)
+        })
+    }
+
+    /// Returns the status of `sequence` in the selected show, given that another show has it.
+    pub fn explain_other_show(&self, sequence: u64) -> MissingReason {
+        let mut broadcasts = self.show.into_iter().flat_map(Show::broadcasts);
+        match broadcasts.rfind(|own| own.id().first_sequence <= sequence) {
+            Some(own) if own.is_revoked => self.require_denial(MissingReason::Revoked),
+            Some(own) if own.sequences().contains(&sequence) => MissingReason::Superseded,
+            Some(own) if own.state == BroadcastState::Open => {
+                self.require_denial(MissingReason::Unclosed)
+            }
+            _ => MissingReason::NeverPublished,
+        }
+    }
+
+    /// Returns `None` unless an unrevoked key counts `sequence`. A vouch or a later header does so without a record.
+    fn explain_published(&self, sequence: u64) -> Option<MissingReason> {
+        let (statements, floor) = (self.evidence.statements(), self.evidence.control().floor());
+        let is_expired = sequence < self.current.start;
+        let next = (self.next.map(FetchedSegment::first_header)).filter(|_| !self.is_next_revoked);
+        let is_vouched = (statements.iter_range(sequence..=sequence))
+            .any(|statement| statement.is_vouch() && !statement.is_void(floor));
+        let state = match self.resolver.resolve_segment(sequence) {
+            SegmentStatus::Forked | SegmentStatus::Superseded if is_expired => {
+                return Some(MissingReason::Expired);
+            }
+            SegmentStatus::Forked => return Some(MissingReason::Forked),
+            SegmentStatus::Superseded => return Some(MissingReason::Superseded),
+            SegmentStatus::Published(segment) if self.is_other_show(segment.broadcast) => {
+                return Some(self.explain_other_show(sequence));
+            }
+            SegmentStatus::Published(segment) => segment.state,
+            SegmentStatus::Revoked
+                if !is_vouched && next.is_none_or(|next| next.serial() < floor) =>
+            {
+                return None;
+            }
+            _ if is_vouched
+                || next.is_some_and(|next| next.broadcast.first_sequence <= sequence) =>
+            {
+                SaveState::Pending
+            }
+            _ => return None,
+        };
+        let is_resumed = next.is_some_and(|next| {
+            next.broadcast.first_sequence <= sequence && statements.find_resumption(next).is_some()
+        });
+        Some(match state {
+            _ if is_expired => self.require_denial(MissingReason::Expired),
+            SaveState::Saved => MissingReason::Unreachable,
+            SaveState::Pending if !is_resumed => self.require_denial(MissingReason::Pending),
+            SaveState::Pending | SaveState::Abandoned => {
+                self.require_denial(MissingReason::Abandoned)
+            }
+        })
+    }
+
+    fn explain_uncounted(&self, sequence: u64) -> MissingReason {
+        let next = self.next.map(FetchedSegment::first_header);
+        let status = self.resolver.resolve_segment(sequence);
+        let is_skipped_by_publisher = self.previous.zip(next).is_some_and(|(previous, next)| {
+            next.previous == Some(previous.link())
+                && next.delegation_hash == previous.delegation_hash
+                && !previous.flags.is_end
+                && previous.position.sequence < sequence
+        });
+        let has_later_broadcast = next.is_some()
+            || (self.resolver.iter_broadcasts()).any(|later| later.id().first_sequence > sequence);
+        match status {
+            _ if sequence >= self.current.end && !has_later_broadcast => MissingReason::BeyondHead,
+            SegmentStatus::Revoked if sequence >= self.current.start => {
+                self.require_denial(MissingReason::Revoked)
+            }
+            _ if is_skipped_by_publisher => MissingReason::NeverPublished,
+            _ if sequence < self.current.start => MissingReason::Expired,
+            _ if next.is_some_and(|next| next.broadcast.first_sequence <= sequence) => {
+                self.require_denial(MissingReason::Revoked)
+            }
+            SegmentStatus::Unknown if !self.has_read_quorum => MissingReason::Unconfirmed,
+            SegmentStatus::Unknown => self.require_denial(MissingReason::Unclosed),
+            _ if self.may_be_unrecorded(sequence) => self.require_denial(MissingReason::Unclosed),
+            _ if self.is_withheld => MissingReason::Unconfirmed,
+            _ if has_later_broadcast => MissingReason::NeverPublished,
+            _ => MissingReason::BeyondHead,
+        }
+    }
+
+    /// Returns whether a neighbouring header indicates that a broadcast without a record reaches `sequence`.
+    fn may_be_unrecorded(&self, sequence: u64) -> bool {
+        let next = self.next.map(FetchedSegment::first_header);
+        (self.previous).is_some_and(|previous| !previous.flags.is_end && !self.has_record(previous))
+            || next.is_some_and(|next| {
+                !self.has_record(next)
+                    && next
+                        .previous
+                        .is_some_and(|link| link.position.sequence >= sequence)
+            })
+    }
+
+    fn has_record(&self, header: &SignedHeader) -> bool {
+        self.evidence.broadcasts().has_record(header.broadcast)
+    }
+
+    /// Silent holders may have a segment or a vouch that overrides `reason`.
+    fn require_denial(&self, reason: MissingReason) -> MissingReason {
+        match self.has_denial {
+            true => reason,
+            false => MissingReason::Unconfirmed,
+        }
+    }
+}
