@@ -32,6 +32,8 @@ pub(super) const BUFFER_PACKET_COUNT: u32 = 32_768;
 const RELEASE_HORIZON: Duration = Duration::from_secs(7200);
 /// The period of acknowledgements.
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
+/// That of the other timers, between frames.
+const IDLE_TIMER_INTERVAL: Duration = Duration::from_millis(100);
 /// The seven transport packets of a full datagram.
 const FULL_PAYLOAD_SIZE: usize = 1316;
 
@@ -40,8 +42,9 @@ pub(super) struct Session {
     recovery_timeout: Duration,
     /// One past the highest sequence number that has arrived.
     next_number: SeqNumber,
-    /// The packets that were missing when a later one arrived, and when to give them up. Oldest first.
-    holes: VecDeque<(RangeInclusive<SeqNumber>, Instant)>,
+    /// The packets that have not been acknowledged, and when to give up those that are missing. Each range ends with
+    /// one that has arrived, which the library may have failed to decrypt. Oldest first.
+    unacknowledged: VecDeque<(RangeInclusive<SeqNumber>, Instant)>,
     /// The number of packets that have been given up, as last reported to the demultiplexer.
     dropped_count: u64,
     last_payload_size: usize,
@@ -63,7 +66,7 @@ impl Session {
             recovery_timeout,
             next_number: settings.init_seq_num,
             connection: DuplexConnection::new(connection),
-            holes: VecDeque::new(),
+            unacknowledged: VecDeque::new(),
             dropped_count: 0,
             last_payload_size: 0,
             received_at: now,
@@ -95,7 +98,7 @@ impl Session {
         match &mut packet {
             // The library accepts plain data on an encrypted connection.
             Packet::Data(data) if is_encrypted && data.encryption == DataEncryption::None => return,
-            Packet::Data(data) => self.record_holes(data, now),
+            Packet::Data(data) => self.record_arrival(data, now),
             Packet::Control(control) => match control.control_type {
                 // Nothing will be sent again.
                 ControlTypes::Shutdown => return self.end_stream(Ok(())),
@@ -121,7 +124,7 @@ impl Session {
         }
         let is_ended = self.result.is_some() || self.frames.is_closed();
         while let Some((range, _)) = self
-            .holes
+            .unacknowledged
             .pop_front_if(|(_, deadline)| is_ended || *deadline <= now)
         {
             self.inject_control(
@@ -134,8 +137,23 @@ impl Session {
             self.forward_data(now);
         }
         self.connection.check_timers(now);
-        output.extend(std::iter::from_fn(|| self.connection.next_packet(now)).map(encode_packet));
-        (!is_ended).then_some(now + TIMER_INTERVAL)
+        while let Some((packet, destination)) = self.connection.next_packet(now) {
+            if let Some(ControlTypes::Ack(ack)) =
+                packet.control().map(|control| &control.control_type)
+            {
+                while (self.unacknowledged)
+                    .pop_front_if(|(range, _)| *range.end() < ack.ack_number())
+                    .is_some()
+                {}
+            }
+            output.push(encode_packet((packet, destination)));
+        }
+        let interval = if self.unacknowledged.is_empty() {
+            IDLE_TIMER_INTERVAL
+        } else {
+            TIMER_INTERVAL
+        };
+        (!is_ended).then_some(now + interval)
     }
 
     /// Ends the stream of frames, and tells the encoder.
@@ -168,13 +186,12 @@ impl Session {
         self.result.get_or_insert(result);
     }
 
-    /// A packet that the library then refuses, as undecryptable or beyond its buffer, is itself a hole.
-    fn record_holes(&mut self, data: &DataPacket, now: Instant) {
+    fn record_arrival(&mut self, data: &DataPacket, now: Instant) {
         if data.seq_number < self.next_number {
             return;
         }
         let first_number = self
-            .holes
+            .unacknowledged
             .front()
             .map_or(self.next_number, |(range, _)| *range.start());
         if data.seq_number - first_number >= BUFFER_PACKET_COUNT {
@@ -183,12 +200,10 @@ impl Session {
             );
             return self.end_stream(Err(ConnectionError::from_protocol(message)));
         }
-        if data.seq_number != self.next_number {
-            self.holes.push_back((
-                self.next_number..=data.seq_number - 1,
-                now + self.recovery_timeout,
-            ));
-        }
+        (self.unacknowledged).push_back((
+            self.next_number..=data.seq_number,
+            now + self.recovery_timeout,
+        ));
         self.next_number = data.seq_number + 1;
     }
 

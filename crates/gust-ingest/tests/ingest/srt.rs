@@ -291,3 +291,27 @@ async fn an_encoder_of_another_protocol_replaces_the_current_one() {
     assert_received(&mut server, &clip).await;
     assert!(first.await.unwrap().contains("rror"));
 }
+
+#[tokio::test]
+async fn a_recovered_packet_does_not_count_against_the_buffer() {
+    let mut server = start_server(None).await;
+    let mut data_count = 0;
+    let is_dropped = move |datagram: &[u8], _| {
+        data_count += usize::from(get_sequence_number(datagram).is_some());
+        data_count == 10
+    };
+    let proxy = spawn_proxy(server.address, Duration::ZERO, is_dropped).await;
+    // Over 32,768 packets follow the loss within the latency.
+    let clip =
+        encode_clip("-t 32 -an -b:v 1700k -maxrate 1700k -bufsize 500k -x264-params nal-hrd=cbr");
+    publish_clip(
+        proxy,
+        &clip,
+        "",
+        &format!("{QUERY}&pkt_size=188&latency=60000000"),
+    );
+    assert!(
+        decode_chunks(&server.receive_stream().await.unwrap()).video[..900]
+            == decode_frames(&clip).video[..900]
+    );
+}
