@@ -132,12 +132,10 @@ impl Endpoint {
                 response
             }
             (&Method::POST, None) => self.create_session(&head.headers, body),
+            // A client may close DTLS first, so the session need not exist. ffmpeg reports an empty body as a failure.
             (&Method::DELETE, Some(id)) => {
-                match lock_server(&self.sessions).delete_session(id, Instant::now()) {
-                    // ffmpeg reports an empty body as a failure.
-                    true => create_response(StatusCode::OK, "deleted".into()),
-                    false => create_response(StatusCode::NOT_FOUND, "no such WHIP session".into()),
-                }
+                lock_server(&self.sessions).delete_session(id, Instant::now());
+                create_response(StatusCode::OK, "deleted".into())
             }
             // This includes PATCH. An ICE lite server learns the client's candidates from its checks.
             _ => {

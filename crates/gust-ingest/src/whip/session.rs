@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use gust_media::transmux::{Codec, Frame, TrackKind, TransmuxWarning, convert_start_codes};
 use str0m::change::SdpOffer;
-use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid, Rid};
+use str0m::format::{self, FormatParams};
+use str0m::media::{Frequency, KeyframeRequestKind, MediaData, MediaKind, Mid, Rid};
 use str0m::net::{Protocol, Receive};
-use str0m::{Candidate, Event, Output, Rtc, RtcError};
+use str0m::rtp::{Extension, ExtensionMap};
+use str0m::{Candidate, Event, Output, Rtc, RtcConfig, RtcError};
 use tokio::sync::Notify;
 
 use super::clock::{FrameTimes, SessionClock};
@@ -29,6 +31,8 @@ const AUDIO_REORDERING_TIMEOUT: Duration = Duration::from_millis(60);
 const VIDEO_REORDERING_COUNT: usize = 120;
 /// An offer has one section for audio and one for video (RFC 9725 section 4.4.2).
 const MAX_SECTION_COUNT: usize = 8;
+/// The one that browsers offer. The answer uses that of the offer.
+const OPUS_PAYLOAD_TYPE: u8 = 111;
 
 /// Why an offer cannot be answered.
 #[derive(Debug, thiserror::Error)]
@@ -78,15 +82,7 @@ impl Session {
             )));
         }
         let now = Instant::now();
-        let mut rtc = Rtc::builder()
-            .set_crypto_provider(Arc::new(str0m::crypto::from_feature_flags()))
-            .set_ice_lite(true)
-            .clear_codecs()
-            .enable_h264(true)
-            .enable_opus(true, false)
-            .set_reordering_timeout_audio(Some(AUDIO_REORDERING_TIMEOUT))
-            .set_reordering_size_video(VIDEO_REORDERING_COUNT)
-            .build(now);
+        let mut rtc = create_config().build(now);
         for &local_address in local_addresses {
             if let Ok(candidate) = Candidate::host(local_address, Protocol::Udp) {
                 rtc.add_local_candidate(candidate);
@@ -277,6 +273,12 @@ impl Session {
                 )
             }),
         };
+        if media.data.is_empty() {
+            self.damaged_mid = (!media.contiguous)
+                .then_some(media.mid)
+                .or(self.damaged_mid);
+            return;
+        }
         let data = Bytes::from_owner(media.data);
         let data = match kind {
             TrackKind::Audio => data,
@@ -288,4 +290,37 @@ impl Session {
             ..Frame::new(kind, codec, self.clock.map_frame(kind, &times), data)
         }));
     }
+}
+
+fn create_config() -> RtcConfig {
+    // Without the orientation extension, a phone rotates its pictures before it encodes them.
+    let mut extensions = ExtensionMap::empty();
+    for (id, extension) in ExtensionMap::standard().iter() {
+        if *extension != Extension::VideoOrientation {
+            extensions.set(id, extension.clone());
+        }
+    }
+    let mut config = Rtc::builder()
+        .set_crypto_provider(Arc::new(str0m::crypto::from_feature_flags()))
+        .set_ice_lite(true)
+        .set_extension_map(extensions)
+        .set_reordering_timeout_audio(Some(AUDIO_REORDERING_TIMEOUT))
+        .set_reordering_size_video(VIDEO_REORDERING_COUNT)
+        .clear_codecs()
+        .enable_h264(true);
+    // A browser mixes down to mono unless the answer asks for stereo.
+    let parameters = FormatParams {
+        stereo: Some(true),
+        use_inband_fec: Some(true),
+        ..FormatParams::default()
+    };
+    config.codec_config().add_config(
+        OPUS_PAYLOAD_TYPE.into(),
+        None,
+        format::Codec::Opus,
+        Frequency::FORTY_EIGHT_KHZ,
+        Some(2),
+        parameters,
+    );
+    config
 }

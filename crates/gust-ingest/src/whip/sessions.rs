@@ -46,11 +46,11 @@ impl Sessions {
         self.waker.clone()
     }
 
-    /// Returns whether the session exists.
-    pub fn delete_session(&mut self, id: &str, now: Instant) -> bool {
-        self.waker.notify_one();
-        let session = self.sessions.iter_mut().find(|session| session.id == id);
-        session.map(|session| session.mark_deleted(now)).is_some()
+    pub fn delete_session(&mut self, id: &str, now: Instant) {
+        if let Some(session) = self.sessions.iter_mut().find(|session| session.id == id) {
+            session.mark_deleted(now);
+            self.waker.notify_one();
+        }
     }
 }
 

@@ -285,7 +285,10 @@ async fn an_encoder_replaces_one_that_is_silent_and_keeps_its_frames() {
             && actual.audio[1..audio_count - 1] == expected.audio[1..audio_count - 1]
     );
     assert_eq!((actual.video.len(), actual.audio.len()), (300, audio_count));
-    assert!(silent.delete_session().await.starts_with("HTTP/1.1 404"));
+    silent
+        .run_until(Instant::now() + Duration::from_millis(100))
+        .await;
+    assert!(!silent.rtc.is_connected() || !silent.rtc.is_alive());
 }
 
 #[tokio::test]
@@ -481,6 +484,11 @@ async fn offers_that_never_connect_do_not_replace_the_encoder_and_time_out() {
     for _ in 0..20 {
         let headers = format!("Host: 127.0.0.9:80\r\n{HEADERS}");
         let (_, answer) = send_request(server.address, "POST /whip", &headers, &offer).await;
+        assert!(
+            answer.contains(";stereo=1") || answer.contains(" stereo=1"),
+            "{answer}"
+        );
+        assert!(offer.contains("video-orientation") && !answer.contains("video-orientation"));
         assert!(
             answer.contains(" 127.0.0.1 ") && answer.contains(" 127.0.0.9 "),
             "{answer}"
