@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gust_ingest::{IngestEvent, Listener, MediaConfig, spawn_ingest};
-use tokio::sync::oneshot;
+
+const TURN_COUNT: usize = 16;
 
 /// Runs `client` against the listener that `bind` returns, whose stream key is `key`. Returns the client's result
 /// and the server's events.
@@ -21,13 +22,16 @@ pub fn run_server<A, T>(
             transcoded_heights: Vec::new(),
             rendition_timeout: Duration::ZERO,
         };
-        let ((listener, address), (stop_sender, stop)) = (bind().await, oneshot::channel::<()>());
-        let mut receiver = spawn_ingest(vec![listener], "key", config, async { drop(stop.await) });
-        let (result, mut events) = (client(address).await, Vec::new());
-        drop(stop_sender);
-        // A stream that has not ended would be waited for.
-        let receive_events = async { while receiver.recv_many(&mut events, 16).await > 0 {} };
-        let _ = tokio::time::timeout(Duration::from_millis(20), receive_events).await;
-        (result, events)
+        let (listener, address) = bind().await;
+        let mut receiver = spawn_ingest(vec![listener], "key", config, std::future::pending());
+        let result = client(address).await;
+        // Each turn lets the server's tasks advance. A timer would bound the rate of the fuzzer.
+        for _ in 0..TURN_COUNT {
+            tokio::task::yield_now().await;
+        }
+        (
+            result,
+            std::iter::from_fn(|| receiver.try_recv().ok()).collect(),
+        )
     })
 }
