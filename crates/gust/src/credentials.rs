@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
-use gust_log::{SecretKey, SessionKey};
-use gust_net::files::TomlFile;
+use gust_log::{ChannelId, SecretKey, SessionKey};
+use gust_net::files::{TomlFile, generate_secret_key};
 use gust_publisher::Credentials;
 use serde::{Deserialize, Serialize};
 
+use crate::exit::UsageError;
 use crate::options::resolve_config_path;
 
 /// A channel's identity key. The public key shows a damaged file, which would otherwise silently
@@ -73,14 +74,53 @@ impl CredentialOptions {
     /// Reads the key. `--session-key` overrides `GUST_IDENTITY`, which clap would report as a conflict.
     pub fn read_credentials(&self) -> anyhow::Result<Credentials> {
         match &self.session_key {
-            Some(_) if self.identity.is_from_command_line() => Err(crate::exit::UsageError(
-                "pass either --identity or --session-key, not both".into(),
-            )
-            .into()),
+            Some(_) if self.identity.is_from_command_line() => {
+                Err(UsageError("pass either --identity or --session-key, not both".into()).into())
+            }
             Some(path) => read_session_key(path).map(Credentials::Session),
             None => self.identity.read_identity().map(Credentials::Identity),
         }
     }
+
+    /// Returns whether no key is given, and the default one does not exist.
+    pub fn is_missing(&self) -> bool {
+        self.session_key.is_none()
+            && resolve_config_path(self.identity.identity.clone(), "identity.key", "").is_err()
+    }
+}
+
+/// Creates the default identity key of a first-time streamer. One whose `state_directories` show a channel has
+/// probably forgotten an option, and must not go live on another.
+pub fn create_first_identity(state_directories: &[PathBuf]) -> anyhow::Result<()> {
+    let entries = state_directories
+        .iter()
+        .flat_map(std::fs::read_dir)
+        .flatten()
+        .flatten();
+    let mut channels = entries.filter_map(|entry| {
+        format!("did:key:{}", entry.file_name().to_str()?)
+            .parse::<ChannelId>()
+            .ok()
+    });
+    if let Some(channel) = channels.next() {
+        bail!(UsageError(format!(
+            "pass --identity FILE: this machine has used the channel {channel}. For a new channel, first run `gust key generate`"
+        )));
+    }
+    let path = (xdg::BaseDirectories::with_prefix("gust").get_config_file("identity.key"))
+        .context(UsageError(
+            "cannot find a home directory; pass --identity FILE".into(),
+        ))?;
+    let identity = generate_secret_key()?;
+    let channel = ChannelId::from(identity.public_key());
+    create_identity_file(&path, identity)?;
+    eprintln!(
+        "Created the channel {channel}\n  Its key is {}\n  \
+         Back it up: copy that file to a private place off this machine. It cannot be replaced, and whoever has it can \
+         stream as you.",
+        path.display()
+    );
+    Ok(())
 }
 
 /// Writes a new identity key file. It never overwrites.

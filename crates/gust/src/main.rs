@@ -10,6 +10,7 @@ mod events;
 mod exit;
 mod listener;
 mod log_limit;
+mod network_url;
 mod options;
 mod output_file;
 mod process;

@@ -15,6 +15,7 @@ use gust_viewer::ViewerConfig;
 use gust_wire::{Contact, KnownPeers, LinkError, Network, ShareLink, Transport};
 
 use crate::exit::UsageError;
+use crate::network_url::download_network;
 
 /// A command that works offline does so if no relay answers within this time.
 pub const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,7 +23,7 @@ pub const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The `--network` option.
 #[derive(Args, Clone, Debug)]
 pub struct NetworkOption {
-    /// Network file [default: ~/.config/gust/network.toml]
+    /// Network file, or its https:// URL [default: ~/.config/gust/network.toml]
     #[arg(long, env = "GUST_NETWORK", value_name = "FILE")]
     pub network: Option<PathBuf>,
 }
@@ -31,7 +32,7 @@ impl NetworkOption {
     /// Reads the given network file, or the default one.
     pub fn read_network(&self) -> anyhow::Result<Network> {
         let path = resolve_config_path(self.network.clone(), "network.toml", "--network FILE")?;
-        let network = Network::read_file(&path)?;
+        let network = load_network(&path)?;
         anyhow::ensure!(
             !network.bootstrap.is_empty() || !network.seeds.is_empty(),
             "{} lists no bootstrap relays or seeds",
@@ -48,7 +49,14 @@ impl NetworkOption {
     /// Reads the given network file, or the default one if it exists.
     pub fn find_network(&self) -> anyhow::Result<Option<Network>> {
         let path = resolve_config_path(self.network.clone(), "network.toml", "").ok();
-        Ok(path.map(|path| Network::read_file(&path)).transpose()?)
+        path.as_deref().map(load_network).transpose()
+    }
+}
+
+fn load_network(location: &Path) -> anyhow::Result<Network> {
+    match location.to_str().filter(|text| text.contains("://")) {
+        Some(url) => download_network(url.trim(), get_state_home().ok().as_deref()),
+        None => Ok(Network::read_file(location)?),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The asynchronous client library. `docs/client-library.md` introduces it.
 
 mod disk_thread;
+mod download;
 mod fetch;
 mod health_survey;
 mod journal_files;
@@ -20,6 +21,7 @@ mod submit;
 mod sync_thread;
 mod watch;
 
+pub use download::download_text;
 pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;
 pub use leased_roster::query_leased_relays;

@@ -3,7 +3,6 @@
 use std::io;
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::NetworkId;
@@ -14,8 +13,8 @@ use gust_wire::{
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
-use ureq::tls::TlsConfig;
 
+use super::download::configure_agent;
 use super::records::wait_for_running_relay;
 use crate::files::{Overwrite, write_atomically};
 use gust_platform::generate_short_seed;
@@ -185,16 +184,7 @@ fn resolve_seed(seed: &Seed, network: NetworkId, page_key: u8) -> io::Result<See
 
 /// Returns the page for `page_key` of the list at `url`, or the list's own relays if it has no such page.
 fn download_list(url: &str, network: NetworkId, page_key: u8) -> Result<SeedList, ureq::Error> {
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let agent = ureq::Agent::config_builder()
-        .timeout_global(Some(SEED_TIMEOUT))
-        .tls_config(
-            TlsConfig::builder()
-                .unversioned_rustls_crypto_provider(provider)
-                .build(),
-        )
-        .build()
-        .new_agent();
+    let agent = configure_agent(SEED_TIMEOUT).build().new_agent();
     let download = |url: &str| -> Result<SeedList, ureq::Error> {
         let body = agent.get(url).call()?.into_body();
         let text = (body.into_with_config().limit(MAX_SEED_LIST_LENGTH as u64))

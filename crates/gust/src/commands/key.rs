@@ -23,6 +23,7 @@ use gust_viewer::{ChannelStatus, ViewerConfig, ViewerWarning};
 use gust_wire::{Admission, Network, Now};
 use serde::{Deserialize, Serialize};
 
+use super::key_show::run_key_show;
 use super::vouch::{StateDirectoryOption, VouchArgs, restore_history, run_vouch};
 use crate::credentials::{
     IdentityOption, create_identity_file, read_session_key, write_session_key,
@@ -51,6 +52,11 @@ pub enum KeyCommand {
         /// File to create; an existing file is never overwritten
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+    },
+    /// Print what a key file is, and its channel or relay ID
+    Show {
+        /// An identity, session, relay or authority key
+        file: PathBuf,
     },
     /// Create a session key for an encoder that must not hold the identity key
     Delegate(DelegateArgs),
@@ -110,6 +116,7 @@ pub async fn run_key_command(command: KeyCommand) -> anyhow::Result<()> {
             create_identity_file(&output, identity)?;
             Ok(writeln!(std::io::stdout(), "{channel}")?)
         }
+        KeyCommand::Show { file } => run_key_show(&file),
         KeyCommand::Delegate(args) => run_delegate(args).await,
         KeyCommand::Revoke(args) => run_revoke(args).await,
         KeyCommand::Vouch(args) => run_vouch(args).await,

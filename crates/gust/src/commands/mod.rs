@@ -5,6 +5,7 @@ pub mod demo;
 pub mod export;
 pub mod fetch;
 pub mod key;
+mod key_show;
 pub mod network;
 pub mod player;
 pub mod publish;

@@ -181,7 +181,8 @@ fn a_wrong_file_or_option_gets_its_own_message() {
             2,
             "not both",
         ),
-        ("publish --synthetic", 2, "--identity FILE"),
+        ("publish --synthetic", 2, "--network FILE"),
+        ("key delegate --output other.key", 2, "--identity FILE"),
         ("publish --identity identity.key", 2, "--synthetic"),
         ("publish --synthetic --bitrate 2MB", 2, "bits per second"),
         (

@@ -6,6 +6,7 @@ mod delivery;
 mod diagnostics;
 mod export;
 mod first_contact;
+mod first_show;
 mod forked_fetch;
 mod harness;
 mod history;

@@ -30,7 +30,7 @@ use self::link::LinkPrinter;
 use self::record::Recorder;
 use self::report::Reporter;
 use self::source::Source;
-use crate::credentials::CredentialOptions;
+use crate::credentials::{CredentialOptions, create_first_identity};
 use crate::events::EventWriter;
 use crate::exit::UsageError;
 use crate::options::{
@@ -84,8 +84,22 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     let [name, title] = [&args.name, &args.title].map(|text| text.as_deref().unwrap_or_default());
     let profile =
         ChannelProfile::new(name, title).map_err(|error| UsageError(error.to_string()))?;
-    let credentials = args.credentials.read_credentials()?;
+    let given_credentials = (!args.credentials.is_missing())
+        .then(|| args.credentials.read_credentials())
+        .transpose()?;
     let network = args.network.read_network()?;
+    let credentials = given_credentials.map_or_else(
+        || {
+            create_first_identity(&Vec::from_iter(
+                args.state_directory
+                    .clone()
+                    .into_iter()
+                    .chain(get_state_home()),
+            ))?;
+            args.credentials.read_credentials()
+        },
+        Ok,
+    )?;
     let config = PublisherConfig {
         profile,
         key_lifetime: args.key_lifetime,
