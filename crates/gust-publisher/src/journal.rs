@@ -1,16 +1,27 @@
 //! A publisher's own record of the segments that it signed. A streamer vouches from this record,
 //! never from what relays hold.
 
-use gust_log::{Link, SessionKey, Statement};
+use std::collections::BTreeMap;
+
+use gust_log::{
+    BroadcastId, BroadcastRecord, BroadcastState, Link, MAX_RECORD_RUN_COUNT, RECORD_LIFETIME,
+    RECORD_RENEWAL_INTERVAL, SaveState, SessionKey, SignedBroadcastRecord, Statement,
+    VerifiedBroadcastRecord,
+};
 use serde::{Deserialize, Serialize};
 
+/// Most broadcasts that another key countersigns at once. Relays admit twice as many versions.
+const MAX_COUNTERSIGNED_COUNT: usize = 32;
+
 /// One entry of the record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JournalEntry {
     /// A segment gets no more parts.
     Signed(SignedSegment),
     /// Relays hold the identity key's vouches for every segment up to this sequence.
     VouchedThrough(u64),
+    /// A version of a broadcast's record was signed.
+    Recorded(Box<BroadcastRecord>),
 }
 
 /// A whole segment that this publisher signed.
@@ -32,6 +43,8 @@ pub struct Journal {
     /// In ascending order of sequence.
     segments: Vec<SignedSegment>,
     vouched_sequence: Option<u64>,
+    /// The last version of each.
+    records: BTreeMap<BroadcastId, BroadcastRecord>,
 }
 
 impl Journal {
@@ -46,6 +59,7 @@ impl Journal {
             JournalEntry::VouchedThrough(sequence) => {
                 self.vouched_sequence = self.vouched_sequence.max(Some(sequence))
             }
+            JournalEntry::Recorded(record) => _ = self.records.insert(record.broadcast, *record),
         }
     }
 
@@ -57,6 +71,78 @@ impl Journal {
     /// Returns the segments that the identity key is not known to have vouched for.
     pub fn get_unvouched(&self) -> &[SignedSegment] {
         &self.segments[self.count_vouched()..]
+    }
+
+    /// Returns the records of the newest broadcasts whose segments relays may hold at `unix_ms`, and are all selected.
+    /// One of a crashed run also counts the segments that followed its last version.
+    pub fn list_records(
+        &self,
+        unix_ms: u64,
+        is_selected: impl Fn(&SignedSegment) -> bool,
+    ) -> Vec<BroadcastRecord> {
+        let max_age = RECORD_LIFETIME - RECORD_RENEWAL_INTERVAL;
+        let min_sequence = (unix_ms / 1000).saturating_sub(max_age.as_secs());
+        let (mut records, mut end_sequence) = (Vec::new(), u64::MAX);
+        for record in self.records.values().rev() {
+            let first_sequence = record.broadcast.first_sequence;
+            let start = self
+                .find_index(first_sequence)
+                .unwrap_or_else(|index| index);
+            let counted = record.broadcast.compute_sequences(&record.progress);
+            let (mut next_sequence, limit) = (
+                counted.end,
+                std::mem::replace(&mut end_sequence, first_sequence),
+            );
+            let segments = Vec::from_iter(self.segments[start..].iter().take_while(|segment| {
+                let sequence = segment.last.position.sequence;
+                let is_next = record.state == BroadcastState::Open
+                    && sequence == next_sequence
+                    && sequence < limit;
+                next_sequence += u64::from(is_next);
+                sequence < next_sequence
+            }));
+            if next_sequence > min_sequence
+                && !segments.is_empty()
+                && segments.into_iter().all(&is_selected)
+            {
+                let mut record = record.clone();
+                (record.progress)
+                    .raise_state(next_sequence - 1 - first_sequence, SaveState::Pending);
+                record.progress = record.progress.limit_runs(MAX_RECORD_RUN_COUNT);
+                records.push(record);
+            }
+        }
+        records.truncate(MAX_COUNTERSIGNED_COUNT);
+        records.reverse();
+        records
+    }
+
+    /// Signs [`Self::list_records`] with `key`, so that the revocation of their first signer spares them. One that `key`
+    /// cannot speak for is omitted.
+    pub fn sign_records(
+        &self,
+        key: &SessionKey,
+        unix_ms: u64,
+        is_selected: impl Fn(&SignedSegment) -> bool,
+    ) -> Vec<SignedBroadcastRecord> {
+        let sign_record = |record: BroadcastRecord| {
+            let network = record.network;
+            let record = key.sign_record(BroadcastRecord {
+                delegation_hash: key.delegation.hash(),
+                delegated_sequence: key.delegation.first_sequence,
+                // This machine's clock is unchecked, and the record need not outlast the one that it countersigns.
+                signed_at_ms: ((record.broadcast.compute_sequences(&record.progress).end - 1)
+                    * 1000)
+                    .max(record.signed_at_ms),
+                ..record
+            });
+            VerifiedBroadcastRecord::verify(record.clone(), network)
+                .is_ok()
+                .then_some(record)
+        };
+        (self.list_records(unix_ms, is_selected).into_iter())
+            .filter_map(sign_record)
+            .collect()
     }
 
     pub(crate) fn find_segment(&self, sequence: u64) -> Option<&SignedSegment> {

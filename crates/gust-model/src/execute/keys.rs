@@ -5,7 +5,9 @@ use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ControlRecord, RaidNotice, Revocation, SecretKey, SessionKey, Signed,
     compute_min_serial, delegate_key,
 };
-use gust_net::client::{exchange_statements, query_status, send_raid_notice, submit_record};
+use gust_net::client::{
+    exchange_statements, query_status, register_records, send_raid_notice, submit_record,
+};
 use gust_net::{Clock, SystemClock};
 use gust_publisher::{Journal, SignedSegment};
 use gust_testnet::create_channel;
@@ -58,6 +60,8 @@ pub async fn vouch_for_journal(
 ) -> Option<u64> {
     let key = SessionKey::derive_explicit_voucher(&identity);
     store_vouches(&network, &key, journal.segments()).await?;
+    let records = journal.sign_records(&key, SystemClock.now().unix_ms, |_| true);
+    register_records(&network, &records).await.ok()?;
     Some(SystemClock.now().unix_ms)
 }
 

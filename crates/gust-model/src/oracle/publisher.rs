@@ -83,6 +83,8 @@ fn check_events(log: &ChannelLog, run: &Run, report: &mut impl FnMut(Class, Stri
                     segment.sequence == *sequence
                         && segment.is_saved_by(*time_ms)
                         && log.get_run(segment.run_index).role == run.role
+                        // A revocation voids the only statements of its save.
+                        && log.is_trusted(segment, &(*time_ms..=*time_ms))
                 };
                 has_false_abandonment = log.segments.iter().any(is_saved);
                 if has_false_abandonment {

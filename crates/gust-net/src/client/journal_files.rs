@@ -65,6 +65,7 @@ pub fn read_journal(
         let mut is_damaged = false;
         while let [_, following @ ..] = remaining {
             let result = postcard::take_from_bytes(remaining);
+            let is_undecodable = result.is_err();
             if let Ok((entry, rest)) = result
                 && let Some(rest) = rest.strip_prefix(&compute_checksum(
                     &remaining[..remaining.len() - rest.len()],
@@ -72,7 +73,7 @@ pub fn read_journal(
             {
                 journal.apply_entry(entry);
                 remaining = rest;
-            } else if result.is_err() && remaining.len() < MIN_SIGNED_ENTRY_LENGTH {
+            } else if is_undecodable && remaining.len() < MIN_SIGNED_ENTRY_LENGTH {
                 break;
             } else {
                 (remaining, is_damaged) = (following, true);
@@ -97,8 +98,8 @@ impl JournalWriter {
     }
 
     /// Returns the paths to sync for `entry` to be durable.
-    pub fn append_entry(&mut self, entry: JournalEntry) -> io::Result<Vec<PathBuf>> {
-        let mut bytes = postcard::to_vec(&entry).map_err(io::Error::other)?;
+    pub fn append_entry(&mut self, entry: &JournalEntry) -> io::Result<Vec<PathBuf>> {
+        let mut bytes = postcard::to_vec(entry).map_err(io::Error::other)?;
         bytes.extend(compute_checksum(&bytes));
         let mut changed_paths = Vec::new();
         let (mut file, path, entry_count) = match self.file.take() {

@@ -11,6 +11,7 @@ mod peers;
 mod publish;
 mod recording;
 mod records;
+mod registration;
 mod revocations;
 mod roster_sample;
 mod shows;
@@ -32,6 +33,7 @@ pub use recording::{
     FetchError, FetchSummary, RecordingEvent, RecordingFetch, configure_recording,
 };
 pub use records::{query_membership, query_records, wait_for_running_relay};
+pub use registration::register_records;
 pub use revocations::RevocationCache;
 pub use roster_sample::sample_roster;
 pub use shows::{ShowListing, ShowsError, query_shows};

@@ -218,7 +218,7 @@ impl StateDirectory {
     }
 
     fn write_journal(&mut self) -> io::Result<()> {
-        while let Some(&entry) = self.unwritten_entries.front() {
+        while let Some(entry) = self.unwritten_entries.front() {
             let paths = self.journal.append_entry(entry)?;
             self.sync_thread
                 .submit_request(SyncRequest::SyncPaths(paths));

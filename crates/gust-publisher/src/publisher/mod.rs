@@ -156,7 +156,7 @@ impl Publisher {
         let mut rng = Rng::with_seed(u64::from_le_bytes(rng_seed.as_chunks().0[0]));
         let mut output = Output::default();
         let spool = Spool::new(now.instant, &config, &stored, rng.fork(), &mut output);
-        let registration = Registration::new(&config, &stored, &seed);
+        let registration = Registration::new(&config, &stored, &seed, now.unix_ms);
         let StoredState {
             mut state,
             segments,

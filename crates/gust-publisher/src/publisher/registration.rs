@@ -58,7 +58,12 @@ struct Failure {
 }
 
 impl Registration {
-    pub fn new(config: &PublisherConfig, stored: &StoredState, seed: &[u8; 32]) -> Self {
+    pub fn new(
+        config: &PublisherConfig,
+        stored: &StoredState,
+        seed: &[u8; 32],
+        unix_ms: u64,
+    ) -> Self {
         let seed = blake3::derive_key("gust publisher registration", seed);
         let (key, title) = (
             config.credentials.to_statement_key(),
@@ -67,7 +72,13 @@ impl Registration {
         Self {
             channel: config.credentials.channel(),
             network: config.network.clone(),
-            log: ShowLog::new(key, config.network.id(), title.unwrap_or_default(), stored),
+            log: ShowLog::new(
+                key,
+                config.network.id(),
+                title.unwrap_or_default(),
+                stored,
+                unix_ms,
+            ),
             clock: None,
             round: None,
             signed_at: Instant::default(),

@@ -13,7 +13,7 @@ use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
 use super::holder_records::HolderRecords;
 use super::output::Output;
 use super::spool::Findings;
-use crate::{PublisherEvent, SpooledSegment, StoredState};
+use crate::{DiskRequest, JournalEntry, PublisherEvent, SpooledSegment, StoredState};
 
 /// A change waits this long for those that follow it, such as the other homes after the first, or the last receipts after the end.
 const COALESCING_DELAY: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ pub(super) struct ShowLog {
 
 #[derive(Debug)]
 struct Entry {
-    /// The current facts, with the time and the holders of the last version, and the key of the run that began it.
+    /// The current facts, with the time and the holders of the last version.
     content: BroadcastRecord,
     /// The highest sequence that has a part. `None` unless this run can still add parts.
     running_sequence: Option<u64>,
@@ -65,7 +65,13 @@ struct Entry {
 }
 
 impl ShowLog {
-    pub fn new(key: SessionKey, network: NetworkId, title: &str, stored: &StoredState) -> Self {
+    pub fn new(
+        key: SessionKey,
+        network: NetworkId,
+        title: &str,
+        stored: &StoredState,
+        unix_ms: u64,
+    ) -> Self {
         let mut contents = stored.state.unsettled_broadcasts.clone();
         contents.retain(|content| content.network == network);
         // The state lacks a broadcast that was withheld from its start, or whose first part a kill followed at once.
@@ -110,11 +116,32 @@ impl ShowLog {
                 ..Entry::new(content, None)
             }
         };
+        // This run vouches for an older key's segments, so their broadcasts need its record too.
+        let first_unvouched = stored
+            .journal
+            .get_unvouched()
+            .first()
+            .map(|segment| segment.last.position);
+        let mut countersigned = (stored.journal).list_records(unix_ms, |segment| {
+            segment.key_serial < key.delegation.serial
+        });
+        countersigned.retain(|record| {
+            let end_sequence = record.broadcast.compute_sequences(&record.progress).end;
+            record.delegation_hash != key.delegation.hash()
+                && first_unvouched.is_some_and(|position| position.sequence < end_sequence)
+                && contents
+                    .iter()
+                    .all(|content| content.broadcast != record.broadcast)
+        });
+        let entries = (countersigned.into_iter())
+            .map(|content| Entry::new(content, Some(Instant::default())))
+            .chain(contents.into_iter().map(recover_entry))
+            .collect();
         Self {
             key,
             network,
             title: title.into(),
-            entries: contents.into_iter().map(recover_entry).collect(),
+            entries,
             recovered_serial: stored.state.key_serial,
             recovered_broadcast: stored.state.broadcast,
             recovered_high_water: (stored.segments.iter())
@@ -344,6 +371,8 @@ impl ShowLog {
             entry.is_settled = entry.is_complete() && !entry.is_recovered;
             entry.unregistered = Some(record.clone());
             entry.due_at = Some(now + RECORD_RENEWAL_INTERVAL);
+            let journal_entry = JournalEntry::Recorded(Box::new(BroadcastRecord::clone(&record)));
+            output.request_disk(DiskRequest::AppendJournal(journal_entry));
             output.emit_event(PublisherEvent::Recorded(record.clone()));
             entry.latest = Some((record, now));
             entry.send_requests(now, &mut output.outbox);

@@ -40,6 +40,7 @@ impl Encoder {
             Credentials::Identity(get_identity()),
         );
         // The scripted relays store no shards, and stand for a network in which five copies suffice.
+        // `gust-testnet` tests further copies and shards.
         config.uses_wide_storage = false;
         configure(&mut config);
         Self {

@@ -331,6 +331,54 @@ fn the_show_of_an_exported_key_is_closed_but_not_final_and_is_reported_once_revo
 }
 
 #[test]
+fn a_vouch_or_a_restart_with_the_identity_key_restores_a_revoked_show() {
+    for (is_restarted, has_ended) in [(false, false), (false, true), (true, true)] {
+        let mut network = start_network(10);
+        let key = create_session_key(&create_channel(0).0, 5, START_SECONDS..=START_SECONDS + 600);
+        let publisher = start_publisher(&mut network, Credentials::Session(key), Spool::default());
+        network.run_for(Duration::from_millis(8500));
+        match has_ended {
+            true => network.wait_until_saved(publisher),
+            false => network.kill_process(publisher),
+        }
+        revoke_keys(&mut network, 6);
+        assert!(list_confirmed_shows(&mut network)[0].is_revoked());
+        let spool = copy_spool(&network, publisher);
+        if is_restarted {
+            let restarted = start_with_identity(&mut network, spool);
+            network.run_for_seconds(5);
+            network.wait_until_saved(restarted);
+        } else {
+            let key = SessionKey::derive_explicit_voucher(&create_channel(0).0);
+            let (journal, unix_ms) = (spool.load_state().journal, network.now().unix_ms);
+            let first = journal.segments()[0];
+            assert!(
+                journal
+                    .sign_records(&key, unix_ms, |segment| *segment != first)
+                    .is_empty()
+            );
+            assert!(
+                journal
+                    .sign_records(&key, unix_ms + 4 * 3_600_000, |_| true)
+                    .is_empty()
+            );
+            let records = journal.sign_records(&key, unix_ms, |_| true);
+            let description = network.get_network().clone();
+            let task =
+                async move { gust_net::client::register_records(&description, &records).await };
+            assert_eq!(network.run_task(task), Ok(()));
+        }
+        let show = list_confirmed_shows(&mut network).pop().unwrap();
+        assert_eq!(
+            (show.is_revoked(), show.is_final(), show.title()),
+            (false, has_ended, Some("Speedrun"))
+        );
+        let saved = network.get_client(publisher).list_saved_sequences();
+        assert_eq!(show.last_sequence(), saved.last().copied());
+    }
+}
+
+#[test]
 fn a_long_broadcast_renews_its_record_after_an_hour() {
     gust_log::fixtures::elide_signing_on_this_thread();
     let mut network = start_network(3);

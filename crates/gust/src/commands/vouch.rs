@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use gust_log::{SessionKey, Statement};
-use gust_net::client::{exchange_statements, read_journal};
+use gust_net::client::{exchange_statements, read_journal, register_records};
 use gust_publisher::{Credentials, Journal, SignedSegment};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, append_statements};
@@ -86,6 +86,7 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
             && (key.delegation.is_for_statements() || sequence <= key.delegation.last_sequence)
             && serial < key.delegation.serial
     };
+    let mut records = Vec::new();
     let (statements, network) = match &args.recording {
         Some(path) => {
             let network = args.network.find_network()?;
@@ -94,9 +95,11 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
         None => {
             let network = args.network.read_network()?;
             let (directory, journal) = args.state_directory.read_journal(&key, &network)?;
-            let mut segments = journal.segments().to_vec();
-            segments
-                .retain(|segment| is_selected(segment.last.position.sequence, segment.key_serial));
+            let is_selected = |segment: &SignedSegment| {
+                is_selected(segment.last.position.sequence, segment.key_serial)
+            };
+            let segments = Vec::from_iter(journal.segments().iter().copied().filter(is_selected));
+            records = journal.sign_records(&key, get_unix_ms(), is_selected);
             ensure!(
                 !segments.is_empty(),
                 "{} has no record of a segment in that range that an older key of this channel signed on this network; pass the encoder's --state-directory, or --recording FILE",
@@ -111,11 +114,15 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
     eprintln!("Vouched for {}", describe_statements(&statements));
     match network {
         Some(network) => {
-            store_statements(
-                &args.state_directory.add_known_peers(network).await?,
-                statements,
-            )
-            .await
+            let network = args.state_directory.add_known_peers(network).await?;
+            store_statements(&network, statements).await?;
+            // A record makes viewers wait for its segments, so it follows their vouches.
+            if let Err(error) = register_records(&network, &records).await {
+                tracing::warn!(
+                    "not registered: {error}. `gust shows` may list these shows as revoked until more relays answer"
+                );
+            }
+            Ok(())
         }
         None => {
             eprintln!(

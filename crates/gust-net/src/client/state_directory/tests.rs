@@ -123,7 +123,7 @@ fn a_flipped_bit_in_the_journal_costs_at_most_one_entry() {
             unreachable!()
         };
         segment.last.position.sequence = sequence;
-        paths = writer.append_entry(JournalEntry::Signed(segment)).unwrap();
+        paths = writer.append_entry(&JournalEntry::Signed(segment)).unwrap();
     }
     let intact = fs::read(&paths[0]).unwrap();
     // Byte 8 is the version.
