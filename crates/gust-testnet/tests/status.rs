@@ -110,7 +110,11 @@ fn a_killed_publisher_is_unconfirmed_until_its_state_directory_closes_the_show()
     let config = gust_publisher::PublisherConfig::new(network.get_network().clone(), credentials);
     let publisher = network.start_publisher_with(config, spool);
     network.run_for_seconds(5);
-    end_show(&mut network, publisher);
+    // It exits 1, since the kill came between the upload and the write of a part.
+    network.update_client(publisher, |streamer, now| streamer.finish_input(now));
+    network.wait_until(std::time::Duration::from_secs(30), |network| {
+        network.get_client(publisher).get_result().is_some()
+    });
     assert_eq!(run_status(&mut network, channel).0.confirmation, Ok(()));
 }
 

@@ -31,6 +31,24 @@ fn run_vouch(cluster: &Cluster, key_arguments: &[&str]) -> Output {
 }
 
 #[test]
+fn a_recording_is_complete_only_if_the_publisher_closed_its_show() {
+    let cluster = Cluster::start(3, 3);
+    for (signal, is_complete) in [(Signal::TERM, true), (Signal::KILL, false)] {
+        let mut publisher = cluster.spawn_publisher(
+            &format!("publisher-{is_complete}"),
+            &["--synthetic", "--record", "recording"],
+        );
+        publisher.wait_for_events("saved", 2);
+        send_signal(publisher.child.id(), signal);
+        publisher.wait_for_exit();
+        assert_success(run_verify(&cluster, &cluster.channel, &[]));
+        let output = run_verify(&cluster, &cluster.channel, &["--complete"]);
+        assert_eq!(output.status.success(), is_complete, "{output:?}");
+        fs::remove_file(cluster.path("recording")).unwrap();
+    }
+}
+
+#[test]
 fn a_recording_that_ends_inside_a_write_verifies_before_and_after_a_revocation() {
     let cluster = Cluster::start(3, 3);
     let mut publisher =

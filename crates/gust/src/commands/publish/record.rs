@@ -3,6 +3,7 @@
 //! The file is only appended to, and is marked as unfinished until the end, so it stays readable
 //! after a kill or a power loss. Its lock keeps other commands from replacing it meanwhile.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
+use gust_log::VerifiedBroadcastRecord;
 use gust_publisher::PublisherEvent;
 use gust_viewer::fetch::RecordingWriter;
 
@@ -45,7 +47,7 @@ impl Recorder {
     pub fn record_event(&mut self, event: &PublisherEvent) {
         if matches!(
             event,
-            PublisherEvent::Published(_) | PublisherEvent::Stated(_)
+            PublisherEvent::Published(_) | PublisherEvent::Stated(_) | PublisherEvent::Recorded(_)
         ) && self
             .events
             .take_if(|events| events.try_send(event.clone()).is_err())
@@ -87,6 +89,7 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
         return Ok(());
     }
     let (mut writer, mut synced_at) = (RecordingWriter::new_unfinished(file)?, Instant::now());
+    let mut records = BTreeMap::new();
     for (index, event) in events.enumerate() {
         match event {
             PublisherEvent::Published(part) => {
@@ -96,17 +99,28 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
                 }
                 writer.write_part(&part)?;
             }
-            PublisherEvent::Stated(statement) if statement.is_index() && !statement.is_vouch() => {}
-            // This recording has the abandoned segments, so nothing in it may permit a cut.
+            // This recording has the pending and abandoned segments, so their states do not concern it.
+            PublisherEvent::Stated(statement) if statement.last_hashes().is_empty() => {}
             PublisherEvent::Stated(statement)
                 if statement.is_resumption_at(*statement.sequences().start()) => {}
             PublisherEvent::Stated(statement) => writer.write_statements(&[statement])?,
+            PublisherEvent::Recorded(record) => {
+                records.insert(
+                    record.broadcast,
+                    VerifiedBroadcastRecord::from_own_storage(record),
+                );
+            }
             _ => {}
         }
         if synced_at.elapsed() >= SYNC_INTERVAL {
             file.sync_data()?;
             synced_at = Instant::now();
         }
+    }
+    // The other shows are those of earlier runs, or were cut off by a takeover.
+    if let Some(show) = records.values().next_back().map(|record| record.show) {
+        let records = records.into_values().filter(|record| record.show == show);
+        writer.write_show_end(show, &Vec::from_iter(records))?;
     }
     writer.finish(Vec::new())?.sync_data()?;
     RecordingWriter::mark_finished(file)?;
