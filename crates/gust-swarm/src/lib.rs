@@ -17,6 +17,7 @@ mod publisher_keys;
 mod recent_set;
 mod relay;
 mod settings;
+mod sorted_set;
 mod stats;
 mod witness;
 

@@ -42,7 +42,7 @@ impl Disk {
             },
             unsynced_batches: Vec::new(),
             marker: None,
-            broadcasts: BroadcastLog::default(),
+            broadcasts: BroadcastLog::new(world.broadcast_records.clone()),
             unsynced_broadcasts: None,
             segments: MemoryStore::new(planned.disk_bytes),
             quota_bytes: planned.disk_bytes,
@@ -85,7 +85,7 @@ impl Disk {
             CrashMode::PowerLoss => self.segments.lose_power(),
             CrashMode::Destroy => {
                 self.records = RecordSet::default();
-                self.broadcasts = BroadcastLog::default();
+                self.broadcasts.clear();
                 self.segments = MemoryStore::new(0);
                 self.set_full(self.is_full);
             }

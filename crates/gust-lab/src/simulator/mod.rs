@@ -28,6 +28,7 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use self::broadcast_log::SharedRecords;
 use self::diagnosis::DiagnosisWriter;
 use self::event::{Event, EventKey, EventKind, HostControl};
 use self::shard::{Inbox, Shard};
@@ -100,6 +101,7 @@ struct World {
     window_length: Time,
     /// The roster on the disks of the relays that run from the start.
     initial_records: RecordSet,
+    broadcast_records: SharedRecords,
     trace_filters: Vec<TraceFilter>,
     is_diagnosed: bool,
     /// The `malicious` event that each malicious relay follows.
@@ -129,6 +131,7 @@ impl Simulation {
                 window_length: topology.compute_window_length(),
                 topology,
                 initial_records,
+                broadcast_records: SharedRecords::default(),
                 trace_filters: options.trace.clone(),
                 is_diagnosed: options.diagnose.is_some(),
                 attacks: FxHashMap::default(),

@@ -50,8 +50,8 @@ pub(super) struct Insertion {
 impl Ledger {
     pub fn new(stored: StoredBroadcasts, now: Instant) -> Self {
         let mut table = RecordTable::default();
-        for (id, record) in stored.records {
-            table.insert(id, record);
+        for record in stored.records.into_values() {
+            table.insert(record);
         }
         Self {
             table,
@@ -136,7 +136,7 @@ impl Ledger {
             self.writes.push_record(id, None);
         }
         let id = RecordId::from_record(&record);
-        self.table.insert(id, record.clone());
+        self.table.insert(record.clone());
         self.writes.push_record(id, Some(record));
         Insertion { id, replaced }
     }

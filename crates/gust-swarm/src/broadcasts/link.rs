@@ -1,9 +1,10 @@
 //! The exchange of records with one neighbour: what each side has yet to fetch, and the outstanding request.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gust_wire::{Comparison, Instant, MAX_LISTED_RECORD_COUNT, MAX_WANTED_RECORD_COUNT, RecordId};
+
+use crate::sorted_set::{Keyed, SortedSet};
 
 /// A request is given up after this long, since a full queue drops messages of its priority.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -13,10 +14,10 @@ const MAX_MISSING_COUNT: usize = 4 * MAX_LISTED_RECORD_COUNT;
 #[derive(Debug)]
 pub(super) struct Link {
     /// The IDs that the neighbour may lack. `None` until its first comparison is answered, which covers them.
-    unoffered: Option<BTreeSet<RecordId>>,
+    unoffered: Option<SortedSet<RecordId>>,
     offered_at: Instant,
     /// The IDs that the neighbour has, and that this relay lacked.
-    missing: BTreeSet<RecordId>,
+    missing: SortedSet<RecordId>,
     /// The ID up to which the current comparison has come.
     compared_through: RecordId,
     /// A whole comparison has ended, and its differences have been requested and answered.
@@ -55,12 +56,20 @@ pub(super) enum Availability {
     Missing,
 }
 
+impl Keyed for RecordId {
+    type Key = Self;
+
+    fn get_key(&self) -> Self {
+        *self
+    }
+}
+
 impl Default for Link {
     fn default() -> Self {
         Self {
             unoffered: None,
             offered_at: Instant::default(),
-            missing: BTreeSet::new(),
+            missing: SortedSet::default(),
             compared_through: RecordId::MIN,
             has_caught_up: false,
             is_partial: false,
@@ -92,7 +101,7 @@ impl Link {
 
     /// Notes that this relay has accepted `id`.
     pub fn add_record(&mut self, id: RecordId) {
-        if !self.missing.remove(&id)
+        if !self.missing.remove(id)
             && let Some(unoffered) = &mut self.unoffered
             && unoffered.len() < MAX_LISTED_RECORD_COUNT
         {
@@ -104,7 +113,7 @@ impl Link {
     pub fn add_offer(&mut self, ids: &[RecordId], is_held: impl Fn(RecordId) -> bool) {
         for &id in ids.iter().take(MAX_LISTED_RECORD_COUNT) {
             if let Some(unoffered) = &mut self.unoffered {
-                unoffered.remove(&id);
+                unoffered.remove(id);
             }
             if self.missing.len() < MAX_MISSING_COUNT && !is_held(id) {
                 self.missing.insert(id);
@@ -119,7 +128,8 @@ impl Link {
 
     pub fn take_offer(&mut self, now: Instant) -> Vec<RecordId> {
         self.offered_at = now;
-        self.unoffered.iter_mut().flat_map(std::mem::take).collect()
+        let ids = self.unoffered.as_mut().map(std::mem::take);
+        ids.unwrap_or_default().iter().copied().collect()
     }
 
     /// Returns the request to send, unless one is outstanding. A comparison continues only once its last page is fetched.
@@ -135,7 +145,7 @@ impl Link {
         }
         self.outstanding = None;
         let (mut ids, mut received) = (Vec::new(), Vec::new());
-        for &id in &self.missing {
+        for &id in self.missing.iter() {
             match get_availability(id) {
                 _ if ids.len() == MAX_WANTED_RECORD_COUNT => break,
                 Availability::Received => received.push(id),
@@ -144,7 +154,7 @@ impl Link {
             }
         }
         for id in received {
-            self.missing.remove(&id);
+            self.missing.remove(id);
         }
         let after = self.compared_through;
         self.has_caught_up |= after == RecordId::MAX && self.missing.is_empty();
@@ -190,7 +200,9 @@ impl Link {
             .take_if(|(request, _)| matches!(request, Request::Want(_)))
         {
             Some((Request::Want(ids), _)) => {
-                self.missing.retain(|id| !ids.contains(id));
+                for &id in &ids {
+                    self.missing.remove(id);
+                }
                 ids
             }
             _ => Vec::new(),

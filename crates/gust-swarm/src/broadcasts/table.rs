@@ -1,19 +1,18 @@
 //! The records that a relay holds, and their comparison with a neighbour's.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included};
-
 use gust_log::{ChannelId, MAX_CHANNEL_RECORD_COUNT, VerifiedBroadcastRecord};
 use gust_wire::{Comparison, MAX_COMPARED_RANGE_COUNT, MAX_LISTED_RECORD_COUNT, RecordId};
+
+use crate::sorted_set::{Keyed, SortedSet};
 
 /// Own records in one compared range. A range costs 20 bytes if it is equal, and 12 for each record otherwise.
 const RANGE_LENGTH: usize = 32;
 /// Most records that one side reads for one comparison.
 const MAX_SCANNED_COUNT: usize = 2 * RANGE_LENGTH * MAX_COMPARED_RANGE_COUNT;
 
-/// The highest version of each register. An entry takes 28 bytes, and shares the record itself.
+/// The highest version of each register. An entry takes 17 bytes, and shares the record itself.
 #[derive(Clone, Debug, Default)]
-pub(super) struct RecordTable(BTreeMap<RecordId, VerifiedBroadcastRecord>);
+pub(super) struct RecordTable(SortedSet<VerifiedBroadcastRecord>);
 
 /// What an insertion of a record would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,13 +26,21 @@ pub(super) enum Placement {
     Excluded,
 }
 
+impl Keyed for VerifiedBroadcastRecord {
+    type Key = RecordId;
+
+    fn get_key(&self) -> RecordId {
+        RecordId::from_record(self)
+    }
+}
+
 impl RecordTable {
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
     pub fn get(&self, id: RecordId) -> Option<&VerifiedBroadcastRecord> {
-        self.0.get(&id)
+        self.0.get(id)
     }
 
     pub fn iter_channel(
@@ -41,9 +48,10 @@ impl RecordTable {
         channel: ChannelId,
     ) -> impl Iterator<Item = (RecordId, &VerifiedBroadcastRecord)> {
         let [lowest, highest] = RecordId::compute_bounds(channel);
-        (self.0.range(lowest..=highest))
-            .filter(move |(_, record)| record.channel == channel)
-            .map(|(&id, record)| (id, record))
+        (self
+            .iter_from(lowest)
+            .take_while(move |&(id, _)| id <= highest))
+        .filter(move |(_, record)| record.channel == channel)
     }
 
     pub fn find_placement(&self, record: &VerifiedBroadcastRecord) -> Placement {
@@ -63,20 +71,23 @@ impl RecordTable {
             .map_or(Placement::Excluded, |(id, _)| Placement::Replaces(id))
     }
 
-    pub fn insert(&mut self, id: RecordId, record: VerifiedBroadcastRecord) {
-        self.0.insert(id, record);
+    pub fn insert(&mut self, record: VerifiedBroadcastRecord) {
+        self.0.insert(record);
     }
 
     pub fn remove(&mut self, id: RecordId) {
-        self.0.remove(&id);
+        self.0.remove(id);
     }
 
     /// Removes the records that were signed before `horizon_ms`, and returns their IDs.
-    pub fn remove_expired(&mut self, horizon_ms: u64) -> impl Iterator<Item = RecordId> {
-        (self
-            .0
-            .extract_if(.., move |_, record| record.signed_at_ms < horizon_ms))
-        .map(|(id, _)| id)
+    pub fn remove_expired(&mut self, horizon_ms: u64) -> Vec<RecordId> {
+        let mut ids = Vec::new();
+        self.0.retain(|record| {
+            let is_expired = record.signed_at_ms < horizon_ms;
+            ids.extend(is_expired.then(|| record.get_key()));
+            !is_expired
+        });
+        ids
     }
 
     /// Returns the last ID and the digest of the ranges that follow `after`.
@@ -86,19 +97,16 @@ impl RecordTable {
         since_ms: u64,
         salt: u64,
     ) -> Vec<(RecordId, [u8; 8])> {
-        let mut entries = self
-            .0
-            .range((Excluded(after), Included(RecordId::MAX)))
-            .peekable();
+        let mut entries = self.iter_after(after).peekable();
         let mut ranges = Vec::new();
         while ranges.len() < MAX_COMPARED_RANGE_COUNT {
             let chunk: Vec<_> = entries.by_ref().take(RANGE_LENGTH).collect();
             let ids = chunk
                 .iter()
                 .filter(|(_, record)| record.signed_at_ms >= since_ms);
-            let digest = compute_digest(salt, ids.map(|(id, _)| **id));
+            let digest = compute_digest(salt, ids.map(|(id, _)| *id));
             match chunk.last().zip(entries.peek()) {
-                Some(((last, _), _)) => ranges.push((**last, digest)),
+                Some(((last, _), _)) => ranges.push((*last, digest)),
                 None => return [ranges, vec![(RecordId::MAX, digest)]].concat(),
             }
         }
@@ -113,7 +121,7 @@ impl RecordTable {
                 break;
             }
             let range_start = listed.len();
-            for (&id, record) in self.0.range((Excluded(after), Included(last))) {
+            for (id, record) in self.iter_after(after).take_while(|&(id, _)| id <= last) {
                 listed.extend((record.signed_at_ms >= comparison.since_ms).then_some(id));
                 scanned_count += 1;
                 if listed.len() == MAX_LISTED_RECORD_COUNT || scanned_count == MAX_SCANNED_COUNT {
@@ -126,6 +134,21 @@ impl RecordTable {
             after = last;
         }
         (after, listed)
+    }
+
+    fn iter_from(
+        &self,
+        first: RecordId,
+    ) -> impl Iterator<Item = (RecordId, &VerifiedBroadcastRecord)> {
+        (self.0.iter_from(first)).map(|record| (record.get_key(), record))
+    }
+
+    fn iter_after(
+        &self,
+        after: RecordId,
+    ) -> impl Iterator<Item = (RecordId, &VerifiedBroadcastRecord)> {
+        self.iter_from(after)
+            .skip_while(move |&(id, _)| id == after)
     }
 }
 
