@@ -129,11 +129,16 @@ impl Witness {
         {
             return;
         }
-        self.next_round_at = now + ROUND_INTERVAL;
         pool.handle_header_shown(now);
-        // An end that is nearly due would otherwise wait for a whole interval.
-        let due: Vec<_> =
-            std::iter::from_fn(|| self.waiting.poll_due(now + ROUND_INTERVAL / 2)).collect();
+        // A round for new links alone neither delays the next checkpoint nor takes the live edge for an end.
+        let mut due = Vec::new();
+        if self.waiting.has_due(now) {
+            self.next_round_at = now + ROUND_INTERVAL;
+            // An end that is nearly due would otherwise wait for a whole interval.
+            due.extend(std::iter::from_fn(|| {
+                self.waiting.poll_due(now + ROUND_INTERVAL / 2)
+            }));
+        }
         for link in pool.links.iter().filter(|link| is_recipient(link)) {
             let is_announcing = delivery
                 .find_peer(link)

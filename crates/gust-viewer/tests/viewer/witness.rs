@@ -96,3 +96,25 @@ fn first_header_of_a_broadcast_is_shown() {
             .contains(&(4, LiveMessage::Show(parts[0].header.clone()).into()))
     );
 }
+
+#[test]
+fn new_link_does_not_turn_the_live_edge_into_a_chain_end() {
+    for delay_ms in (6000..11_000).step_by(250) {
+        let mut harness = Harness::start_live(|_| {});
+        harness.run_for(delay_ms);
+        harness.kill_relay(4);
+        harness.relays[4].is_frozen = false;
+        harness.sent.clear();
+        harness.run_for(15_000);
+        let shown = harness.sent.iter().flat_map(|(_, message)| match message {
+            Message::Live(LiveMessage::Show(header)) => std::slice::from_ref(header),
+            Message::Live(LiveMessage::ShowBatch { headers, .. }) => headers,
+            _ => &[],
+        });
+        let flags = Vec::from_iter(shown.map(|header| is_checkpoint(header)));
+        assert!(
+            flags.len() >= 8 && !flags.contains(&false),
+            "delay {delay_ms} ms"
+        );
+    }
+}
