@@ -112,7 +112,7 @@ pub struct Verdict {
 
 impl Class {
     /// The classes of [`Expectation::Frequent`]. Remove one from this list or the next once it is fixed.
-    pub const FREQUENT: &[Self] = &[Self::ViewerFailsAfterRecovery];
+    pub const FREQUENT: &[Self] = &[];
     /// The classes of [`Expectation::Rare`].
     pub const RARE: &[Self] = &[
         Self::LosingBranch,
@@ -125,6 +125,7 @@ impl Class {
         Self::RewindEndsEarly,
         Self::FalseAbandonment,
         Self::CommandTimeout,
+        Self::ViewerFailsAfterRecovery,
     ];
 
     /// Returns whether the product has such violations.

@@ -51,6 +51,12 @@ impl Spool {
         self.disk.clear_journal();
     }
 
+    /// Empties the files of the segments with `sequences`, as a fault of the disk can.
+    pub fn erase_segments(&mut self, sequences: impl IntoIterator<Item = u64>) {
+        self.unsynced_sequences.extend(sequences);
+        self.lose_power();
+    }
+
     /// Returns what a starting publisher finds.
     pub fn load_state(&self) -> StoredState {
         StoredState {

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Manifest, NetworkId, PublicKey};
+use gust_log::{BroadcastId, Manifest, NetworkId, PublicKey};
 use gust_wire::{Contact, KnownPeers, Network, Transport};
 
 /// With a fifth of the relays malicious, 0.03% of viewers draw five malicious ones.
 const DEFAULT_CONTROL_RELAY_COUNT: u8 = 5;
+/// It outlasts a reboot of the streamer's machine or router.
+pub const DEFAULT_GAP_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Settings that last for the life of a [`crate::Viewer`].
 #[derive(Clone, Debug)]
@@ -37,6 +39,8 @@ pub struct ViewerConfig {
     pub keeps_headers: bool,
     /// Clear it if the application ignores [`crate::ViewerEvent::Raid`]. A pipe then fetches no backlog for one.
     pub follows_raids: bool,
+    /// How long a lossless session lets video that is pending, or saved on silent relays, hold up later video.
+    pub gap_timeout: Duration,
 }
 
 /// How the application consumes parts. It decides where lag is judged, and whether a viewer that
@@ -114,6 +118,8 @@ pub enum StartAt {
     Sequence(u64),
     /// Like `Sequence`, this long before the channel's head.
     Behind(Duration),
+    /// The start of the show with this ID. The session ends with that show.
+    Show(BroadcastId),
 }
 
 impl Playback {
@@ -148,6 +154,7 @@ impl ViewerConfig {
             reports_headers: false,
             keeps_headers: true,
             follows_raids: true,
+            gap_timeout: DEFAULT_GAP_TIMEOUT,
         }
     }
 

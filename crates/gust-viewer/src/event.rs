@@ -25,6 +25,8 @@ pub enum ViewerEvent {
     Stall(StallReason),
     /// The streamer's own name or title for the channel changed.
     Profile(ChannelProfile),
+    /// [`crate::Viewer::list_shows`] has changed.
+    Shows,
     /// A message was rejected.
     Rejected {
         /// The sender, if it has identified itself and `reason` is [`Rejection::is_misbehaviour`].
@@ -52,7 +54,7 @@ impl ViewerEvent {
     pub fn get_exit_code(&self) -> Option<i32> {
         match self {
             Self::State(ViewerState::Ended) => Some(0),
-            Self::Warning(ViewerWarning::UnconfirmedEnd) => Some(1),
+            Self::Warning(ViewerWarning::Unconfirmed) => Some(4),
             _ => None,
         }
     }
@@ -124,8 +126,14 @@ pub struct Gap {
 /// Why a range is not played.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GapReason {
-    /// No relay supplied it.
+    /// It was published, and no relay supplied it.
     Unavailable,
+    /// The streamer has signed that it was never saved.
+    Abandoned,
+    /// It is older than the relays' retention.
+    Expired,
+    /// No relay supplied it, and nothing signed says whether it was published.
+    Unknown,
     /// The viewer skipped it to return to the live edge.
     Late,
     /// Its session key is revoked.
@@ -231,10 +239,11 @@ pub enum ViewerWarning {
         "the network's time differs from this machine's clock by {offset_seconds} s; check the clock"
     )]
     ClockOffset { offset_seconds: i64 },
+    /// It directly precedes [`ViewerState::Ended`].
     #[error(
-        "the show has ended, but the rewind cannot tell whether a later one is saved: too many of the channel's relays are unreachable or busy"
+        "the show has ended, but the output may lack video: a broadcast was never closed, its upload timed out, or too few of the channel's relays answered"
     )]
-    UnconfirmedEnd,
+    Unconfirmed,
 }
 
 impl Gap {
@@ -262,6 +271,9 @@ impl GapReason {
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Unavailable => "unavailable",
+            Self::Abandoned => "abandoned",
+            Self::Expired => "expired",
+            Self::Unknown => "unknown",
             Self::Late => "late",
             Self::Revoked => "revoked",
             Self::Restart => "restart",

@@ -3,12 +3,11 @@
 mod config;
 mod event;
 pub mod fetch;
-mod old_fetch;
 mod omission;
 mod record_query;
 mod viewer;
 
-pub use config::{Playback, RenditionChoice, StartAt, ViewerConfig};
+pub use config::{DEFAULT_GAP_TIMEOUT, Playback, RenditionChoice, StartAt, ViewerConfig};
 pub use event::{
     AvailableRange, Gap, GapReason, Play, PlayedRendition, StallReason, ViewerEvent, ViewerState,
     ViewerWarning,

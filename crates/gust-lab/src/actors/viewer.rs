@@ -263,6 +263,7 @@ impl ViewingClient {
                 ViewerEvent::Rejected { .. }
                 | ViewerEvent::Warning(_)
                 | ViewerEvent::Stall(_)
+                | ViewerEvent::Shows
                 | ViewerEvent::Profile(_) => {
                     continue;
                 }

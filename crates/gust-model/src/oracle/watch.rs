@@ -34,11 +34,14 @@ struct Output {
     has_raid: bool,
     /// It has told its user that the output may be incomplete.
     is_unconfirmed: bool,
+    /// It has exited 0.
+    is_confirmed: bool,
 }
 
 pub fn check_watch(check: &mut ReadCheck, outcome: &WatchOutcome) {
     let mut output = Output {
         is_unconfirmed: outcome.exit_code == Some(UNCONFIRMED_EXIT_CODE),
+        is_confirmed: outcome.exit_code == Some(0),
         ..Output::default()
     };
     for (now, event) in &outcome.events {
@@ -50,7 +53,11 @@ pub fn check_watch(check: &mut ReadCheck, outcome: &WatchOutcome) {
     check
         .verdict
         .add_coverage("viewers that follow a raid", output.has_raid);
+    check
+        .verdict
+        .add_coverage("viewers that exit 4", output.is_unconfirmed);
     check.verdict.add_coverage("gaps", output.gaps.len());
+    check_confirmation(check, &output, outcome);
     for segment in list_owed_segments(check) {
         check_segment(check, &output, segment);
     }
@@ -231,21 +238,26 @@ fn check_segment(check: &mut ReadCheck, output: &Output, segment: &Segment) {
     let has_fork = log.has_fork();
     let is_saved = segment.is_saved_by(gap_ms);
     let class = match gap.reason {
-        GapReason::Late | GapReason::Unavailable if is_pipe => return,
+        GapReason::Late | GapReason::Unavailable | GapReason::Unknown if is_pipe => return,
         GapReason::Revoked if is_pipe && log.may_be_revoked(segment, gap_ms) => return,
         GapReason::BrokenLink if has_fork => return,
         _ if !is_saved && is_pipe => return,
         _ if !is_saved && gap_ms >= segment.get_signed_ms() + PENDING_TIMEOUT_MS => return,
         _ if !is_saved => Class::ViewerSkipsPendingVideo,
-        GapReason::Unavailable if is_available(check, segment, gap_ms) => {
+        GapReason::Unavailable | GapReason::Unknown if is_available(check, segment, gap_ms) => {
             Class::ViewerSkipsAvailableVideo
         }
-        GapReason::Unavailable => return,
-        GapReason::Late | GapReason::Revoked | GapReason::Restart | GapReason::BrokenLink => {
-            Class::ViewerDeniesSavedVideo
-        }
+        GapReason::Unavailable | GapReason::Unknown => return,
+        GapReason::Late
+        | GapReason::Revoked
+        | GapReason::Restart
+        | GapReason::BrokenLink
+        | GapReason::Abandoned
+        | GapReason::Expired => Class::ViewerDeniesSavedVideo,
     };
-    let limit = find_limit(check, output, segment, gap_ms);
+    let limit = (find_limit(check, output, segment, gap_ms))
+        .or(is_reported_takeover(check, output, segment, gap)
+            .then_some(Limit::KilledPublisherReturns));
     check.report(
         class,
         limit,
@@ -254,6 +266,21 @@ fn check_segment(check: &mut ReadCheck, output: &Output, segment: &Segment) {
             gap.first, gap.last, gap.reason
         ),
     );
+}
+
+/// Returns whether `gap` leads to an encoder that took over from the one that saves `segment`, and the viewer does not
+/// claim a complete output. It cannot know whether that one was killed or only cut off.
+fn is_reported_takeover(check: &ReadCheck, output: &Output, segment: &Segment, gap: Gap) -> bool {
+    let is_successor = |next: &&Segment| {
+        next.sequence == gap.last.sequence + 1
+            && output.hashes.contains(&next.parts[0].1.header.hash())
+    };
+    let successor = check.log.segments.iter().find(is_successor);
+    matches!(gap.reason, GapReason::Restart | GapReason::Unknown)
+        && !output.is_confirmed
+        && successor.is_some_and(|next| {
+            check.log.get_run(next.run_index).role != check.log.get_run(segment.run_index).role
+        })
 }
 
 fn find_limit(
@@ -279,6 +306,22 @@ fn is_available(check: &ReadCheck, segment: &Segment, time_ms: u64) -> bool {
                 && relays.is_helpful(relay, machine.side, &times)
                 && !relays.has_lost_disk(relay, &(segment.get_signed_ms()..=time_ms))
         })
+}
+
+/// Exit code 0 needs a reason for every gap. Exit code 4 needs a fault, or a run that did not finish.
+fn check_confirmation(check: &mut ReadCheck, output: &Output, outcome: &WatchOutcome) {
+    let is_unknown = |(_, gap): &(u64, Gap)| gap.reason == GapReason::Unknown;
+    if outcome.exit_code == Some(0) && output.gaps.iter().any(is_unknown) {
+        check.report(Class::FalseEnd, None, "exits 0 after an unknown gap");
+    }
+    let mut results = check.log.iter_runs().map(|(_, run)| run.get_result());
+    if output.is_unconfirmed
+        && check.must_succeed()
+        && results.all(|result| result.is_some_and(|(_, result)| result.is_ok()))
+    {
+        let description = "exits 4, though every run has finished";
+        check.report(Class::ViewerFailsAfterRecovery, None, description);
+    }
 }
 
 /// A rewind ends only after the newest show that was registered at its start.

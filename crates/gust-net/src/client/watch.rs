@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, ControlRecord, Manifest, Rejection};
+use gust_log::{ChannelId, ControlRecord, Manifest, Rejection, Show};
 use gust_viewer::{
     AvailableRange, RenditionChoice, StallReason, StartAt, Viewer, ViewerConfig, ViewerEvent,
     ViewerState,
@@ -169,9 +169,9 @@ impl Watcher {
         self.driver.node().has_silent_relay(self.driver.now())
     }
 
-    /// See [`Viewer::silent_holders`].
-    pub fn silent_holders(&self) -> &[Advertisement] {
-        self.driver.node().silent_holders()
+    /// See [`Viewer::list_shows`].
+    pub fn list_shows(&self) -> Option<Vec<Show>> {
+        self.driver.node().list_shows()
     }
 
     /// Returns the age of the media on display.

@@ -48,10 +48,6 @@ impl Authenticator {
         &self.control
     }
 
-    pub fn into_control(self) -> ChannelControl {
-        self.control
-    }
-
     pub fn is_awaiting_quorum(&self) -> bool {
         self.records.is_awaiting_quorum()
     }

@@ -11,7 +11,7 @@ use gust_wire::{Backoff, ConnectionId, Instant, LiveMessage, Now};
 use super::delivery::Delivery;
 use super::link::{REPLY_TIMEOUT, SILENCE_TIMEOUT};
 use super::pool::Pool;
-use super::timeline::Timeline;
+use super::timeline::{Timeline, is_far_behind};
 use super::window::Slot;
 
 /// A broadcast that is unproven for this long needs other relays. A proof that took a third of it,
@@ -55,7 +55,7 @@ impl Challenger {
         // A session that is far behind needs a proof only if a wrong wall clock may be why it seems so.
         let edge = edge.filter(|edge| {
             !(edge.header.flags.is_end
-                || timeline.is_far_behind(now) && timeline.is_fresh(now, &edge.header))
+                || is_far_behind(timeline, now) && timeline.clock.is_fresh(now, &edge.header))
         });
         let now = now.instant;
         let clock = &timeline.clock;

@@ -16,6 +16,9 @@ use gust_wire::{Instant, Now};
 
 use super::window::Window;
 
+/// Estimated ages at which a header counts as the live edge. The negative end allows for a slow
+/// wall clock before the first proof.
+pub(super) const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
 /// A proof is renewed at this age, long before drift matters.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 /// The bound loosens by 1 ms a second: two clocks that NTP slews at its limit of 500 ppm.
@@ -200,6 +203,21 @@ impl PublisherClock {
             proof.get_upper_bound_ms(now.instant) - proof.round_trip_ms / 2
         });
         time_ms - header.capture_time_ms as i64
+    }
+
+    pub fn is_fresh(&self, now: Now, header: &PartHeader) -> bool {
+        FRESH_AGE_MS.contains(&self.estimate_age_ms(now, header))
+    }
+
+    /// Returns the most likely Unix time on the clock of the publisher of `header`.
+    pub fn estimate_time_ms(&self, now: Now, header: &PartHeader) -> u64 {
+        (header.capture_time_ms).saturating_add_signed(self.estimate_age_ms(now, header))
+    }
+
+    /// Returns the proven bound on the clock of the broadcast of `header`, else the wall clock.
+    pub fn get_time_ms(&self, now: Now, header: &PartHeader) -> i64 {
+        let bound_ms = self.get_upper_bound_ms(now.instant, header.broadcast);
+        bound_ms.unwrap_or(now.unix_ms as i64)
     }
 
     /// Returns whether the sequence of `header` is ahead of the clock, which honest ones never are.

@@ -14,7 +14,7 @@ use super::adaptation::Backlog;
 use super::link::{Link, SILENCE_TIMEOUT};
 use super::pool::Pool;
 use super::replay::ReplayFilter;
-use super::timeline::Timeline;
+use super::timeline::{Timeline, find_push_start, get_edge_distance, is_up_to_edge};
 
 /// A relay that the source recommended wins its trial even if it is this much later.
 const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
@@ -79,7 +79,7 @@ impl Delivery {
             .add_peer(now.instant, connection, link.estimate());
         if mode == SubscriptionMode::Push {
             self.scheduler
-                .start_push(now.instant, connection, timeline.find_push_start(now));
+                .start_push(now.instant, connection, find_push_start(timeline, now));
         } else {
             self.send_subscription(now.instant, pool, index, mode, None, is_insisting);
         }
@@ -100,7 +100,7 @@ impl Delivery {
         }
         if timeline.apply_rendition_change() {
             self.scheduler
-                .restart_push(now.instant, timeline.find_push_start(now));
+                .restart_push(now.instant, find_push_start(timeline, now));
             self.send_actions(now.instant, pool, false);
         }
     }
@@ -177,9 +177,13 @@ impl Delivery {
         timeline: &Timeline,
     ) {
         if let Some(peer) = self.scheduler.find_peer_mut(link.connection)
-            && timeline.is_up_to_edge(now, position)
+            && is_up_to_edge(timeline, now, position)
         {
-            peer.record_header(now, position, timeline.get_announcement_time(now, position));
+            peer.record_header(
+                now,
+                position,
+                timeline.window.get_announcement_time(now, position),
+            );
         }
     }
 
@@ -194,13 +198,13 @@ impl Delivery {
         timeline: &Timeline,
     ) {
         self.received_at = now;
-        if !timeline.is_up_to_edge(now, header.position) {
+        if !is_up_to_edge(timeline, now, header.position) {
             return;
         }
         let arrival = Arrival {
             position: header.position,
             next_position: header.next_position(),
-            announced_at: timeline.get_announcement_time(now, header.position),
+            announced_at: timeline.window.get_announcement_time(now, header.position),
             length: timeline.measure_part(header),
             duration: timeline.pace.get_media_duration(header.length),
             is_new,
@@ -211,7 +215,7 @@ impl Delivery {
         if !is_new
             && !self.scheduler.is_assigned(connection)
             && self.scheduler.is_downlink_saturated(now, arrival.duration)
-            && timeline.get_edge_distance(now) >= MAX_DRAINING_BACKLOG
+            && get_edge_distance(timeline, now) >= MAX_DRAINING_BACKLOG
         {
             self.duplicate_sender = Some(connection);
         }
@@ -256,7 +260,7 @@ impl Delivery {
         }
         let demand = Demand {
             wants,
-            frontier: timeline.find_push_start(now).max(saved_until),
+            frontier: find_push_start(timeline, now).max(saved_until),
             edge: find_edge_position(now, timeline),
             excused_until: excused_until.max(pool.late_until()),
         };

@@ -8,7 +8,7 @@ use gust_wire::{Instant, Now, ReferralReason};
 use super::events::EventQueue;
 use super::link::REPLY_TIMEOUT;
 use super::pool::Pool;
-use super::timeline::Timeline;
+use super::timeline::{Timeline, is_awaiting_old_keyframe, is_feed_useless};
 use crate::{AvailableRange, StallReason, ViewerEvent, ViewerState, ViewerWarning};
 
 /// A channel without a new header for this long is not being broadcast. It leaves time for a relay to
@@ -79,7 +79,7 @@ impl Diagnosis {
     }
 
     /// Returns the header at which the video that a rewind can play ends.
-    pub fn find_stored_head(&self) -> Option<&VerifiedHeader> {
+    fn find_stored_head(&self) -> Option<&VerifiedHeader> {
         self.newest.as_ref().or(self.revoked_head.as_ref())
     }
 
@@ -102,7 +102,8 @@ impl Diagnosis {
 
     /// Records that the viewer ran at `now`, with its timer set to `due_at`. Headers that wait out its own
     /// pause are not the streamer's silence.
-    pub fn record_wakeup(&mut self, now: Instant, due_at: Instant) {
+    pub fn record_wakeup(&mut self, now: Instant, due_at: Instant, is_paused: bool) {
+        self.paused_since = is_paused.then(|| self.paused_since.unwrap_or(now));
         self.carried_since
             .take_if(|_| now - due_at >= OFFLINE_TIMEOUT / 2);
     }
@@ -189,9 +190,6 @@ impl Diagnosis {
         self.carried_since = is_carried.then(|| self.carried_since.unwrap_or(now.instant));
         let is_resuming =
             (self.interrupted_at).is_some_and(|time| now.instant - time < RESUMPTION_TIMEOUT);
-        self.paused_since = events
-            .is_paused
-            .then(|| self.paused_since.unwrap_or(now.instant));
         let is_paused = self
             .paused_since
             .is_some_and(|time| now.instant - time >= MIN_PAUSE_DURATION);
@@ -243,7 +241,7 @@ impl Diagnosis {
             || self.newest.as_ref().is_some_and(|newest| {
                 !newest.flags.is_end
                     && now.instant - self.newest_at < OFFLINE_TIMEOUT
-                    && (timeline.is_fresh(now, newest)
+                    && (timeline.clock.is_fresh(now, newest)
                         || usize::from(self.rise_count) > MAX_REPORT_COUNT)
             });
         Some(match state {
@@ -303,11 +301,11 @@ impl Diagnosis {
             StallReason::EncoderStopped
         } else if is_query {
             StallReason::Delayed
-        } else if timeline.is_awaiting_old_keyframe(now) {
+        } else if is_awaiting_old_keyframe(timeline, now) {
             StallReason::AwaitingKeyframe
         } else if !is_awaiting
             || last_part.is_none()
-                && timeline.is_feed_useless(now)
+                && is_feed_useless(timeline, now)
                 && !self.has_busy_relay(now.instant)
         {
             StallReason::Delayed
@@ -379,15 +377,6 @@ fn is_isolated(now: Now, pool: &Pool) -> bool {
 
 /// Returns the seconds by which the nearest relay clock is ahead, if every one is out of tolerance.
 fn find_clock_offset(now: Now, pool: &Pool) -> Option<i64> {
-    let offset_seconds = find_nearest_offset_ms(now, pool)? / 1000;
+    let offset_seconds = pool.find_nearest_offset_ms(now)? / 1000;
     (offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS).then_some(offset_seconds)
-}
-
-/// Returns by how much the relay clock that is nearest to the wall clock is ahead of it.
-pub(super) fn find_nearest_offset_ms(now: Now, pool: &Pool) -> Option<i64> {
-    let offsets = pool
-        .links
-        .iter()
-        .filter_map(|link| link.get_clock_offset_ms(now));
-    offsets.min_by_key(|offset| offset.unsigned_abs())
 }

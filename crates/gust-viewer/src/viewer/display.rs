@@ -12,6 +12,17 @@ use super::clock::to_millis;
 use super::pace::MAX_PART_MS;
 use crate::Playback;
 
+/// A live player drops its buffer at this lag. One that resumed just below `RESUME_LIVE_LAG_MS` does
+/// not drift that far before its proof is renewed.
+const MAX_BUFFERED_LAG_MS: i64 = MAX_LIVE_LAG_MS - 30;
+/// A skip must gain at least this much to be worth the discontinuity.
+const MIN_SKIP_GAIN_MS: i64 = 800;
+/// `Live` ends at this proven lag. The rest of the promised 5 s covers a late timer.
+pub(super) const MAX_LIVE_LAG_MS: i64 = 4800;
+/// `Live` begins only below this lag, so that the state does not alternate with every part.
+pub(super) const RESUME_LIVE_LAG_MS: i64 = 4650;
+/// Media that a paced player holds during a rewind.
+const REWIND_BUFFER_MS: i64 = 2000;
 /// A longer step between capture times may be an encoder stall, during which one frame stays on
 /// display. A shorter one fits in the margin below the promised lag.
 const MAX_CONTINUOUS_STEP_MS: i64 = 300;
@@ -33,6 +44,12 @@ pub(super) struct Display {
     long_steps: VecDeque<Range<i64>>,
     /// `Reported`: the capture time that the application reported.
     reported_ms: Option<i64>,
+    /// The earlier trusted serials of parts that may not be displayed yet, each with the capture time at which it changed.
+    key_changes: Vec<(u64, i64)>,
+    /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
+    margin_ms: u16,
+    /// The session's state is `Live`.
+    is_live: bool,
 }
 
 impl Display {
@@ -44,6 +61,9 @@ impl Display {
             delay_ms: 0,
             long_steps: VecDeque::new(),
             reported_ms: None,
+            key_changes: Vec::new(),
+            margin_ms: 0,
+            is_live: false,
         }
     }
 
@@ -80,6 +100,22 @@ impl Display {
         }
     }
 
+    /// Records that the part of `header` is the first that does not depend on the key with `previous_serial`.
+    pub fn record_key_change(&mut self, now: Instant, previous_serial: u64, header: &PartHeader) {
+        let displayed_ms = self.get_capture_time_ms(now);
+        (self.key_changes).retain(|&(serial, changed_at_ms)| {
+            serial != previous_serial && displayed_ms < Some(changed_at_ms)
+        });
+        (self.key_changes).push((previous_serial, header.capture_time_ms as i64));
+    }
+
+    /// Returns whether parts before the last key change may be buffered, and depend on a key below `floor`.
+    pub fn has_earlier_key_below(&self, now: Instant, floor: u64) -> bool {
+        let displayed_ms = self.get_capture_time_ms(now);
+        (self.key_changes.iter())
+            .any(|&(serial, changed_at_ms)| serial < floor && displayed_ms < Some(changed_at_ms))
+    }
+
     pub fn handle_report(&mut self, capture_time_ms: u64) {
         self.reported_ms = i64::try_from(capture_time_ms).ok();
     }
@@ -91,8 +127,51 @@ impl Display {
         self.arrivals = Arrivals::default();
     }
 
+    /// Records that the player has dropped its buffer and its picture.
+    pub fn flush_buffer(&mut self) {
+        *self = Self {
+            margin_ms: self.margin_ms,
+            is_live: self.is_live,
+            ..Self::new(self.playback)
+        };
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.is_live
+    }
+
+    pub fn set_live(&mut self, is_live: bool) {
+        self.is_live = is_live;
+    }
+
+    /// Sets how much earlier than usual `Live` ends.
+    pub fn set_live_margin(&mut self, margin: Duration) {
+        self.margin_ms = margin.as_millis() as u16;
+    }
+
+    /// Returns whether a live player must drop its buffer for the part of `header`, which is `lag_ms` old. The whole of
+    /// a long part counts as being as old as its first frame.
+    pub fn is_buffer_stale(&self, now: Instant, header: &PartHeader, lag_ms: i64) -> bool {
+        let queueing_ms = self.get_queueing_ms(now, header);
+        let lag_ms = lag_ms + queueing_ms + i64::from(self.margin_ms);
+        let limit_ms = if self.is_live {
+            MAX_BUFFERED_LAG_MS
+        } else {
+            RESUME_LIVE_LAG_MS
+        };
+        header.flags.is_keyframe
+            && queueing_ms >= MIN_SKIP_GAIN_MS
+            && (lag_ms >= limit_ms || self.has_recurring_step(MAX_LIVE_LAG_MS - lag_ms))
+    }
+
+    /// Returns whether a rewinding player that has been given `last` can take `header`.
+    pub fn has_room(&self, now: Instant, last: &PartHeader, header: &PartHeader) -> bool {
+        let is_contiguous = last.next_position() == header.position;
+        self.get_queueing_ms(now, last) <= if is_contiguous { REWIND_BUFFER_MS } else { 0 }
+    }
+
     /// Returns whether the buffer holds several steps of at least `step_ms` between capture times.
-    pub fn has_recurring_step(&self, step_ms: i64) -> bool {
+    fn has_recurring_step(&self, step_ms: i64) -> bool {
         let steps = self.long_steps.iter();
         steps
             .filter(|step| step.end - step.start >= step_ms)
@@ -101,7 +180,7 @@ impl Display {
     }
 
     /// Returns how long `header` would wait in a paced player's buffer if it were released now.
-    pub fn get_queueing_ms(&self, now: Instant, header: &PartHeader) -> i64 {
+    fn get_queueing_ms(&self, now: Instant, header: &PartHeader) -> i64 {
         if self.playback != Playback::Paced || self.released_ms.is_none() {
             return 0;
         }

@@ -176,6 +176,6 @@ fn is_media_event(event: &ViewerEvent) -> bool {
         ViewerEvent::Play(_)
             | ViewerEvent::Gap(_)
             | ViewerEvent::State(ViewerState::Ended)
-            | ViewerEvent::Warning(ViewerWarning::UnconfirmedEnd)
+            | ViewerEvent::Warning(ViewerWarning::Unconfirmed)
     )
 }

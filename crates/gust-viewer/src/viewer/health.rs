@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_wire::{Instant, Now};
 
 use super::link::SILENCE_TIMEOUT;
-use super::timeline::Timeline;
+use super::timeline::{Timeline, get_edge_distance, get_header_delay_ms};
 
 /// Delay of the next header beyond its capture at which the media links are degraded. At about twice
 /// that they are starved.
@@ -22,20 +22,18 @@ pub(super) enum Health {
 
 /// Returns the health, or `None` if there is no live edge. Missing parts count if the session `needs_parts`.
 pub(super) fn judge_health(now: Now, timeline: &Timeline, needs_parts: bool) -> Option<Health> {
-    let edge =
-        (timeline.find_edge(now.instant)).filter(|edge| timeline.is_fresh(now, &edge.header))?;
+    let edge = (timeline.find_edge(now.instant))
+        .filter(|edge| timeline.clock.is_fresh(now, &edge.header))?;
     let awaited = timeline.find_awaited(now).filter(|_| needs_parts);
     let part_duration = timeline.pace.part_duration();
     // Fresh headers do not end a search: only released parts do, and a trickle does not.
     let is_part_overdue = awaited.is_some_and(|slot| {
-        let backlog = timeline
-            .get_edge_distance(now.instant)
-            .saturating_sub(part_duration);
+        let backlog = get_edge_distance(timeline, now.instant).saturating_sub(part_duration);
         timeline.last_header().is_none()
             || now.instant - timeline.released_at() >= part_duration + SILENCE_TIMEOUT
             || backlog.max(now.instant - slot.seen_at) >= SILENCE_TIMEOUT * 2
     });
-    let delay_ms = timeline.get_header_delay_ms(now, &edge.header);
+    let delay_ms = get_header_delay_ms(timeline, now, &edge.header);
     let is_silent = now.instant - edge.seen_at >= part_duration + SILENCE_TIMEOUT;
     Some(match () {
         () if edge.header.flags.is_end && awaited.is_none() => Health::Healthy,
@@ -48,7 +46,7 @@ pub(super) fn judge_health(now: Now, timeline: &Timeline, needs_parts: bool) -> 
 /// Returns when silence would make the media links degraded or starved.
 pub(super) fn get_silence_deadline(now: Now, timeline: &Timeline) -> Option<Instant> {
     let edge = timeline.find_edge(now.instant)?;
-    let margin_ms = DEGRADED_DELAY_MS - timeline.get_header_delay_ms(now, &edge.header);
+    let margin_ms = DEGRADED_DELAY_MS - get_header_delay_ms(timeline, now, &edge.header);
     let degraded_at =
         now.instant + Duration::from_millis(margin_ms.max(0) as u64).max(SILENCE_TIMEOUT / 4);
     Some(degraded_at.min(edge.seen_at + timeline.pace.part_duration() + SILENCE_TIMEOUT))

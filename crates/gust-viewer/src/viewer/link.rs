@@ -204,6 +204,11 @@ impl Link {
         self.is_bootstrap || self.has_served
     }
 
+    /// Returns whether the relay has accepted or declined the subscription.
+    pub fn has_replied(&self) -> bool {
+        self.subscription.has_answered() || self.subscription.refusal().is_some()
+    }
+
     pub fn is_source(&self) -> bool {
         self.subscription.mode() == Some(SubscriptionMode::Push)
     }

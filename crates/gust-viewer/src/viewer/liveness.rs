@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use gust_wire::{Instant, Now};
 
+use super::cursor::Cursor;
+use super::display::{MAX_LIVE_LAG_MS, RESUME_LIVE_LAG_MS};
 use super::events::EventQueue;
 use super::handover::Handover;
-use super::timeline::{HOLE_TIMEOUT, MAX_LIVE_LAG_MS, RESUME_LIVE_LAG_MS, Timeline};
+use super::timeline::Timeline;
 use super::timer_lag::TimerLag;
 use crate::{Play, Playback, ViewerEvent, ViewerState};
 
@@ -37,20 +39,18 @@ impl Liveness {
     /// Records that the viewer ran at `now`, with its timer set to `due_at`.
     pub fn record_wakeup(&mut self, now: Instant, due_at: Instant, timeline: &mut Timeline) {
         self.timer_lag.record_wakeup(now, due_at);
-        if now - due_at >= HOLE_TIMEOUT {
-            timeline.record_backlog();
-        }
-        timeline.set_live_margin(self.timer_lag.get_margin(now));
+        timeline
+            .display
+            .set_live_margin(self.timer_lag.get_margin(now));
     }
 
-    /// Emits the state if it changed, and returns when it may next change by itself. `is_fetching` says
-    /// that the archive may yet supply parts.
+    /// Emits the state if it changed, and returns when it may next change by itself.
     pub fn update_state(
         &mut self,
         now: Now,
         timeline: &mut Timeline,
         is_compromised: bool,
-        is_fetching: bool,
+        cursor: &Cursor,
         events: &mut EventQueue,
     ) -> Option<Instant> {
         let displayed_ms = self.get_displayed_ms(now.instant, timeline, events);
@@ -75,10 +75,7 @@ impl Liveness {
         let has_unread_play = find_unread_play(timeline, events).is_some();
         let state = if is_compromised {
             ViewerState::Compromised
-        } else if timeline.has_reached_end()
-            && !(is_fetching && timeline.is_rewinding())
-            && !has_unread_play
-        {
+        } else if cursor.has_ended() && !has_unread_play {
             ViewerState::Ended
         } else if lag_ms.is_some() {
             ViewerState::Live
@@ -89,12 +86,12 @@ impl Liveness {
             events.push(ViewerEvent::State(state));
         }
         let is_live = state == ViewerState::Live;
-        timeline.set_live(is_live, is_fetching);
+        timeline.set_live(is_live, cursor.is_fetching());
         if proven_lag_ms.is_some() || !is_live {
             self.handover = None;
         }
         // Reading the queued parts can change the state, but passes no time to the viewer.
-        if has_unread_play && !events.is_paused && (!is_live || timeline.has_reached_end()) {
+        if has_unread_play && !events.is_paused && (!is_live || cursor.has_ended()) {
             return Some(now.instant + Duration::from_millis(1));
         }
         let lag_ms = lag_ms.filter(|_| is_live)?;
@@ -127,7 +124,7 @@ impl Liveness {
             && timeline.playback() != Playback::Reported
             && let Some(broadcast) = timeline.last_header().map(|last| last.broadcast)
             && let Some(displayed_ms) = self.get_displayed_ms(now, timeline, events)
-            && let Some(captured_at) = timeline.get_capture_bound(now, displayed_ms)
+            && let Some(captured_at) = get_capture_bound(now, timeline, displayed_ms)
             && timeline.clock.get_upper_bound_ms(now, broadcast).is_some()
         {
             self.handover = Some(Box::new(Handover {
@@ -157,7 +154,7 @@ impl Liveness {
         timeline: &Timeline,
         events: &EventQueue,
     ) -> Option<i64> {
-        let time_ms = timeline.get_time_ms(now, timeline.last_header()?);
+        let time_ms = timeline.clock.get_time_ms(now, timeline.last_header()?);
         Some(time_ms - self.get_displayed_ms(now.instant, timeline, events)?)
     }
 
@@ -184,8 +181,13 @@ fn get_proven_lag_ms(now: Instant, timeline: &Timeline, displayed_ms: i64) -> Op
     let last = timeline.last_header()?;
     let expiry_ms = (last.delegation.last_sequence as i64 + 1) * 1000;
     let bound_ms = timeline.clock.get_upper_bound_ms(now, last.broadcast)?;
-    let captured_at = timeline.get_capture_bound(now, displayed_ms)?;
+    let captured_at = get_capture_bound(now, timeline, displayed_ms)?;
     Some((bound_ms - displayed_ms.min(expiry_ms)).max((now - captured_at).as_millis() as i64))
+}
+
+/// Returns the latest time at which the frame at `displayed_ms` can have been captured.
+fn get_capture_bound(now: Instant, timeline: &Timeline, displayed_ms: i64) -> Option<Instant> {
+    (timeline.display.arrivals).get_capture_bound(now, displayed_ms, timeline.pace.part_ms())
 }
 
 /// Returns the oldest released part that a file, a pipe or a paused player has not taken.

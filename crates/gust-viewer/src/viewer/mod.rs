@@ -2,17 +2,16 @@
 //!
 //! [`Viewer`] owns what outlives a channel switch: the [`pool`] of connections and the revocation
 //! state. A [`session`] owns the rest. It verifies messages in the [`authenticator`], obtains parts
-//! through [`supply`], orders them in the [`timeline`], and judges its state in [`liveness`].
+//! through [`supply`] and the [`cursor`], orders them in the [`timeline`], and judges its state in [`liveness`].
 
 mod adaptation;
 mod arrivals;
 mod authenticator;
-mod backfill;
-mod backlog;
 mod challenge;
 mod clock;
 mod context;
 mod control_links;
+mod cursor;
 mod delivery;
 mod diagnosis;
 mod display;
@@ -20,7 +19,6 @@ mod events;
 mod handover;
 mod header_history;
 mod health;
-mod hole_timer;
 mod introduction;
 mod link;
 mod liveness;
@@ -31,7 +29,6 @@ mod record_quorum;
 mod records;
 mod renditions;
 mod replay;
-mod revoked_range;
 mod search;
 mod session;
 mod source_check;
@@ -46,8 +43,8 @@ mod witness;
 use std::collections::BTreeMap;
 
 use gust_log::{
-    Advertisement, BroadcastId, ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash,
-    Manifest, Position, Rejection,
+    BroadcastId, ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash, Manifest,
+    Position, Rejection, Show,
 };
 use gust_wire::{
     CloseReason, Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
@@ -154,10 +151,7 @@ impl Viewer {
                     .find_preparation(now.instant, channel, &self.pool)
             })
             .map(|has_records| (self.pool.find_source(), has_records));
-        let previous = (self.session.as_mut())
-            .filter(|session| session.channel() == channel)
-            .map(|session| std::mem::take(session.diagnosis_mut()));
-        self.end_session();
+        let previous = self.end_session();
         let control = self.controls.remove(&channel);
         let control = control.map_or_else(|| ChannelControl::new(channel), |control| *control);
         let control = control.with_network(self.pool.config.network_id);
@@ -173,7 +167,7 @@ impl Viewer {
         let context = &mut Context { now, pool, events };
         let mut session = Session::start(context, control, timeline, start, raid, is_query);
         if let Some(previous) = previous {
-            session.diagnosis_mut().inherit_range(&previous);
+            session.inherit_state(&previous, raid.is_some());
         }
         self.session.insert(session).advance(context);
     }
@@ -270,11 +264,23 @@ impl Viewer {
         self.session.as_ref()?.diagnosis().get_available_range()
     }
 
-    /// Returns the relays whose silence caused the latest [`crate::ViewerWarning::UnconfirmedEnd`].
-    pub fn silent_holders(&self) -> &[Advertisement] {
-        self.session
-            .as_ref()
-            .map_or(&[], |session| session.silent_holders())
+    /// Returns the channel's shows, newest first, once a control relay has listed them. [`ViewerEvent::Shows`] tells
+    /// a [`crate::Playback::Reported`] player of changes. Other sessions read records only when they need them.
+    pub fn list_shows(&self) -> Option<Vec<Show>> {
+        self.session.as_ref()?.list_shows()
+    }
+
+    /// Returns the show of the last released part, or before that the newest.
+    pub fn get_current_show(&self) -> Option<Show> {
+        let last = self.session.as_ref()?.timeline().last_header();
+        let has_last = |show: &Show| {
+            last.is_none_or(|last| {
+                show.broadcasts()
+                    .iter()
+                    .any(|known| known.id() == last.broadcast)
+            })
+        };
+        self.list_shows()?.into_iter().find(has_last)
     }
 
     /// Returns whether some relay has neither answered nor refused a dial. It may only be overloaded.
@@ -299,15 +305,10 @@ impl Viewer {
         Some(lag_ms.max(0) as u64)
     }
 
-    fn end_session(&mut self) {
-        let Some(session) = self.session.take() else {
-            return;
-        };
+    fn end_session(&mut self) -> Option<Session> {
+        let mut session = self.session.take()?;
         let channel = session.channel();
-        for record in session
-            .finish(&mut self.pool)
-            .flat_map(|control| control.to_records())
-        {
+        for record in session.finish(&mut self.pool) {
             self.restore_record(&record)
                 .expect("the session has verified its records");
         }
@@ -320,6 +321,7 @@ impl Viewer {
             }
         }
         self.events.remove_media();
+        Some(session)
     }
 
     /// Applies `update` to the session, and then advances it.

@@ -108,6 +108,12 @@ impl Pool {
         }
     }
 
+    /// Returns by how much the relay clock that is nearest to the wall clock is ahead of it.
+    pub fn find_nearest_offset_ms(&self, now: Now) -> Option<i64> {
+        let offsets = (self.links.iter()).filter_map(|link| link.get_clock_offset_ms(now));
+        offsets.min_by_key(|offset| offset.unsigned_abs())
+    }
+
     pub fn find_index(&self, connection: ConnectionId) -> Option<usize> {
         self.links
             .iter()

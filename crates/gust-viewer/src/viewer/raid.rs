@@ -10,9 +10,9 @@ use gust_wire::{
     SubscriptionMode,
 };
 
-use super::backfill::Backfill;
+use super::context::Context;
+use super::cursor::Cursor;
 use super::events::EventQueue;
-use super::hole_timer::MAX_INCONCLUSIVE_DURATION;
 use super::link::Link;
 use super::pool::Pool;
 use super::records::compute_records_timeout;
@@ -145,20 +145,15 @@ impl Raid {
                 == 0
     }
 
-    /// Returns whether the archive may hold video up to the notice. The window lacks that of an expired key,
-    /// and a later broadcast is not awaited while an earlier one seems to run.
-    fn is_awaiting_archive(&self, now: Instant, timeline: &Timeline, backfill: &Backfill) -> bool {
+    /// Returns whether the archive may yet supply video up to the notice.
+    fn is_awaiting_archive(&self, context: &Context, timeline: &Timeline, cursor: &Cursor) -> bool {
         // A live viewer within the notice's segment does not wait for a publisher that was killed after its raid.
         let end_sequence = self.notice.sequence + u64::from(self.is_delayed);
-        let is_behind = match timeline.next_position() {
-            Some(next) => timeline.is_lossless() && next.sequence < end_sequence,
-            None => self.is_delayed && timeline.playback() == Playback::Lossless,
-        };
-        is_behind
-            && (self.is_delayed || !timeline.is_stopped_by_revocation())
+        let waited = context.now.instant - self.received_at.max(timeline.released_at());
+        (timeline.next_position()).is_none_or(|next| next.sequence < end_sequence)
             && timeline.playback() != Playback::Reported
-            && !backfill.has_reached_tail(timeline)
-            && now - self.received_at.max(timeline.released_at()) < MAX_INCONCLUSIVE_DURATION
+            && cursor.may_supply_video(context.now, timeline)
+            && waited < context.pool.config.gap_timeout
     }
 
     /// Ends the subscriptions, and returns the records that they brought.
@@ -229,10 +224,10 @@ impl Raids {
     }
 
     /// Ends the subscriptions, and returns the records of every target.
-    pub fn finish(mut self, pool: &mut Pool) -> Vec<ChannelControl> {
-        self.superseded
-            .extend(self.current.map(|raid| raid.finish(pool)));
-        self.superseded
+    pub fn finish(&mut self, pool: &mut Pool) -> Vec<ChannelControl> {
+        let mut controls = std::mem::take(&mut self.superseded);
+        controls.extend(self.current.take().map(|raid| raid.finish(pool)));
+        controls
     }
 
     /// Returns the last sequence whose notices may precede the session, given that its clock can be wrong.
@@ -335,21 +330,20 @@ impl Raids {
     /// broadcast cuts the preparation short.
     pub fn report_raid(
         &mut self,
-        now: Now,
+        context: &mut Context,
         timeline: &mut Timeline,
-        backfill: &Backfill,
+        cursor: &Cursor,
         control: &ChannelControl,
-        follows_raids: bool,
-        events: &mut EventQueue,
     ) {
         let Some(raid) = &mut self.current else {
             return;
         };
-        if has_output_left(now, raid.notice.sequence, timeline, events)
-            || raid.is_awaiting_archive(now.instant, timeline, backfill)
+        if has_output_left(context.now, raid.notice.sequence, timeline, context.events)
+            || raid.is_awaiting_archive(context, timeline, cursor)
         {
             return;
         }
+        let (now, events) = (context.now, &mut *context.events);
         let is_ending = timeline.has_reached_end()
             || timeline
                 .window
@@ -374,7 +368,7 @@ impl Raids {
                 };
                 timeline.skip_to(position, reason);
                 timeline.declare_gap_before(position, events);
-            } else if follows_raids
+            } else if context.pool.config.follows_raids
                 && timeline.playback() == Playback::Streamed
                 && timeline.is_stopped_by_revocation()
             {

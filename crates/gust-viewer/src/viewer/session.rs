@@ -3,29 +3,28 @@
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, BacklogNotice, BroadcastId, CLOCK_TOLERANCE_SECONDS, ChannelControl, ChannelId,
-    Delegated, FreshnessStatement, Hash, Part, PathStep, Position, RaidNotice, Rejection,
-    SignedHeader, VerifiedHeader,
+    BroadcastId, ChannelControl, ChannelId, ControlRecord, Delegated, FreshnessStatement, Hash,
+    Part, PathStep, Position, RaidNotice, Rejection, Show, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
     ControlMessage, Head, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
 };
 
 use super::authenticator::{Authenticator, TrustChange};
-use super::backfill::{Backfill, SavedPart};
 use super::challenge::recheck_clock;
 use super::clock::Proof;
 use super::context::Context;
+use super::cursor::{Cursor, SavedPart};
 use super::delivery::Delivery;
-use super::diagnosis::{Diagnosis, Evidence, find_nearest_offset_ms};
+use super::diagnosis::{Diagnosis, Evidence};
 use super::health::{Health, get_silence_deadline, judge_health};
 use super::liveness::Liveness;
 use super::pool::Pool;
 use super::raid::Raids;
 use super::supply::Supply;
-use super::timeline::{MAX_UNREAD_BYTES, RaidEntry, Timeline};
+use super::timeline::{HOLE_TIMEOUT, MAX_UNREAD_BYTES, RaidEntry, Timeline};
 use super::witness::{Relevance, show_broken_link};
-use crate::{GapReason, RenditionChoice, StallReason, StartAt, ViewerEvent, ViewerState};
+use crate::{GapReason, RenditionChoice, StartAt, ViewerEvent, ViewerState};
 
 /// Maintenance intervals: while something is unresolved, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +35,7 @@ pub(super) struct Session {
     authenticator: Authenticator,
     timeline: Timeline,
     supply: Box<Supply>,
-    backfill: Box<Backfill>,
+    cursor: Box<Cursor>,
     raids: Raids,
     liveness: Liveness,
     diagnosis: Box<Diagnosis>,
@@ -62,13 +61,13 @@ impl Session {
         let (now, (raid_source, has_records)) = (context.now, raid.unwrap_or_default());
         let mut session = Self {
             supply: Box::new(Supply::new(context, control.channel(), &timeline, is_query)),
+            cursor: Box::new(Cursor::new(&control, start)),
             authenticator: Authenticator::new(
                 control,
                 has_records,
                 context.pool.config.keeps_headers,
             ),
             timeline,
-            backfill: Box::new(Backfill::new(start)),
             raids: Raids::default(),
             liveness: Liveness::new(),
             diagnosis: Box::default(),
@@ -91,12 +90,19 @@ impl Session {
     }
 
     /// Ends the fetch and any raid, and returns the records of the channel and of the raids' targets.
-    pub fn finish(mut self, pool: &mut Pool) -> impl Iterator<Item = ChannelControl> + use<> {
-        self.backfill.stop_fetch(pool);
-        self.raids
-            .finish(pool)
-            .into_iter()
-            .chain([self.authenticator.into_control()])
+    pub fn finish(&mut self, pool: &mut Pool) -> Vec<ControlRecord> {
+        self.cursor.stop_fetch(pool);
+        let targets = self.raids.finish(pool);
+        let controls = targets.iter().chain([self.control()]);
+        controls.flat_map(ChannelControl::to_records).collect()
+    }
+
+    /// Takes over what still holds of the `previous` session, whose output this one continues after a raid.
+    pub fn inherit_state(&mut self, previous: &Self, is_raid: bool) {
+        if previous.channel() == self.channel() {
+            self.diagnosis.inherit_range(&previous.diagnosis);
+        }
+        self.cursor.inherit_state(&previous.cursor, is_raid);
     }
 
     pub fn channel(&self) -> ChannelId {
@@ -128,11 +134,13 @@ impl Session {
         left_part: Option<(BroadcastId, Position)>,
     ) {
         self.raids.followed_sequence = is_late.then_some(sequence);
-        self.timeline.starts_at_keyframe |= is_late;
-        self.timeline.raid_entry = Some(Box::new(RaidEntry {
-            sequence,
-            left_part,
-        }));
+        (self.timeline).record_raid(
+            RaidEntry {
+                sequence,
+                left_part,
+            },
+            is_late,
+        );
     }
 
     /// Makes the session report the raids after `sequence`, at which an earlier one of its channel started.
@@ -155,12 +163,8 @@ impl Session {
         &self.liveness
     }
 
-    pub fn diagnosis_mut(&mut self) -> &mut Diagnosis {
-        &mut self.diagnosis
-    }
-
-    pub fn silent_holders(&self) -> &[Advertisement] {
-        self.backfill.silent_holders()
+    pub fn list_shows(&self) -> Option<Vec<Show>> {
+        self.cursor.list_shows()
     }
 
     pub fn diagnosis(&self) -> &Diagnosis {
@@ -225,12 +229,25 @@ impl Session {
         self.liveness
             .record_wakeup(now.instant, self.timer_due_at, &mut self.timeline);
         context.pool.record_wakeup(now.instant, self.timer_due_at);
-        self.diagnosis.record_wakeup(now.instant, self.timer_due_at);
+        self.diagnosis
+            .record_wakeup(now.instant, self.timer_due_at, context.events.is_paused);
         context.events.now = now.instant;
-        self.timeline.release_limit = (self.raids.find_release_limit(self.timeline.playback()))
-            .filter(|_| context.pool.config.follows_raids);
-        if self.timeline.release_limit.is_some() && self.timeline.next_position().is_none() {
-            self.timeline.enter_revoked_backlog();
+        let release_limit = self.raids.find_release_limit(self.timeline.playback());
+        (self.timeline)
+            .set_release_limit(release_limit.filter(|_| context.pool.config.follows_raids));
+        let is_cut_off = is_maintenance_due
+            && context.pool.is_isolated(now.instant)
+            && now.instant - self.timeline.started_at() >= HOLE_TIMEOUT;
+        if is_cut_off || now.instant - self.timer_due_at >= HOLE_TIMEOUT {
+            self.cursor.record_interruption(now.instant);
+        }
+        if !self.timeline.has_released()
+            && let Some(offset_ms) = context.pool.find_nearest_offset_ms(now)
+        {
+            self.timeline.correct_start_time(now, offset_ms);
+        }
+        if !self.is_query {
+            self.cursor.update_entry(context, &mut self.timeline);
         }
         if is_maintenance_due {
             let is_starved = self.judge_health(now) == Health::Starved
@@ -240,70 +257,33 @@ impl Session {
                 .maintain_links(now, self.control().is_compromised(), is_starved);
             self.update_state(context);
         }
-        if !self.timeline.has_released()
-            && let Some(offset_ms) = find_nearest_offset_ms(now, context.pool)
-            && self.timeline.correct_start_time(now, offset_ms)
-        {
-            self.backfill.restart_fetch(context.pool);
-        }
         let may_play =
             self.authenticator
                 .check_play_allowed(now.instant, context.pool, &self.timeline);
-        if !self.is_query && self.diagnosis.reason() == Some(StallReason::Unreachable) {
-            self.timeline.record_backlog();
-            self.timeline.enter_unannounced_broadcast(now);
-        }
         if !self.is_query {
-            self.timeline.retain_first_entry(now);
-        }
-        let has_exported_key = (self.timeline.window.head())
-            .is_some_and(|head| head.header.delegation.may_sign_freshness());
-        let is_checking_sources = (has_exported_key || self.timeline.is_rewinding())
-            && !self.is_query
-            && context.pool.poll_source_check(now.instant);
-        if may_play && !is_checking_sources && !self.is_query {
-            let newest = self.diagnosis.newest_header().map(|header| &**header);
-            self.timeline.enter_missed_broadcast(now, newest);
-            if self.diagnosis.reason() == Some(StallReason::Revoked) {
-                self.timeline.enter_unannounced_broadcast(now);
-                if self.diagnosis.has_lasting_carrier(now.instant) {
-                    self.timeline.enter_revoked_backlog();
-                }
+            let has_exported_key = (self.timeline.window.head())
+                .is_some_and(|head| head.header.delegation.may_sign_freshness());
+            let is_checking_sources = (has_exported_key || self.timeline.is_rewinding())
+                && context.pool.poll_source_check(now.instant);
+            if self.has_records() {
+                self.release_parts(context, may_play && !is_checking_sources);
             }
-            if self.diagnosis.reason() == Some(StallReason::Ended)
-                && let Some(end) = (self.diagnosis.newest_header()).filter(|end| end.flags.is_end)
-            {
-                self.timeline.enter_ended_broadcast(end, context.events);
-            }
-            if matches!(
-                self.diagnosis.reason(),
-                Some(StallReason::NotLiveYet | StallReason::Ended | StallReason::StreamerOffline)
-            ) {
-                self.timeline.enter_offline_channel(now, newest);
-            }
-            let is_carried = self.diagnosis.has_lasting_carrier(now.instant);
-            self.timeline.leave_ended_backlog(now, is_carried);
-            self.release_parts(context);
         }
         if is_maintenance_due {
             self.timeline.discard_stale(now.instant);
-            if self.has_records() {
-                let newest = self.diagnosis.find_stored_head();
-                self.backfill
-                    .resolve_offset(now, &mut self.timeline, newest);
+            if !self.is_query {
+                (self.cursor).maintain_source(
+                    context,
+                    &self.timeline,
+                    self.authenticator.control(),
+                );
             }
-            self.backfill.maintain_fetch(
-                now,
-                &mut self.timeline,
-                self.authenticator.control(),
-                context.pool,
-            );
         }
         let part_deadline = self.supply.assign_parts(
             context,
             is_maintenance_due,
             &mut self.timeline,
-            &mut self.backfill,
+            &self.cursor,
         );
         if is_maintenance_due {
             self.maintain_links(context);
@@ -316,7 +296,7 @@ impl Session {
                 has_records: self.has_records(),
                 is_awaiting_quorum: self.authenticator.is_awaiting_quorum(),
                 is_query: self.is_query,
-                archive_reason: self.backfill.find_stall_reason(now.instant),
+                archive_reason: self.cursor.find_stall_reason(now.instant, &self.timeline),
                 timeline: &self.timeline,
                 pool: context.pool,
             };
@@ -328,7 +308,7 @@ impl Session {
             self.supply.update_standby(context, &self.timeline),
             get_silence_deadline(now, &self.timeline),
             self.raids.report_at(),
-            self.backfill.poll_timeout(now.instant),
+            self.cursor.poll_timeout(now.instant),
         ];
         self.timer_due_at = (deadlines.into_iter().flatten())
             .filter(|&deadline| deadline > now.instant)
@@ -347,47 +327,40 @@ impl Session {
                     context.pool,
                 );
             }
-            self.raids.report_raid(
-                context.now,
-                &mut self.timeline,
-                &self.backfill,
-                self.authenticator.control(),
-                context.pool.config.follows_raids,
-                context.events,
-            );
+            let control = self.authenticator.control();
+            self.cursor
+                .update_ending(context, &mut self.timeline, control);
+            (self.raids).report_raid(context, &mut self.timeline, &self.cursor, control);
         }
-        let (is_compromised, is_fetching) = (
-            self.control().is_compromised(),
-            self.backfill.may_supply_parts(),
-        );
+        let is_compromised = self.control().is_compromised();
         (self.liveness).update_state(
             context.now,
             &mut self.timeline,
             is_compromised,
-            is_fetching,
+            &self.cursor,
             context.events,
         )
     }
 
-    fn release_parts(&mut self, context: &mut Context) {
+    /// Releases the parts that are due. Unless the session `may_play` any key, only the identity key's saved ones are.
+    fn release_parts(&mut self, context: &mut Context, may_play: bool) {
         let now = context.now;
         if context.events.is_paused || context.events.count_unread_bytes() >= MAX_UNREAD_BYTES {
             return self.timeline.record_pause(now.instant);
         }
         // A saved part can reveal a fork.
         while !self.control().is_compromised() {
-            // The fetch omits the parts that the window holds, so those must precede the next saved one.
-            if !self.backfill.is_running() || self.timeline.holds_next_part() {
-                self.timeline.release_parts(now, context.events);
-            }
-            match self
-                .backfill
-                .poll_part(now, &mut self.timeline, context.pool, context.events)
-            {
-                Some(saved) => self.release_saved_part(context, saved),
-                None if self.backfill.is_running() => {
-                    return self.timeline.release_parts(now, context.events);
+            let (timeline, control) = (&mut self.timeline, self.authenticator.control());
+            if may_play {
+                timeline.release_parts(now, context.events);
+                if self.cursor.pass_pause(context, timeline, control) {
+                    continue;
                 }
+            }
+            let position = timeline.next_position();
+            match self.cursor.poll_part(context, timeline, control, may_play) {
+                Some(saved) => self.release_saved_part(context, saved),
+                None if timeline.next_position() != position => {}
                 None => return,
             }
         }
@@ -398,21 +371,26 @@ impl Session {
             part,
             relay,
             voucher_serial,
+            ..
         } = saved;
         let header = part.to_verified_header();
         self.compare_header(context, &header, Relevance::Saved);
+        self.cursor.record_header(context.now.instant, &header);
         if self.timeline.is_rewinding() && self.timeline.renditions.is_auto() {
-            let rate = self.backfill.take_download_rate();
+            let rate = self.cursor.take_download_rate();
             self.supply.adapt_rewind(&part, rate, &mut self.timeline);
+        }
+        if header.is_broadcast_start() {
+            self.cursor.update_entry(context, &mut self.timeline);
         }
         let (timeline, control) = (&mut self.timeline, self.authenticator.control());
         if control.is_compromised()
-            || timeline.next_position().is_none()
-            || timeline.enter_linked_broadcast(context.now, &header)
+            || timeline.next_position() != Some(header.position)
             || timeline.enter_at_keyframe(&header)
         {
-            self.backfill.stop_fetch(context.pool);
-        } else if control.is_revoked(header.serial().max(voucher_serial.unwrap_or(0))) {
+            return;
+        }
+        if control.is_revoked(header.serial().max(voucher_serial.unwrap_or(0))) {
             timeline.record_revoked_key();
             timeline.skip_to(header.next_position(), GapReason::Revoked);
         } else if timeline.is_link_broken(&header) {
@@ -421,8 +399,7 @@ impl Session {
                 .push_rejection(Some(relay), Rejection::BrokenLink);
             show_broken_link(&header, context.pool, timeline);
             timeline.skip_to(header.next_position(), GapReason::BrokenLink);
-        } else if Some(header.position) >= timeline.next_position() {
-            timeline.record_backlog();
+        } else {
             timeline.release_part(context.now, part, relay, voucher_serial, context.events);
         }
     }
@@ -439,7 +416,7 @@ impl Session {
             timeline,
         );
         let is_settled =
-            health == Health::Healthy && self.supply.is_settled() && !self.backfill.is_running();
+            health == Health::Healthy && self.supply.is_settled() && !self.cursor.is_fetching();
         self.maintain_at = now.instant
             + match self.liveness.state() {
                 ViewerState::Live if is_settled => IDLE_INTERVAL,
@@ -460,10 +437,7 @@ impl Session {
 
     /// Handles the input of a connection that belongs to the fetch.
     pub fn handle_fetch_input(&mut self, context: &mut Context, input: Input) {
-        for record in self
-            .backfill
-            .handle_input(context.now, input, context.pool, context.events)
-        {
+        for record in self.cursor.handle_fetch_input(context, input) {
             let change = self.authenticator.spread_record(context, record);
             self.apply_change(context, change);
         }
@@ -493,6 +467,10 @@ impl Session {
                     self.apply_change(context, change);
                 }
                 Ok(())
+            }
+            Message::Broadcast(message) => {
+                self.request_maintenance();
+                self.cursor.handle_records(context, connection, message)
             }
             _ => Ok(()),
         }
@@ -545,6 +523,7 @@ impl Session {
                 {
                     let head = self.authenticator.verify_header(head, &self.timeline)?;
                     if !self.timeline.clock.is_premature(now, &head) {
+                        self.cursor.record_revoked_head(&head, &self.timeline);
                         self.diagnosis.record_revoked_head(head);
                     }
                 }
@@ -590,7 +569,6 @@ impl Session {
                 path,
                 statement,
             } => self.handle_freshness(context, nonce, &path, &statement)?,
-            LiveMessage::Backlog(notice) => self.handle_backlog(context, notice)?,
             LiveMessage::PastRaid(notice) => self.raids.handle_past_notice(
                 now,
                 notice,
@@ -606,23 +584,6 @@ impl Session {
                 context.pool,
             )?,
             _ => {}
-        }
-        Ok(())
-    }
-
-    fn handle_backlog(
-        &mut self,
-        context: &Context,
-        notice: Delegated<BacklogNotice>,
-    ) -> Result<(), Rejection> {
-        let (now, network) = (context.now, context.pool.config.network_id);
-        // Honest notices are stale too, after a pause of the viewer.
-        let time_ms = self.timeline.estimate_head_time_ms(now);
-        if notice.unix_seconds >= (time_ms / 1000).saturating_sub(CLOCK_TOLERANCE_SECONDS)
-            && self.timeline.publisher_backlog.is_new(&notice)
-        {
-            notice.verify_current(self.channel(), network, self.control().floor(), time_ms)?;
-            (self.timeline.publisher_backlog).insert_notice(notice);
         }
         Ok(())
     }
@@ -711,6 +672,7 @@ impl Session {
             return Err(Rejection::FutureSequence);
         }
         self.diagnosis.record_header(now.instant, header);
+        self.cursor.record_header(now.instant, header);
         if self.timeline.clock.is_expired(now, &header.delegation) {
             return Err(Rejection::Expired);
         }
@@ -762,28 +724,23 @@ impl Session {
         if change.is_some() && self.timeline.has_reached_end() {
             self.update_state(context);
         }
-        let (time, Context { pool, events, .. }) = (context.now, context);
-        let now = time.instant;
+        let (now, Context { pool, events, .. }) = (context.now.instant, &mut *context);
         match change {
             None => return,
             Some(TrustChange::Conflict { compromises }) => {
                 self.liveness.cancel_handover();
-                self.backfill.restart_fetch(pool);
                 if compromises {
                     self.timeline.remove_compromised(events);
                 }
             }
             Some(TrustChange::Revocation { floor }) => {
-                self.backfill.handle_revocation(now, &self.timeline, pool);
                 self.diagnosis.remove_revoked(now, floor);
                 self.liveness.start_handover(now, &self.timeline, events);
                 self.timeline.remove_revoked(now, floor, events);
-                if !self.is_query {
-                    self.timeline.enter_unannounced_broadcast(time);
-                }
                 self.supply.remove_revoked(pool, &self.timeline);
             }
         }
+        (self.cursor).handle_trust_change(context, &self.timeline, self.authenticator.control());
         self.request_maintenance();
     }
 

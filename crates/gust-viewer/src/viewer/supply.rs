@@ -10,15 +10,15 @@ use gust_wire::{ConnectionId, Instant, Now, ReferralReason, SubscriptionMode};
 
 use self::thinning::Thinning;
 use super::adaptation::{Adaptation, KeyframeWait};
-use super::backfill::Backfill;
 use super::challenge::Challenger;
 use super::context::Context;
+use super::cursor::Cursor;
 use super::delivery::Delivery;
 use super::health::Health;
 use super::link::Link;
 use super::pool::{Pool, REJECTION_BACKOFF};
 use super::search::{Links, Search};
-use super::timeline::{HOLE_TIMEOUT, Timeline};
+use super::timeline::{HOLE_TIMEOUT, Timeline, is_far_behind, is_feed_useless, list_wants};
 use super::window::HeldPart;
 use crate::{Playback, ViewerEvent, ViewerWarning};
 
@@ -108,7 +108,7 @@ impl Supply {
         context: &mut Context,
         is_maintenance_due: bool,
         timeline: &mut Timeline,
-        backfill: &mut Backfill,
+        cursor: &Cursor,
     ) -> Option<Instant> {
         let now = context.now;
         if is_maintenance_due && let Some(source) = self.delivery.scheduler().source() {
@@ -128,8 +128,8 @@ impl Supply {
             self.delivery.stop_parts(now.instant, is_lasting, pool);
             return None;
         }
-        let mut wants = timeline.list_wants(now);
-        let saved_until = backfill.remove_supplied(now.instant, &mut wants);
+        let mut wants = list_wants(timeline, now);
+        let saved_until = cursor.remove_supplied(now.instant, &mut wants);
         // A hedge would add duplicates of the higher rendition to a link that cannot carry it once.
         let excused_until = self.adaptation.get_step_down_deadline().unwrap_or_default();
         let deadline =
@@ -406,7 +406,7 @@ impl Supply {
             && (timeline.window.head()).is_some_and(|head| head.header.rendition_count() > 0);
         !(self.is_query && !needs_manifest
             || timeline.is_full(now.instant)
-            || timeline.is_far_behind(now)
-            || timeline.is_feed_useless(now))
+            || is_far_behind(timeline, now)
+            || is_feed_useless(timeline, now))
     }
 }

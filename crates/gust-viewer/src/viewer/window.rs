@@ -160,9 +160,23 @@ impl Window {
         self.slots.range(self.find_index(position)..)
     }
 
+    /// Returns when a header at or after `position`, of the same broadcast, first arrived.
+    pub fn get_announcement_time(&self, now: Instant, position: Position) -> Instant {
+        let mut slots = self.iter_from(position).peekable();
+        let broadcast = slots.peek().map(|slot| slot.header.broadcast);
+        slots
+            .take_while(|slot| Some(slot.header.broadcast) == broadcast)
+            .fold(now, |earliest, slot| earliest.min(slot.seen_at))
+    }
+
     /// Returns the slot with the highest position.
     pub fn head(&self) -> Option<&Slot> {
         self.slots.back()
+    }
+
+    /// Returns whether that slot has an end marker.
+    pub fn has_end(&self) -> bool {
+        self.head().is_some_and(|head| head.header.flags.is_end)
     }
 
     pub fn has_slots(&self) -> bool {

@@ -1,6 +1,6 @@
 //! When a viewer turns to the archive, and which relays it asks.
 
-use gust_log::Position;
+use gust_log::{Position, SaveState};
 use gust_viewer::{Playback, StartAt, ViewerState};
 use gust_wire::{ArchiveMessage, LiveMessage, Message};
 
@@ -36,6 +36,7 @@ fn rewind_with_two_silent_relays_skips_lost_segments_in_time_but_not_slow_ones()
         for (index, relay) in harness.relays.iter_mut().enumerate() {
             (relay.archive, relay.is_frozen) = (Some(relay.parts[25..].to_vec()), index > 2);
         }
+        harness.set_unstored_state(SaveState::Abandoned);
         if has_dripping_holder {
             let (relay, mut data_count) = (&mut harness.relays[0], 0);
             relay.archive = Some(relay.parts.clone());
@@ -75,27 +76,6 @@ fn fetch_asks_the_connected_relays_when_no_bootstrap_relay_is_reachable() {
     assert_eq!(harness.list_gaps(), []);
 }
 
-#[test]
-fn backlog_is_listed_each_second_of_a_long_outage() {
-    for outage_ms in (30_000..34_000).step_by(1000) {
-        let mut harness = Harness::new(5, |config| config.playback = Playback::Lossless);
-        let parts = harness.relays[0].parts.clone();
-        harness.set_parts(&parts[..125]);
-        for relay in &mut harness.relays {
-            relay.archive = Some(parts[..125].to_vec());
-        }
-        harness.watch_for(outage_ms);
-        let play_count = harness.list_plays().len();
-        harness.relays[2].archive = Some(parts[..200].to_vec());
-        harness.run_for(1300);
-        assert_eq!(
-            harness.list_plays().len(),
-            play_count + 75,
-            "{outage_ms} ms"
-        );
-    }
-}
-
 /// Returns a viewer whose relays lack seconds 25 to 44 when their feeds resume at 45 s.
 fn start_with_unreachable_backlog(playback: Playback) -> Harness {
     let mut harness = Harness::new(5, |config| config.playback = playback);
@@ -104,6 +84,7 @@ fn start_with_unreachable_backlog(playback: Playback) -> Harness {
     for relay in &mut harness.relays {
         relay.archive = Some([&parts[..125], &parts[225..]].concat());
     }
+    harness.set_unstored_state(SaveState::Saved);
     harness.watch_for(45_200 - JOIN_MS);
     harness
 }

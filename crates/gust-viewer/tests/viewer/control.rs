@@ -52,6 +52,7 @@ fn create_jump(offset: u64) -> Vec<Part> {
 fn revocation_from_one_control_link_flushes_and_a_new_key_resumes() {
     let mut harness = Harness::start_live(|_| {});
     harness.set_parts(&[create_parts(1, 0..=26, 0), create_parts(2, 27..=40, 0)].concat());
+    harness.enable_archives();
     harness.publish_record(4, create_revocation(2));
     harness.run_for(100);
     assert_eq!(harness.viewer.state(), ViewerState::Revoked);

@@ -449,7 +449,17 @@ fn publisher_restart_is_one_gap() {
         for restart_second in [26, 28, 45] {
             let mut harness = Harness::new(5, |config| config.playback = playback);
             let interrupted = &create_parts(1, 0..=25, 0)[..25 * 5 + 2];
-            harness.set_parts(&[interrupted, &create_parts(2, restart_second..=60, 0)].concat());
+            let parts = [interrupted, &create_parts(2, restart_second..=60, 0)].concat();
+            harness.set_parts(&parts);
+            // The second run does not link to the first, so only its seal shows where that one ended.
+            let seal = gust_log::Statement::sign_seal(
+                &crate::harness::create_key(2),
+                parts[25 * 5 + 1].header.link(),
+            );
+            for relay in &mut harness.relays {
+                (relay.archive, relay.statements) =
+                    (Some(interrupted.to_vec()), vec![seal.clone()]);
+            }
             harness.watch_for(restart_second * 1000 + 2000 - JOIN_MS);
             let gaps = harness.list_gaps();
             let gaps: Vec<_> = gaps

@@ -16,6 +16,7 @@ use gust_wire::{
     Message, Network, Node, Now, Subscription, SubscriptionMode,
 };
 
+use crate::broadcasts::sign_records;
 use crate::relay::{Relay, Subscriber};
 
 /// The first sequence of the default stream.
@@ -40,6 +41,8 @@ pub struct Harness {
     pub dialled: Vec<usize>,
     pub received_part_count: usize,
     pub timeout_count: usize,
+    /// No event is read while the last of `events` is a raid, as in an application that follows it.
+    pub stops_at_raid: bool,
     /// The rate at which each connection carries saved parts.
     pub downlink_bytes_per_ms: Option<u64>,
     downlink_free_at_ms: BTreeMap<ConnectionId, u64>,
@@ -109,6 +112,8 @@ impl Harness {
                 keys: keys.clone(),
                 freshness_key: None,
                 records: Vec::new(),
+                broadcasts: None,
+                unstored_state: gust_log::SaveState::Pending,
                 notices: Vec::new(),
                 latency_ms: distance * STEP_MS,
                 feed_delay_ms: 0,
@@ -147,6 +152,7 @@ impl Harness {
             dialled: Vec::new(),
             received_part_count: 0,
             timeout_count: 0,
+            stops_at_raid: false,
             downlink_bytes_per_ms: None,
             downlink_free_at_ms: BTreeMap::new(),
             listed_counts: BTreeMap::new(),
@@ -182,6 +188,22 @@ impl Harness {
         for relay in &mut self.relays {
             relay.parts = parts.to_vec();
         }
+    }
+
+    /// Makes every relay answer listings, with nothing stored.
+    pub fn enable_archives(&mut self) {
+        (self.relays.iter_mut()).for_each(|relay| relay.archive = Some(Vec::new()));
+    }
+
+    /// Makes the records state that the segments which no relay stores were saved, or abandoned.
+    pub fn set_unstored_state(&mut self, state: gust_log::SaveState) {
+        (self.relays.iter_mut()).for_each(|relay| relay.unstored_state = state);
+    }
+
+    /// Gives every relay the records of `parts`, which are all saved.
+    pub fn flood_records(&mut self, parts: &[Part]) {
+        let records = sign_records(&Vec::from_iter(parts), None, |_| gust_log::SaveState::Saved);
+        (self.relays.iter_mut()).for_each(|relay| relay.broadcasts = Some(records.clone()));
     }
 
     /// Replaces the stream by `drafts`, which start 10 s after `BASE`.
@@ -433,7 +455,10 @@ impl Harness {
             self.print_command(&command);
             self.execute_command(command);
         }
-        while let Some(event) = self.viewer.poll_event() {
+        while !(self.stops_at_raid
+            && matches!(self.events.last(), Some((_, ViewerEvent::Raid { .. }))))
+            && let Some(event) = self.viewer.poll_event()
+        {
             self.check_order(&event);
             self.events.push((self.elapsed_ms, event));
         }

@@ -4,12 +4,15 @@ use std::ops::{Range, RangeInclusive};
 
 use gust_log::fixtures::create_session_key;
 use gust_log::{
-    BacklogNotice, BroadcastId, ConflictProof, ControlRecord, LogWriter, Part, PartDraft,
-    PartFlags, Payload, Position, SessionKey, Statement,
+    BroadcastId, ConflictProof, ControlRecord, LogWriter, Part, PartDraft, PartFlags, Payload,
+    Position, SaveState, SessionKey, Statement,
 };
 use gust_viewer::{GapReason, Playback, StallReason, StartAt, ViewerEvent, ViewerState};
-use gust_wire::{ArchiveMessage, ControlMessage, LiveMessage, Message, ReferralReason};
+use gust_wire::{
+    ArchiveMessage, BroadcastMessage, LiveMessage, Message, ReferralReason, RegistrarRefusal,
+};
 
+use crate::broadcasts::sign_records;
 use crate::harness::{
     BASE, Harness, JOIN_MS, create_key, create_revocation, get_channel, get_identity,
 };
@@ -110,30 +113,22 @@ impl Show {
             if let Some((_, floor)) = due.last() {
                 self.revoke_keys(floor);
             }
-            self.announce_backlog();
-            let is_stored = |part: &&Part| {
-                let complete_ms = get_time_ms(part) / 1000 * 1000 + 1000;
-                let is_spooled = self.outage_ms.contains(&get_time_ms(part));
-                elapsed_ms
-                    >= if is_spooled {
-                        self.outage_ms.end + 2000 + self.upload_delay_ms
-                    } else {
-                        complete_ms
-                    }
-            };
+            self.sign_statements();
+            let stored = (self.parts.iter()).filter(|part| self.is_stored(get_time_ms(part)));
+            let archive = Vec::from_iter(stored.cloned());
             let is_live = |part: &&Part| {
                 part.header.serial() >= self.floor && !self.outage_ms.contains(&get_time_ms(part))
             };
             for relay in &mut self.harness.relays {
-                relay.archive = Some(self.parts.iter().filter(is_stored).cloned().collect());
+                relay.archive = Some(archive.clone());
                 relay.parts = self.parts.iter().filter(is_live).cloned().collect();
             }
             self.harness.run_for(100);
         }
     }
 
-    /// Stores the delayed vouches that are due, and signs a notice of all that is delayed.
-    fn announce_backlog(&mut self) {
+    /// Stores the delayed vouches that are due, and signs the records.
+    fn sign_statements(&mut self) {
         let elapsed_ms = self.harness.elapsed_ms;
         if self.outage_ms.contains(&elapsed_ms) {
             return;
@@ -151,33 +146,43 @@ impl Show {
                 relay.statements = statements.clone();
             }
         }
-        let upload_ms = self.outage_ms.end..self.outage_ms.end + 2000 + self.upload_delay_ms;
-        let is_uploading = self.upload_delay_ms > 0 && upload_ms.contains(&elapsed_ms);
-        let is_delayed = |part: &&Part| {
-            is_uploading && self.outage_ms.contains(&get_time_ms(part))
-                || self.vouch_delay_ms > 0
-                    && (self.vouched_floor..self.floor).contains(&part.header.serial())
-        };
-        let sequences = self
-            .parts
-            .iter()
-            .filter(is_delayed)
-            .map(|part| part.header.position.sequence);
-        let sequences: Vec<_> = sequences.collect();
-        let runs = sequences.chunk_by(|first, second| first + 1 >= *second);
-        let notice = (!sequences.is_empty()).then(|| {
-            let key = create_key(100);
-            LiveMessage::Backlog(key.sign_record(BacklogNotice {
-                channel: get_channel(),
-                delegation_hash: key.delegation.hash(),
-                delegated_sequence: BASE,
-                unix_seconds: BASE + elapsed_ms / 1000,
-                ranges: runs.map(|run| (run[0], run[run.len() - 1])).collect(),
-            }))
-        });
-        for relay in &mut self.harness.relays {
-            relay.notices = Vec::from_iter(notice.clone());
+        if !elapsed_ms.is_multiple_of(500) {
+            return;
         }
+        let signed = Vec::from_iter(
+            self.parts
+                .iter()
+                .filter(|part| get_time_ms(part) + 200 <= elapsed_ms),
+        );
+        let is_vouched = self.vouch_delay_ms > 0 || !self.harness.relays[0].statements.is_empty();
+        let get_state = |sequence: u64| {
+            let serial = (signed
+                .iter()
+                .find(|part| part.header.position.sequence == sequence))
+            .map(|part| part.header.serial());
+            let is_awaiting_vouch = self.vouch_delay_ms > 0 && serial >= Some(self.vouched_floor);
+            match self.is_stored((sequence - BASE) * 1000) && !is_awaiting_vouch {
+                true => SaveState::Saved,
+                false => SaveState::Pending,
+            }
+        };
+        let records = sign_records(
+            &signed,
+            is_vouched.then(|| create_key(100)).as_ref(),
+            get_state,
+        );
+        for relay in &mut self.harness.relays {
+            relay.broadcasts = Some(records.clone());
+        }
+    }
+
+    /// Returns whether the relays hold the part that was captured at `time_ms`.
+    fn is_stored(&self, time_ms: u64) -> bool {
+        self.harness.elapsed_ms
+            >= match self.outage_ms.contains(&time_ms) {
+                true => self.outage_ms.end + 2000 + self.upload_delay_ms,
+                false => time_ms / 1000 * 1000 + 1000,
+            }
     }
 
     fn delay_vouches(&mut self, delay_ms: u64) {
@@ -189,9 +194,9 @@ impl Show {
 
     /// Lets time pass while the viewer does not run, and its connections close.
     fn suspend_until(&mut self, end_ms: u64) {
-        // The publisher continues to store vouches and renew its notice.
+        // The publisher continues to store vouches and sign records.
         while self.harness.elapsed_ms < end_ms {
-            self.announce_backlog();
+            self.sign_statements();
             self.harness.elapsed_ms += 100;
         }
         self.harness.elapsed_ms = end_ms;
@@ -372,6 +377,7 @@ fn lost_end_of_a_broadcast_becomes_a_gap_and_the_session_ends() {
             (relay.parts, relay.memory_ms) = (parts.clone(), 0);
             relay.archive = Some(parts[..stored_count].to_vec());
         }
+        harness.set_unstored_state(SaveState::Saved);
         harness
             .viewer
             .watch(harness.now(), get_channel(), StartAt::Sequence(BASE));
@@ -872,6 +878,7 @@ fn rewind_waits_for_silent_relays_that_may_hold_a_further_show() {
             relay.parts = visible.clone();
             relay.archive = (index < 2).then(|| visible.clone());
         }
+        show.harness.flood_records(&show.parts);
         show.harness.run_for(30_000);
         let reason = show.harness.viewer.stall_reason();
         assert_eq!(reason, Some(StallReason::HoldersUnreachable));
@@ -889,32 +896,11 @@ fn rewind_does_not_end_before_a_show_whose_holders_stay_silent() {
         relay.parts = visible.clone();
         relay.archive = (index < 2).then(|| visible.clone());
     }
-    show.harness.run_for(400_000);
+    show.harness.flood_records(&show.parts);
+    show.harness.run_for(290_000);
     assert_eq!(show.harness.list_plays().len(), visible.len());
     assert!(!show.harness.has_state(ViewerState::Ended));
-    show.assert_complete(440_000);
-}
-
-#[test]
-fn rewind_names_three_lost_domains_within_a_minute_and_ends_once_one_is_denied() {
-    let parts = create_broadcast(&create_key(1), 0..=2);
-    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
-    let harness = &mut show.harness;
-    for (index, relay) in harness.relays.iter_mut().enumerate() {
-        relay.parts = parts.clone();
-        relay.archive = (index < 2).then(|| parts.clone());
-    }
-    harness.run_for(50_000);
-    assert_eq!(harness.list_plays().len(), parts.len());
-    let warning = ViewerEvent::Warning(gust_viewer::ViewerWarning::UnconfirmedEnd);
-    assert!(harness.find_event(&warning).is_some());
-    let silent = harness.viewer.silent_holders().to_vec();
-    for (index, relay) in harness.relays.iter_mut().enumerate() {
-        assert_eq!(silent.contains(&relay.advertisement), index >= 2);
-        relay.sample.retain(|entry| *entry != silent[0]);
-    }
-    harness.run_for(50_000);
-    assert_eq!(harness.viewer.state(), ViewerState::Ended);
+    show.assert_complete(320_000);
 }
 
 #[test]
@@ -956,9 +942,12 @@ fn rewind_plays_no_exported_key_from_relays_that_have_not_caught_up() {
                     })
                 }
                 Message::Live(_) => return Vec::new(),
-                Message::Control(ControlMessage::Channel {
-                    is_synchronized, ..
-                }) => *is_synchronized = false,
+                Message::Archive(ArchiveMessage::Listing(listing)) => {
+                    listing.is_synchronized = false
+                }
+                Message::Broadcast(BroadcastMessage::Records { answer, .. }) => {
+                    answer.refusal = Some(RegistrarRefusal::Unknown)
+                }
                 _ => {}
             }
             vec![(0, message)]
@@ -1037,8 +1026,8 @@ fn recording_with_a_wrong_clock_that_starts_without_relays_gets_the_video_since(
 }
 
 #[test]
-fn rewind_passes_a_restart_with_three_silent_relays_only_if_no_standby_can_have_run() {
-    for (serial, first_second, expected_count) in [(2, 8, 50), (1, 10, 50), (2, 10, 25)] {
+fn rewind_passes_a_closed_broadcast_with_three_silent_relays() {
+    for (serial, first_second) in [(2, 8), (1, 10), (2, 10)] {
         let mut parts = Vec::new();
         append_broadcast(&mut parts, &create_key(1), 0..=4, false);
         append_broadcast(
@@ -1053,7 +1042,7 @@ fn rewind_passes_a_restart_with_three_silent_relays_only_if_no_standby_can_have_
             relay.archive = (index < 2).then(|| parts.clone());
         }
         show.harness.run_for(10_000);
-        assert_eq!(show.harness.list_plays().len(), expected_count);
+        assert_eq!(show.harness.list_plays().len(), 50);
     }
 }
 
@@ -1165,31 +1154,10 @@ fn announced_backlog_is_awaited_while_the_publisher_is_silent() {
         if is_revoked {
             show.revoke_keys(2);
         }
-        show.harness
-            .relays
-            .iter_mut()
-            .for_each(|relay| relay.notices.clear());
         show.harness.run_for(40_000);
         show.run_until(90_000);
         assert_eq!(show.harness.list_plays().len(), show.parts.len());
     }
-}
-
-#[test]
-fn notice_of_a_key_counts_after_one_of_a_higher_serial() {
-    let mut show = start_recording(22..=60);
-    (show.outage_ms, show.upload_delay_ms) = (25_000..35_000, 20_000);
-    show.run_until(23_000);
-    let key = create_key(200);
-    let notice = key.sign_record(BacklogNotice {
-        channel: get_channel(),
-        delegation_hash: key.delegation.hash(),
-        delegated_sequence: BASE,
-        unix_seconds: BASE + 23,
-        ranges: Vec::new(),
-    });
-    show.harness.send_from(0, LiveMessage::Backlog(notice));
-    show.assert_complete(70_000);
 }
 
 #[test]
@@ -1316,7 +1284,7 @@ fn recording_that_starts_after_a_revocation_gets_the_vouched_rest_of_that_show()
     assert_eq!(show.harness.list_plays().len(), (11 + 6) * 5);
 }
 
-/// Returns a recording at 42 s. Its second broadcast has ended, and notices of the first one's backlog stop.
+/// Returns a recording at 42 s. Its second broadcast has ended, and the first one has a backlog.
 fn start_backlog_of_earlier_broadcast() -> Show {
     let mut parts = Vec::new();
     append_broadcast(&mut parts, &create_key(1), 22..=34, false);
@@ -1324,9 +1292,6 @@ fn start_backlog_of_earlier_broadcast() -> Show {
     let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
     (show.outage_ms, show.upload_delay_ms) = (25_000..35_000, 45_000);
     show.run_until(42_000);
-    for relay in &mut show.harness.relays {
-        relay.notices.clear();
-    }
     show
 }
 
@@ -1338,37 +1303,19 @@ fn backlog_of_an_earlier_broadcast_is_awaited_through_an_outage_after_the_end() 
 }
 
 #[test]
-fn empty_notice_ends_the_wait_for_a_lost_segment() {
+fn gap_timeout_limits_the_wait_for_the_backlog_of_a_killed_publisher() {
     let mut show = start_recording(22..=40);
-    (show.outage_ms, show.upload_delay_ms) = (25_000..30_000, 1_000_000);
-    show.run_until(42_000);
-    let key = create_key(100);
-    let notice = key.sign_record(BacklogNotice {
-        channel: get_channel(),
-        delegation_hash: key.delegation.hash(),
-        delegated_sequence: BASE,
-        unix_seconds: BASE + 42,
-        ranges: Vec::new(),
+    show.harness = Harness::new(5, |config| {
+        config.gap_timeout = std::time::Duration::from_secs(30)
     });
-    show.harness.send_from(0, LiveMessage::Backlog(notice));
-    show.harness.run_for(20_000);
-    assert_eq!(show.harness.list_gaps().len(), 1);
-    assert_eq!(show.harness.viewer.state(), ViewerState::Ended);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_last_notice_of_an_ended_show_delays_the_gap_of_a_lost_segment() {
-    let mut show = start_recording(22..=40);
+    show.harness.watch_for(0);
     (show.outage_ms, show.upload_delay_ms) = (25_000..30_000, 1_000_000);
     show.run_until(42_000);
-    show.harness
-        .relays
-        .iter_mut()
-        .for_each(|relay| relay.notices.clear());
     show.harness.run_for(40_000);
-    assert!(!show.harness.list_plays().is_empty());
-    assert!(show.harness.has_state(ViewerState::Ended), "known issue");
+    assert_eq!(show.harness.list_gaps()[0].reason, GapReason::Unavailable);
+    let warning = ViewerEvent::Warning(gust_viewer::ViewerWarning::Unconfirmed);
+    assert!(show.harness.find_event(&warning).is_some());
+    assert!(show.harness.has_state(ViewerState::Ended));
 }
 
 /// Makes every relay list the segments of `seconds` and refuse them, as one that blocks the channel does.
@@ -1411,11 +1358,14 @@ fn show_whose_holders_block_the_channel_is_a_gap_before_the_next_one() {
         show.run_until(35_000);
         let (harness, gaps) = (&show.harness, show.harness.list_gaps());
         assert_eq!(
-            Vec::from_iter(gaps.iter().map(|gap| (gap.first.sequence, gap.reason))),
-            [(
-                BASE + if has_earlier_show { 3 } else { 5 },
-                GapReason::Unavailable
-            )],
+            Vec::from_iter(
+                (gaps.iter().filter(|gap| gap.reason != GapReason::Restart)).map(|gap| (
+                    gap.first.sequence,
+                    gap.last.sequence,
+                    gap.reason
+                ))
+            ),
+            [(BASE + 5, BASE + 8, GapReason::Unavailable)],
             "{}",
             harness.describe_events()
         );
@@ -1438,7 +1388,7 @@ fn blocked_show_is_awaited_while_a_silent_relay_may_hold_it_and_is_then_a_gap() 
 }
 
 #[test]
-fn rewind_does_not_end_before_a_blocked_last_show() {
+fn rewind_names_a_blocked_last_show_before_it_ends() {
     let shows = [0..=2, 5..=8].map(|seconds| create_broadcast(&create_key(1), seconds));
     let mut show = Show::start(shows.concat(), Playback::Lossless, StartAt::Sequence(BASE));
     block_segments(&mut show, 5..=8);
@@ -1446,9 +1396,12 @@ fn rewind_does_not_end_before_a_blocked_last_show() {
         (relay.parts, relay.archive) = (shows[0].clone(), Some(shows.concat()));
     }
     show.harness.run_for(50_000);
-    let warning = ViewerEvent::Warning(gust_viewer::ViewerWarning::UnconfirmedEnd);
-    assert!(show.harness.find_event(&warning).is_some());
-    assert!(!show.harness.has_state(ViewerState::Ended));
+    let gap = *show.harness.list_gaps().last().unwrap();
+    assert_eq!(
+        (gap.first.sequence, gap.last.sequence, gap.reason),
+        (BASE + 5, BASE + 8, GapReason::Unavailable)
+    );
+    assert!(show.harness.has_state(ViewerState::Ended));
 }
 
 #[test]
@@ -1599,6 +1552,7 @@ fn rewind_that_waits_after_a_fragment_does_not_blame_its_link() {
         relay.parts = parts.clone();
         relay.archive = (index < 2).then(|| parts.clone());
     }
+    show.harness.flood_records(&parts);
     show.harness.run_for(15_000);
     for _ in 0..100 {
         show.harness.run_for(200);
@@ -1614,23 +1568,16 @@ fn vouch_that_arrives_during_a_pause_of_the_reader_is_found() {
 }
 
 #[test]
-fn last_notice_does_not_hold_a_rewind_after_a_fragment_that_is_sealed() {
+fn rewind_passes_a_fragment_that_is_sealed() {
     let (key, mut parts) = (create_key(2), Vec::new());
     append_broadcast(&mut parts, &create_key(1), 0..=14, false);
     parts.truncate(parts.len() - 2);
     let seal = Statement::sign_seal(&key, parts[parts.len() - 1].header.link());
     append_broadcast(&mut parts, &key, 17..=19, true);
-    let notice = LiveMessage::Backlog(key.sign_record(BacklogNotice {
-        channel: get_channel(),
-        delegation_hash: key.delegation.hash(),
-        delegated_sequence: BASE,
-        unix_seconds: BASE + 17,
-        ranges: vec![(BASE + 14, BASE + 14)],
-    }));
     let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Sequence(BASE));
     for relay in &mut show.harness.relays {
         (relay.parts, relay.archive) = (parts.clone(), Some(parts.clone()));
-        (relay.statements, relay.notices) = (vec![seal.clone()], vec![notice.clone()]);
+        relay.statements = vec![seal.clone()];
     }
     show.harness.run_for(10_000);
     show.assert_complete(0);
@@ -1644,6 +1591,7 @@ fn rewind_with_hidden_start(parts: Vec<Part>, hidden_count: usize) -> Show {
         relay.parts = parts[hidden_count..].to_vec();
         relay.archive = (index < 2).then(|| relay.parts.clone());
     }
+    show.harness.flood_records(&show.parts);
     show.harness.run_for(30_000);
     show
 }
@@ -1663,13 +1611,19 @@ fn rewind_waits_for_first_segments_whose_holders_return_one_by_one() {
 }
 
 #[test]
-fn rewind_declares_a_gap_where_silent_relays_may_hold_an_unlinked_first_show() {
+fn rewind_names_an_unlinked_first_show_whose_holders_stay_silent() {
     let shows = [0..=2, 6..=9].map(|seconds| create_broadcast(&create_key(1), seconds));
-    let show = rewind_with_hidden_start(shows.concat(), 15);
+    let mut show = rewind_with_hidden_start(shows.concat(), 15);
+    show.harness.run_for(280_000);
     assert_eq!(show.harness.list_plays().len(), 20);
     let gaps = show.harness.list_gaps();
-    assert!(
-        matches!(gaps[..], [gap] if gap.first.sequence <= BASE && gap.last.sequence == BASE + 5)
+    assert_eq!(
+        Vec::from_iter(gaps.iter().map(|gap| (
+            gap.first.sequence - BASE,
+            gap.last.sequence - BASE,
+            gap.reason
+        ))),
+        [(0, 2, GapReason::Unavailable), (3, 5, GapReason::Restart)]
     );
 }
 
@@ -1742,8 +1696,7 @@ fn silent_relays_do_not_delay_each_revoked_segment() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail() {
+fn rewind_passes_a_restart_with_two_silent_homes_and_one_that_is_catching_up() {
     let mut parts = Vec::new();
     append_broadcast(&mut parts, &create_key(1), 0..=4, false);
     append_broadcast(&mut parts, &create_key(2), 12..=16, true);
@@ -1762,12 +1715,11 @@ fn known_issue_rewind_waits_at_a_publishers_restart_while_relays_fail() {
     show.harness.run_for(20_000);
     let play_count = show.harness.list_plays().len();
     assert!(play_count >= 25);
-    assert_eq!(play_count, parts.len(), "known issue");
+    assert_eq!(play_count, parts.len());
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_waiting_pipe_misses_a_show_whose_key_is_revoked_within_its_outage() {
+fn waiting_pipe_gets_a_show_whose_key_is_revoked_within_its_outage() {
     for playback in [Playback::Lossless, Playback::Streamed] {
         let parts = create_broadcast(&create_key(1), 25..=35);
         let mut show = Show::start(parts, playback, StartAt::Live);
@@ -1777,7 +1729,7 @@ fn known_issue_waiting_pipe_misses_a_show_whose_key_is_revoked_within_its_outage
         show.run_until(70_000);
         let has_ended = show.harness.has_state(ViewerState::Ended);
         assert!(has_ended || playback == Playback::Streamed);
-        assert!(has_ended, "known issue");
+        assert!(has_ended);
     }
 }
 
@@ -1824,11 +1776,10 @@ fn pipe_declares_what_it_skips_before_a_recent_raid_that_follows_a_revocation() 
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_pipe_misses_its_backlog_before_a_recent_raid_that_follows_a_revocation() {
+fn pipe_gets_its_backlog_before_a_recent_raid_that_follows_a_revocation() {
     let show = run_outage_across_revocation_and_raid(47_000);
     let played_sequence = find_raid_sequence(&show.harness).unwrap();
-    assert!(played_sequence >= BASE + 43, "known issue");
+    assert!(played_sequence >= BASE + 43);
 }
 
 #[test]
@@ -1839,13 +1790,11 @@ fn vouch_that_an_outage_of_the_publisher_delays_is_found() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_upload_that_no_notice_announces_is_missed() {
+fn upload_after_an_outage_of_the_publisher_is_not_missed() {
     let is_complete = |seed| std::panic::catch_unwind(|| run_random_faults(seed, false)).is_ok();
     assert!(
         [7_100_052, 7_100_122, 7_100_493, 7_100_534]
             .into_iter()
-            .all(is_complete),
-        "known issue"
+            .all(is_complete)
     );
 }

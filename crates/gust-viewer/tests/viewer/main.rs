@@ -1,6 +1,7 @@
 //! Tests of the viewer against scripted relays, in virtual time.
 
 mod backfill;
+mod broadcasts;
 mod control;
 mod control_links;
 mod cut_paths;
@@ -12,7 +13,6 @@ mod harness;
 mod integrity;
 mod introduction;
 mod join;
-mod known_issues;
 mod long_parts;
 mod lossless;
 mod outage;
@@ -22,6 +22,7 @@ mod record_quorum;
 mod recovery;
 mod relay;
 mod renditions;
+mod rewinds;
 mod stall_reasons;
 mod starvation;
 mod thinning;

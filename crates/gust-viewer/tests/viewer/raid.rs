@@ -194,6 +194,7 @@ fn late_raid_starts_the_target_at_the_notice_unless_it_was_ignored() {
 fn raid_to_the_same_target_is_reported_again_after_it_was_cancelled_or_ignored() {
     for floor in [1, 2] {
         let (mut harness, target) = start_with_target();
+        harness.enable_archives();
         harness.send_from(0, create_notice(BASE + 23, target));
         harness.run_for(300);
         harness.publish_record(4, create_revocation(floor));
@@ -391,7 +392,7 @@ fn follow_return_raid(playback: Playback, notice_ms: u64) -> Vec<(u64, u64)> {
     }));
     let parts = harness.relays[0].parts.clone();
     let target_parts = create_stream(&key, BASE..=BASE + 89, 0);
-    harness.elapsed_ms = 44_000;
+    (harness.elapsed_ms, harness.stops_at_raid) = (44_000, true);
     let sessions = [
         (&parts, Some(create_notice(BASE + 25, target))),
         (&target_parts, Some(return_notice)),
@@ -413,9 +414,6 @@ fn follow_return_raid(playback: Playback, notice_ms: u64) -> Vec<(u64, u64)> {
             harness.relays[0].notices = Vec::from_iter(notice);
             harness.run_for(10);
         }
-        // An application switches before it reads the parts that follow the report.
-        let raid_index = harness.events.iter().position(is_raid);
-        harness.events.truncate(raid_index.unwrap_or(usize::MAX));
         let plays = harness.list_plays();
         let get_second = |(_, play): &(u64, &Play)| play.part.header.position.sequence - BASE;
         assert!(!plays.is_empty() || !harness.list_gaps().is_empty());

@@ -1,9 +1,10 @@
 //! Bounds on recovery from malicious relays, holes and a starved process.
 
-use gust_log::{BroadcastId, LogWriter, Part, PartDraft, Position, Rejection};
+use gust_log::{BroadcastId, LogWriter, Part, PartDraft, Position, Rejection, SaveState};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
 use gust_wire::{ArchiveMessage, LiveMessage, Message, Node, ReferralReason, SubscriptionMode};
 
+use crate::broadcasts::sign_records;
 use crate::delivery::{assert_uninterrupted, delay_parts};
 use crate::harness::{BASE, Harness, create_key, get_channel};
 
@@ -319,6 +320,7 @@ fn backlog_that_is_never_uploaded_becomes_a_gap() {
     for relay in &mut harness.relays {
         relay.archive = Some([&parts[..127], &parts[170..]].concat());
     }
+    harness.set_unstored_state(SaveState::Abandoned);
     harness.run_for(15_000);
     assert!(!harness.list_gaps().is_empty());
     assert_eq!(harness.viewer.state(), ViewerState::Live);
@@ -388,15 +390,25 @@ fn start_with_replaced_broadcast(linked_index: usize) -> (Harness, Vec<Part>, Ve
 
 #[test]
 fn unreachable_end_of_a_broadcast_does_not_hold_up_the_next_one() {
-    let (mut harness, ..) = start_with_replaced_broadcast(127);
+    let (mut harness, first, second) = start_with_replaced_broadcast(127);
+    // A standby has taken over, so nobody closes the first broadcast.
+    let records = [&first[..5], &second[..5]]
+        .map(|parts| sign_records(&Vec::from_iter(parts), None, |_| SaveState::Saved));
+    (harness.relays.iter_mut()).for_each(|relay| relay.broadcasts = Some(records[0].clone()));
+    harness.run_for(36_000 - harness.elapsed_ms);
+    (harness.relays.iter_mut()).for_each(|relay| relay.broadcasts = Some(records.concat()));
     harness.run_for(39_500 - harness.elapsed_ms);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
-    let [gap] = harness.list_gaps()[..] else {
-        panic!("expected one gap")
-    };
+    let gaps = harness.list_gaps();
     assert_eq!(
-        (gap.first, gap.last.sequence),
-        (Position::new(BASE + 25, 2), BASE + 34)
+        Vec::from_iter(
+            gaps.iter()
+                .map(|gap| (gap.first, gap.last.sequence, gap.reason.as_str()))
+        ),
+        [
+            (Position::new(BASE + 25, 2), BASE + 25, "unavailable"),
+            (Position::new(BASE + 26, 0), BASE + 34, "unknown")
+        ]
     );
 }
 

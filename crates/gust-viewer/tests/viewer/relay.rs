@@ -4,12 +4,15 @@ use std::cell::Cell;
 
 use gust_log::{
     Advertisement, ChannelId, ConflictProof, ControlRecord, FreshnessStatement, Hash, Part,
-    Position, RenditionSet, SessionKey,
+    Position, RenditionSet, SaveState, SessionKey, SignedBroadcastRecord,
 };
 use gust_wire::{
-    ArchiveMessage, ControlMessage, Head, Listing, LiveMessage, Message, ReferralReason, SegmentId,
-    SessionMessage, Start, Subscription, SubscriptionMode,
+    ArchiveMessage, BroadcastMessage, ControlMessage, Head, Listing, LiveMessage, Message,
+    ReferralReason, RegistrarAnswer, SegmentId, SessionMessage, Start, Subscription,
+    SubscriptionMode,
 };
+
+use crate::broadcasts::sign_records;
 
 /// A part is signed this long after its capture began.
 pub const PART_MS: u64 = 200;
@@ -30,6 +33,10 @@ pub struct Relay {
     /// Signs the freshness statements instead of `keys`.
     pub freshness_key: Option<SessionKey>,
     pub records: Vec<ControlRecord>,
+    /// The broadcast records, unless they count `parts` and `archive`.
+    pub broadcasts: Option<Vec<SignedBroadcastRecord>>,
+    /// What those records state of a segment that is not in `archive`.
+    pub unstored_state: SaveState,
     /// Notices that precede each acceptance, and each segment of a feed.
     pub notices: Vec<LiveMessage>,
     /// How long a part stays in memory.
@@ -129,9 +136,51 @@ impl Relay {
                     .into(),
                 ]
             }
+            Message::Broadcast(BroadcastMessage::GetRecords(request)) => {
+                let registrars = self.sample.iter().map(|relay| relay.id()).collect();
+                vec![
+                    BroadcastMessage::Records {
+                        request_id: request.request_id,
+                        answer: RegistrarAnswer {
+                            registrars,
+                            refusal: None,
+                        },
+                        records: self.list_broadcasts(time_ms, request.channel),
+                        control_records: self.records.clone(),
+                    }
+                    .into(),
+                ]
+            }
             Message::Archive(message) => self.answer_archive_request(message),
             _ => Vec::new(),
         }
+    }
+
+    fn list_broadcasts(&self, time_ms: u64, channel: ChannelId) -> Vec<SignedBroadcastRecord> {
+        self.broadcasts.clone().unwrap_or_else(|| {
+            let mut parts = Vec::from_iter(self.parts.iter().chain(self.archive.iter().flatten()));
+            parts.retain(|part| {
+                part.header.channel == channel
+                    && part.header.capture_time_ms < self.get_horizon_ms(time_ms)
+            });
+            parts.sort_by_key(|part| (part.header.broadcast, part.header.position));
+            // Relays refuse the records of a revoked key, and so have only its first.
+            let floors = self
+                .records
+                .iter()
+                .filter(|record| matches!(record, ControlRecord::Revocation(_)));
+            let floor = floors.map(ControlRecord::version).max().unwrap_or(0);
+            parts.retain(|part| part.header.serial() >= floor || part.header.is_broadcast_start());
+            sign_records(&parts, None, |sequence| {
+                let mut headers = self.archive.iter().flatten().map(|part| &part.header);
+                match headers
+                    .any(|header| header.position.sequence == sequence && header.flags.is_last)
+                {
+                    true => SaveState::Saved,
+                    false => self.unstored_state,
+                }
+            })
+        })
     }
 
     /// Announces the stored segments if their number of parts differs from `listed_count`.

@@ -14,7 +14,6 @@ use crate::harness::{
     Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, generate_bytes,
     run_fetch, run_verify, send_signal, wait_until,
 };
-use crate::storage::read_metric;
 
 const IDENTITY: &str = "--identity identity.key";
 const NETWORK: &str = "--network network.toml";
@@ -166,7 +165,7 @@ fn revocations_spare_the_streamers_video_and_void_a_thiefs() {
     );
 }
 
-/// Starts a rewind of a revoked show without vouches, and returns once it has downloaded a segment.
+/// Starts a rewind of a revoked show without vouches, and returns once it has stalled there.
 fn start_revoked_rewind(cluster: &Cluster) -> (Show, Process) {
     // It has no end marker, at which the rewind would stop.
     let earlier = Show::start(cluster, "earlier", IDENTITY, 61).kill();
@@ -175,11 +174,6 @@ fn start_revoked_rewind(cluster: &Cluster) -> (Show, Process) {
     delegate_key(cluster, "exported.key");
     let show = Show::start(cluster, "streamer", "--session-key exported.key", 60).kill();
     assert_success(cluster.run(REVOKE));
-    let count_served = || {
-        (0..5)
-            .filter_map(|index| read_metric(cluster, index, "served_segments_total"))
-            .sum::<u64>()
-    };
     let viewer = cluster.spawn_viewer(
         "rewind",
         &[
@@ -192,9 +186,8 @@ fn start_revoked_rewind(cluster: &Cluster) -> (Show, Process) {
             .read_stdout()
             .starts_with(earlier.get_input(*earlier.get_sequences("saved").end()))
     });
-    let segment_count = [&earlier, &show].map(|show| show.get_sequences("saved").count());
-    wait_until("the revoked segments", TIMEOUT, || {
-        count_served() >= segment_count.iter().sum::<usize>() as u64
+    wait_until("the stall at the revoked segments", TIMEOUT, || {
+        (viewer.read_events("stall").iter()).any(|stall| stall["reason"] == "revoked")
     });
     (show, viewer)
 }
@@ -219,7 +212,8 @@ fn rewind_names_a_revocation_as_the_reason_of_its_gap() {
     let cluster = Cluster::start(5, 5);
     let (show, mut viewer) = start_revoked_rewind(&cluster);
     let next = Show::start(&cluster, "next", IDENTITY, 4).finish();
-    assert_eq!(viewer.wait_for_exit(), Some(0));
+    // The earlier show was killed, and nobody has closed it.
+    assert_eq!(viewer.wait_for_exit(), Some(4));
     let output = viewer.read_stdout();
     assert!(output.ends_with(&next.input));
     assert!(
@@ -227,13 +221,18 @@ fn rewind_names_a_revocation_as_the_reason_of_its_gap() {
             .windows(100)
             .any(|bytes| show.input.starts_with(bytes))
     );
-    let reasons = Vec::from_iter(
-        viewer
-            .read_events("gap")
-            .iter()
-            .map(|gap| gap["reason"].clone()),
+    let gaps = viewer.read_events("gap");
+    for sequence in show.get_sequences("saved") {
+        let has_sequence = |gap: &&serde_json::Value| {
+            (gap["first_sequence"].as_u64()..=gap["last_sequence"].as_u64())
+                .contains(&Some(sequence))
+        };
+        assert_eq!(gaps.iter().find(has_sequence).unwrap()["reason"], "revoked");
+    }
+    assert!(
+        gaps.iter()
+            .all(|gap| gap["reason"] != "restart" && gap["reason"] != "late")
     );
-    assert_eq!(reasons, ["revoked"]);
 }
 
 #[test]

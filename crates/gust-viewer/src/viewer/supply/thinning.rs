@@ -137,7 +137,8 @@ fn compute_schedule(
     })?;
     let round_trip = standby.round_trip();
     let margin = source.get_push_timeout().checked_sub(round_trip)?;
-    let announced_at = timeline.get_announcement_time(now, head) + timeline.pace.part_duration();
+    let announced_at =
+        timeline.window.get_announcement_time(now, head) + timeline.pace.part_duration();
     let is_eligible = standbys.next().is_none()
         && margin >= source.lateness() + JITTER
         && timeline.get_first_missing() > Some(head);

@@ -13,7 +13,7 @@ use clap::Args;
 use futures_util::future::OptionFuture;
 use gust_log::{ChannelId, MAX_SEQUENCE};
 use gust_net::client::{RevocationCache, Watcher};
-use gust_viewer::{Playback, RenditionChoice, StartAt, ViewerEvent};
+use gust_viewer::{DEFAULT_GAP_TIMEOUT, Playback, RenditionChoice, StartAt, ViewerEvent};
 
 use self::codec_lock::CodecLock;
 use self::hls::HlsOutput;
@@ -41,6 +41,10 @@ pub struct WatchArgs {
     /// output is a regular file]
     #[arg(long)]
     lossless: bool,
+    /// With a file, --lossless or --from: how long video that is still being uploaded, or whose relays are
+    /// silent, can hold up later video
+    #[arg(long, value_name = "DURATION", default_value_t = DEFAULT_GAP_TIMEOUT.into())]
+    gap_timeout: humantime::Duration,
     /// Play this quality of a stream that has several: auto, highest, lowest or a name such as 360p.
     /// With auto, a regular file and --lossless get the highest
     #[arg(long, value_name = "NAME", default_value = "auto")]
@@ -53,7 +57,7 @@ pub struct WatchArgs {
     hls: Option<String>,
     /// Serve the browser player, which verifies by itself [default: a free loopback port]
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
-    #[arg(conflicts_with_all = ["output", "events", "from", "lossless", "rendition", "ignore_raids", "hls"])]
+    #[arg(conflicts_with_all = ["output", "events", "from", "lossless", "gap_timeout", "rendition", "ignore_raids", "hls"])]
     web: Option<String>,
 }
 
@@ -63,7 +67,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     }
     let (link, mut config) = args.viewer.resolve_playback_config().await?;
     let mut shutdown = ShutdownSignal::new()?;
-    let mut reporter = Reporter::new(args.events.as_deref(), config.is_pinned, args.hls.is_some())?;
+    let mut reporter = Reporter::new(args.events.as_deref(), config.is_pinned)?;
     let mut output = match (&args.output, &args.hls) {
         (None, Some(_)) => Output::default(),
         (path, _) => Output::open(path.as_deref())?,
@@ -85,6 +89,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         output.select_audio_only();
     }
     config.follows_raids = !args.ignore_raids;
+    config.gap_timeout = args.gap_timeout.into();
     config.rendition = match args.rendition.as_str().into() {
         // An HLS player chooses by itself.
         RenditionChoice::Auto if args.hls.is_some() => RenditionChoice::AutoWithLower,
@@ -167,7 +172,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if let Some(cache) = revocations {
         let _ = tokio::time::timeout(output::CLOSE_TIMEOUT, cache.flush_writes()).await;
     }
-    reporter.close_events()
+    reporter.finish_report()
 }
 
 fn restore_revocations(watcher: &mut Watcher, cache: Option<&RevocationCache>, channel: ChannelId) {

@@ -4,12 +4,13 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use gust_log::ControlRecord;
-use gust_net::client::{Watcher, append_silent_relays};
+use gust_net::client::Watcher;
 use gust_viewer::{Gap, Play, ViewerEvent, ViewerState, ViewerWarning};
 use indicatif::{DecimalBytes, ProgressBar};
 use serde_json::json;
 
 use crate::events::EventWriter;
+use crate::exit::UnconfirmedError;
 
 /// It is an error if `--only-relay` refuses the connection or the channel within this time of the start. Later
 /// it is an outage, and so are silence and the refusal of a whole network, which may be restarting.
@@ -22,23 +23,19 @@ pub struct Reporter {
     started_at: Instant,
     /// `--only-relay` was given.
     is_pinned: bool,
-    /// `--hls` was given, so players may still need the process after the last part.
-    serves_hls: bool,
+    /// A show has ended, and the output may lack some of it.
+    is_unconfirmed: bool,
     played_bytes: Option<u64>,
 }
 
 impl Reporter {
-    pub fn new(
-        events_path: Option<&Path>,
-        is_pinned: bool,
-        serves_hls: bool,
-    ) -> anyhow::Result<Self> {
+    pub fn new(events_path: Option<&Path>, is_pinned: bool) -> anyhow::Result<Self> {
         Ok(Self {
             events: EventWriter::create(events_path)?,
             status_line: crate::diagnostics::create_progress_bar(None),
             started_at: Instant::now(),
             is_pinned,
-            serves_hls,
+            is_unconfirmed: false,
             played_bytes: None,
         })
     }
@@ -79,15 +76,23 @@ impl Reporter {
                 self.log_message(&format!("the streamer raids {target}"));
                 self.events.write_event("raid", json!({"target": target}))
             }
+            ViewerEvent::Warning(ViewerWarning::Unconfirmed) => {
+                self.is_unconfirmed = true;
+                self.events.write_event("unconfirmed", json!({}))
+            }
             ViewerEvent::Warning(warning) => self.report_warning(*warning, watcher)?,
-            ViewerEvent::Header(_) => {}
+            ViewerEvent::Header(_) | ViewerEvent::Shows => {}
         }
         Ok(())
     }
 
-    /// See [`EventWriter::close`].
-    pub fn close_events(&mut self) -> anyhow::Result<()> {
-        self.events.close()
+    /// Closes the events file, and fails if the output is unconfirmed.
+    pub fn finish_report(&mut self) -> anyhow::Result<()> {
+        self.events.close()?;
+        match self.is_unconfirmed {
+            true => Err(UnconfirmedError(ViewerWarning::Unconfirmed.to_string()).into()),
+            false => Ok(()),
+        }
     }
 
     fn report_play(&mut self, play: &Play, state: ViewerState) {
@@ -174,9 +179,6 @@ impl Reporter {
                     .collect();
                 format!("{warning}; it has {}", names.join(", "))
             }
-            (ViewerWarning::UnconfirmedEnd, _) => {
-                append_silent_relays(&warning.to_string(), watcher.silent_holders())
-            }
             _ => warning.to_string(),
         };
         let is_startup =
@@ -187,9 +189,7 @@ impl Reporter {
             }
             warning => warning == ViewerWarning::NotAdmitted,
         };
-        if self.is_pinned && is_startup && is_final
-            || ViewerEvent::Warning(warning).get_exit_code().is_some() && !self.serves_hls
-        {
+        if self.is_pinned && is_startup && is_final {
             anyhow::bail!(message);
         }
         self.status_line.suspend(|| tracing::warn!("{message}"));

@@ -1,4 +1,4 @@
-//! Expected failures of the viewer. Each test passes only if its final assertion fails.
+//! A rewind neither skips video that is being saved, nor waits where the records show none.
 
 use std::ops::RangeInclusive;
 
@@ -28,8 +28,7 @@ fn create_restarted_show() -> Vec<Part> {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rewind_waits_at_a_publishers_restart_while_three_homes_are_silent() {
+fn rewind_passes_a_publishers_restart_while_three_homes_are_silent() {
     let parts = create_restarted_show();
     let [control, rewind] = [2, 3].map(|silent_count| {
         let mut harness = Harness::new(5, |config| config.playback = Playback::Lossless);
@@ -47,7 +46,7 @@ fn known_issue_rewind_waits_at_a_publishers_restart_while_three_homes_are_silent
     let play_count = rewind.list_plays().len();
     let is_waiting = rewind.viewer.stall_reason() == Some(StallReason::HoldersUnreachable);
     assert!(play_count == parts.len() || play_count == 25 && is_waiting);
-    assert_eq!(play_count, parts.len(), "known issue");
+    assert_eq!(play_count, parts.len());
 }
 
 /// Rewinds from 16 s, at 20.5 s, into the show of `parts`. Saving a segment takes `save_delay_ms`.
@@ -92,11 +91,10 @@ fn create_short_part_show(seconds: RangeInclusive<u64>) -> Vec<Part> {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rewind_skips_a_first_segment_that_takes_three_seconds_to_save() {
+fn rewind_waits_for_a_first_segment_that_takes_three_seconds_to_save() {
     let parts = create_short_part_show(23..=35);
     let [control, rewind] = [0, 3000].map(|delay_ms| rewind_into_first_show(&parts, delay_ms));
     assert_eq!(control.list_plays().len(), parts.len());
     assert_eq!(rewind.viewer.state(), ViewerState::Ended);
-    assert_eq!(rewind.list_plays().len(), parts.len(), "known issue");
+    assert_eq!(rewind.list_plays().len(), parts.len());
 }

@@ -1,0 +1,6 @@
+//! What `gust watch` plays, names and waits for, with real publishers and relays.
+
+mod audience;
+mod fixture;
+mod outages;
+mod rewinds;

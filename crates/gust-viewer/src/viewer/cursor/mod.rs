@@ -1,0 +1,779 @@
+//! The playback cursor: decides what a session does about video that the live feed does not bring.
+//!
+//! The [`catalog`] knows what the streamer has signed, and the [`archive`] what holders supply. For each hole,
+//! [`select_reaction`] says whether to skip it, name it or [`wait`]. A session that follows the live edge does none of this.
+
+mod archive;
+mod catalog;
+mod ending;
+mod entry;
+mod flood_read;
+mod wait;
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{
+    ChannelControl, ControlRecord, Position, Rejection, SegmentStatus, Show, VerifiedHeader,
+};
+use gust_wire::schedule::Want;
+use gust_wire::{
+    ArchiveMessage, BroadcastMessage, ConnectionId, Input, Instant, LISTING_WATCH_DURATION,
+    Message, Now,
+};
+
+pub(super) use self::archive::SavedPart;
+use self::archive::{Archive, Hole};
+use self::catalog::Catalog;
+use self::ending::{EndState, Ending, Pause};
+use self::entry::Entry;
+use self::flood_read::{FloodRead, ReadDemand};
+use self::wait::{Circumstances, VOUCH_TIMEOUT, Wait};
+use super::context::Context;
+use super::link::{Link, REPLY_TIMEOUT};
+use super::pool::Pool;
+use super::timeline::{HOLE_TIMEOUT, Timeline, is_far_behind, is_running};
+use crate::fetch::{Action, MissingReason, OutputKind, select_reaction};
+use crate::{GapReason, Playback, StallReason, StartAt, ViewerEvent};
+
+/// A segment this many sequences behind the edge is complete, and normally saved.
+const SAVED_SEQUENCES: u64 = 2;
+/// A fetch that has caught up stays open for this long, since a source that lost one part often loses more.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A fetch waits for this long for video that nothing follows, and then pauses for as long.
+const TAIL_TIMEOUT: Duration = Duration::from_secs(60);
+/// One in this many maintenances of a silent session connects to the holders.
+const STANDBY_SPREAD: u8 = 8;
+
+#[derive(Debug)]
+pub(super) struct Cursor {
+    start: StartAt,
+    catalog: Catalog,
+    flood: FloodRead,
+    source: Source,
+    wait: Option<Box<Wait>>,
+    ending: Ending,
+    /// When the first relay answered the subscription.
+    answered_at: Option<Instant>,
+    revoked_at: Option<Instant>,
+}
+
+/// Where the first missing position is expected from.
+#[derive(Debug)]
+enum Source {
+    Feed,
+    Archive(Box<Archive>),
+    Exhausted(Box<Exhausted>),
+}
+
+/// The archive had nothing to play.
+#[derive(Debug)]
+struct Exhausted {
+    /// What [`Catalog::find_end`] was.
+    catalog_end: Option<Position>,
+    retry_at: Option<Instant>,
+    /// While the publisher may return with a backlog, the holders stay connected and announce what they store.
+    standby: Option<Box<Archive>>,
+}
+
+impl Source {
+    fn get_archive(&self) -> Option<&Archive> {
+        match self {
+            Self::Archive(archive) => Some(archive),
+            _ => None,
+        }
+    }
+
+    fn take_archive(&mut self) -> Option<Box<Archive>> {
+        match std::mem::replace(self, Self::Feed) {
+            Self::Feed => None,
+            Self::Archive(archive) => Some(archive),
+            Self::Exhausted(exhausted) => exhausted.standby,
+        }
+    }
+
+    fn get_archive_mut(&mut self) -> Option<&mut Archive> {
+        match self {
+            Self::Feed => None,
+            Self::Archive(archive) => Some(archive),
+            Self::Exhausted(exhausted) => exhausted.standby.as_deref_mut(),
+        }
+    }
+}
+
+impl Cursor {
+    pub fn new(control: &ChannelControl, start: StartAt) -> Self {
+        Self {
+            start,
+            catalog: Catalog::new(control.channel(), control.floor()),
+            flood: FloodRead::default(),
+            source: Source::Feed,
+            wait: None,
+            ending: Ending::default(),
+            answered_at: None,
+            revoked_at: None,
+        }
+    }
+
+    /// Takes over the records of the `previous` session, if that was of this channel, and what its output lacks, if
+    /// this one `continues_output`.
+    pub fn inherit_state(&mut self, previous: &Self, continues_output: bool) {
+        let _ = (self.catalog).insert_records(previous.catalog.records().iter_records());
+        if continues_output && previous.ending.is_unconfirmed() {
+            self.ending.record_uncertain_gap();
+        }
+    }
+
+    /// Returns the channel's shows, once there is a record or a relay has answered.
+    pub fn list_shows(&self) -> Option<Vec<Show>> {
+        Some(self.catalog.list_shows())
+            .filter(|shows| !shows.is_empty() || self.flood.answered_at().is_some())
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.source.get_archive().is_some()
+    }
+
+    /// Returns whether the session has passed a signed end, and knows all that it can about it.
+    pub fn has_ended(&self) -> bool {
+        self.ending.state() == EndState::Reached
+    }
+
+    /// Returns when the fetch next needs [`Self::maintain_source`].
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        let due_at = self.source.get_archive()?.fetcher().poll_timeout()?;
+        Some(due_at.max(now + Duration::from_millis(1)))
+    }
+
+    /// See [`Archive::remove_supplied`].
+    pub fn remove_supplied(&self, now: Instant, wants: &mut Vec<Want>) -> Option<Position> {
+        self.source.get_archive()?.remove_supplied(now, wants)
+    }
+
+    pub fn take_download_rate(&mut self) -> Option<u64> {
+        self.source.get_archive_mut()?.take_download_rate()
+    }
+
+    /// Takes an authentic header that is not ahead of the clock.
+    pub fn record_header(&mut self, now: Instant, header: &VerifiedHeader) {
+        if header.is_broadcast_start() || header.flags.is_end {
+            self.flood.reset_interval(now);
+        }
+        self.catalog.insert_header(header);
+    }
+
+    /// Takes a relay's stored head of a revoked key. One that rose while the viewer watched was signed too late.
+    pub fn record_revoked_head(&mut self, head: &VerifiedHeader, timeline: &Timeline) {
+        if !timeline.has_released()
+            || timeline.is_rewinding()
+            || self.flood.interrupted_at() >= Some(timeline.released_at())
+        {
+            self.catalog.insert_header(head);
+        }
+    }
+
+    /// Records that the viewer was stopped or cut off until `now`.
+    pub fn record_interruption(&mut self, now: Instant) {
+        self.flood.record_interruption(now);
+        if let Source::Exhausted(exhausted) = &mut self.source {
+            exhausted.retry_at = Some(now);
+        }
+    }
+
+    /// Drops the verdicts that a revocation or a conflict proof has outdated.
+    pub fn handle_trust_change(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+        control: &ChannelControl,
+    ) {
+        let now = context.now.instant;
+        self.catalog.set_floor(control.floor());
+        self.flood.reset_interval(now);
+        self.revoked_at = Some(now).filter(|_| timeline.has_released());
+        self.restart_fetch(context, timeline, control);
+    }
+
+    /// Handles a relay's answer to a request for records.
+    pub fn handle_records(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: BroadcastMessage,
+    ) -> Result<(), Rejection> {
+        if let BroadcastMessage::Records {
+            request_id,
+            answer,
+            records,
+            ..
+        } = message
+            && self.flood.is_awaited(connection, request_id)
+        {
+            let is_first = self.flood.answered_at().is_none();
+            let has_new_record =
+                (self.catalog).insert_signed(records, context.pool.config.network_id)?;
+            self.flood.record_answer(connection, &answer);
+            if has_new_record || is_first {
+                report_shows(context);
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes `input` to the fetch, and returns the control records that it knows.
+    pub fn handle_fetch_input(
+        &mut self,
+        context: &mut Context,
+        input: Input,
+    ) -> Vec<ControlRecord> {
+        if let Input::Message {
+            message: Message::Archive(ArchiveMessage::Stored { .. }),
+            ..
+        } = input
+        {
+            self.resume_fetch();
+        }
+        let Some(archive) = self.source.get_archive_mut() else {
+            return Vec::new();
+        };
+        archive.handle_input(context.now, input, context.pool, context.events);
+        archive.fetcher().control().to_records()
+    }
+
+    pub fn stop_fetch(&mut self, pool: &mut Pool) {
+        if let Some(mut archive) = self.source.take_archive() {
+            archive.close(pool);
+        }
+        self.wait = None;
+    }
+
+    /// Discards what the fetch has read ahead.
+    fn restart_fetch(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+        control: &ChannelControl,
+    ) {
+        let last_sequence = self.source.get_archive().map(Archive::last_sequence);
+        self.stop_fetch(context.pool);
+        if let Some((missing, last_sequence)) = timeline.get_first_missing().zip(last_sequence) {
+            self.start_fetch(context, missing.sequence..=last_sequence, timeline, control);
+        }
+    }
+
+    fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        sequences: RangeInclusive<u64>,
+        timeline: &Timeline,
+        control: &ChannelControl,
+    ) {
+        let renditions = timeline.renditions.get_saved_selection();
+        let known = (control, &self.catalog.merge_statements());
+        self.source = Source::Archive(Archive::start(
+            context.now,
+            sequences,
+            renditions,
+            known,
+            context.pool,
+        ));
+    }
+
+    fn create_entry(&self) -> Entry<'_> {
+        Entry {
+            start: self.start,
+            answered_at: self.answered_at,
+            catalog: &self.catalog,
+            flood: &self.flood,
+        }
+    }
+
+    /// Gives the session a position, if it has missed video that it is due.
+    pub fn update_entry(&mut self, context: &mut Context, timeline: &mut Timeline) {
+        if self.answered_at.is_none() && context.pool.links.iter().any(Link::has_replied) {
+            self.answered_at = Some(context.now.instant);
+        }
+        self.create_entry().update_position(context, timeline);
+    }
+
+    /// Finds out whether a signed end that the session has passed ends its output.
+    pub fn update_ending(
+        &mut self,
+        context: &mut Context,
+        timeline: &mut Timeline,
+        control: &ChannelControl,
+    ) {
+        let has_searched_tail = self.find_tail(timeline).is_some()
+            && (!needs_quorum(context, timeline)
+                || self
+                    .source
+                    .get_archive()
+                    .is_some_and(Archive::has_read_quorum));
+        (self.ending).update_state(
+            context,
+            timeline,
+            (control, &self.catalog, &self.flood),
+            has_searched_tail,
+        );
+    }
+
+    /// Returns the hole at the playback position, if nothing that could be played follows it.
+    fn find_tail(&self, timeline: &Timeline) -> Option<Hole> {
+        let hole = self.wait.as_ref().filter(|wait| !wait.is_blocking())?.hole;
+        (Some(hole.start) == timeline.next_position()).then_some(hole)
+    }
+
+    /// Reads the records that are needed, and starts, extends or stops the fetch.
+    pub fn maintain_source(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+        control: &ChannelControl,
+    ) {
+        let now = context.now;
+        let demand = self.find_demand(now, timeline);
+        (self.flood).poll_read(
+            now.instant,
+            demand,
+            (control.channel(), self.catalog.records()),
+            context.pool,
+        );
+        let is_needed =
+            timeline.is_lossless() && !self.has_ended() && !timeline.has_passed_final_sequence();
+        let Some(missing) = timeline.get_first_missing().filter(|_| is_needed) else {
+            return self.stop_fetch(context.pool);
+        };
+        let last_sequence = self.get_saved_sequence(now, timeline, missing);
+        let tail = self
+            .find_tail(timeline)
+            .filter(|_| self.ending.state() == EndState::NotReached);
+        let catalog_end = self.catalog.find_end();
+        let sequences = missing.sequence..=last_sequence;
+        match &self.source {
+            _ if timeline.is_paused(now.instant) || context.pool.is_isolated(now.instant) => {}
+            Source::Feed
+                if sequences.is_empty() || !self.needs_archive(context, timeline, missing) => {}
+            Source::Feed => self.start_fetch(context, sequences, timeline, control),
+            Source::Exhausted(exhausted) => {
+                if tail.is_none()
+                    || exhausted.catalog_end != catalog_end
+                    || exhausted
+                        .retry_at
+                        .is_some_and(|due_at| now.instant >= due_at)
+                {
+                    self.resume_fetch();
+                    if let Some(archive) = self.source.get_archive_mut() {
+                        archive.repeat_search(now, sequences, context.pool);
+                    }
+                }
+            }
+            Source::Archive(archive) => {
+                let idle_duration = now.instant - archive.supplied_at();
+                let may_be_filled =
+                    |hole: Hole| hole.may_be_filled() || self.catalog.has_video_from(missing);
+                if missing.sequence > last_sequence.max(archive.last_sequence())
+                    && !timeline.has_backlog(now)
+                    && (timeline.is_rewinding() || idle_duration >= IDLE_TIMEOUT)
+                {
+                    self.stop_fetch(context.pool);
+                } else if let Some(may_be_filled) = tail.map(may_be_filled)
+                    && (!may_be_filled || idle_duration >= TAIL_TIMEOUT)
+                {
+                    self.suspend_fetch(context, timeline, may_be_filled);
+                }
+            }
+        }
+        self.update_archive(context, timeline, missing, last_sequence);
+    }
+
+    /// Stops polling the holders. If the hole `may_be_filled` without a new header or record, they are asked again later.
+    fn suspend_fetch(&mut self, context: &mut Context, timeline: &Timeline, may_be_filled: bool) {
+        let (now, mut standby) = (context.now.instant, self.source.take_archive());
+        let mut retry_at = Some(now + LISTING_WATCH_DURATION * 3 / 4);
+        if let Some(mut archive) = standby.take_if(|_| !is_publisher_missing(now, timeline)) {
+            archive.close(context.pool);
+            retry_at = may_be_filled.then_some(now + TAIL_TIMEOUT);
+        }
+        let catalog_end = self.catalog.find_end();
+        self.source = Source::Exhausted(Box::new(Exhausted {
+            catalog_end,
+            retry_at,
+            standby,
+        }));
+    }
+
+    fn resume_fetch(&mut self) {
+        if let Source::Exhausted(_) = self.source {
+            (self.source, self.wait) = (
+                self.source
+                    .take_archive()
+                    .map_or(Source::Feed, Source::Archive),
+                None,
+            );
+        }
+    }
+
+    /// Exchanges records with the fetch, and moves its range.
+    fn update_archive(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+        missing: Position,
+        last_sequence: u64,
+    ) {
+        let Source::Archive(archive) = &mut self.source else {
+            return;
+        };
+        let (now, needs_quorum) = (context.now, needs_quorum(context, timeline));
+        if (self.catalog).insert_records(archive.fetcher().broadcasts().iter_records()) == Ok(true)
+        {
+            report_shows(context);
+        }
+        let to_seconds = |instant: Instant| {
+            (context.estimate_unix_ms() - (now.instant - instant).as_millis() as u64) / 1000
+        };
+        let confirmed_at = self.flood.confirmed_at().filter(|_| !needs_quorum);
+        archive.add_statements(
+            &self.catalog.merge_statements(),
+            confirmed_at.map(to_seconds),
+        );
+        let is_unconfirmed =
+            (self.wait.as_ref()).is_some_and(|wait| wait.hole.reason == MissingReason::Unconfirmed);
+        let may_end = self.ending.state() != EndState::NotReached || self.catalog.is_newest_over();
+        if needs_quorum && (is_unconfirmed || may_end) {
+            archive.request_quorum(now, context.pool);
+        }
+        archive.maintain_range(now, missing, last_sequence, context.pool);
+    }
+
+    fn find_demand(&self, now: Now, timeline: &Timeline) -> Option<ReadDemand> {
+        let is_silent = !is_running(timeline, now)
+            && now.instant - timeline.released_at().max(self.answered_at?) >= HOLE_TIMEOUT / 2;
+        let needs_poll = match timeline.playback() {
+            Playback::Lossless | Playback::Streamed => is_silent,
+            Playback::Reported => {
+                is_silent
+                    || (timeline.last_header()).is_some_and(|last| self.catalog.lacks_record(last))
+            }
+            Playback::Paced => self.create_entry().find_missed_end(now, timeline).is_some(),
+        };
+        match (self.ending.state(), &self.wait) {
+            (EndState::Confirming(since), _) => Some(ReadDemand::Confirm(since)),
+            (_, Some(wait)) if self.is_fetching() => Some(ReadDemand::Confirm(wait.get_start())),
+            _ if timeline.is_rewinding() && self.flood.confirmed_at().is_none() => {
+                Some(ReadDemand::Confirm(timeline.started_at()))
+            }
+            _ if let Some(first) = timeline
+                .find_restart(now.instant)
+                .filter(|_| timeline.is_lossless()) =>
+            {
+                Some(ReadDemand::Confirm(first.seen_at))
+            }
+            _ => needs_poll.then_some(ReadDemand::Poll),
+        }
+    }
+
+    /// Returns whether the live feed has had its time for `missing`, and the archive may hold it.
+    fn needs_archive(&self, context: &mut Context, timeline: &Timeline, missing: Position) -> bool {
+        let now = context.now;
+        // A relay that has just attached lacks the start of the broadcast.
+        let timeout = match (timeline.last_header(), context.pool.find_source()) {
+            (Some(_), _) => HOLE_TIMEOUT,
+            (None, Some(index)) => {
+                HOLE_TIMEOUT.min(HOLE_TIMEOUT / 8 + context.pool.links[index].round_trip() * 2)
+            }
+            (None, None) => HOLE_TIMEOUT / 8,
+        };
+        let stalled_duration = now.instant - timeline.released_at();
+        match timeline.find_awaited(now) {
+            _ if timeline.is_rewinding()
+                && (is_far_behind(timeline, now) || !is_running(timeline, now)) =>
+            {
+                true
+            }
+            // The records may show that nothing lies before that broadcast.
+            _ if let Some(first) = timeline.find_restart(now.instant) => {
+                !self.flood.is_reading_since(now.instant, first.seen_at)
+            }
+            Some(slot) => {
+                is_far_behind(timeline, now)
+                    || now.instant - slot.seen_at >= timeout
+                    || timeline.has_backlog(now) && stalled_duration >= timeout
+            }
+            None if timeline.find_running_head(now.instant).is_some() => false,
+            None if self.catalog.has_video_from(missing) => stalled_duration >= timeout,
+            None if stalled_duration < HOLE_TIMEOUT * 2 => false,
+            // An audience's handshakes must neither coincide nor delay the backlog.
+            None => {
+                self.has_missed_headers(timeline)
+                    || is_publisher_missing(now.instant, timeline)
+                        && context.pool.rng.u8(..STANDBY_SPREAD) == 0
+            }
+        }
+    }
+
+    /// Returns whether the playing broadcast may have continued during an outage of the viewer.
+    fn has_missed_headers(&self, timeline: &Timeline) -> bool {
+        self.flood.interrupted_at() >= Some(timeline.released_at()) && !timeline.has_reached_end()
+    }
+
+    /// Returns whether the session may yet get video that follows its position and precedes the live feed.
+    pub fn may_supply_video(&self, now: Now, timeline: &Timeline) -> bool {
+        let Some(next) = timeline.next_position().filter(|_| timeline.is_lossless()) else {
+            return !timeline.playback().is_player()
+                && !is_running(timeline, now)
+                && self.flood.is_catching_up(now.instant);
+        };
+        !self.has_ended()
+            && self.find_tail(timeline).map_or_else(
+                || {
+                    self.is_fetching()
+                        || timeline.is_rewinding()
+                        || self.has_missed_headers(timeline)
+                        || self.catalog.has_video_from(next)
+                },
+                Hole::may_be_filled,
+            )
+    }
+
+    /// Returns the highest sequence that the archive should hold.
+    fn get_saved_sequence(&self, now: Now, timeline: &Timeline, missing: Position) -> u64 {
+        match timeline
+            .find_edge(now.instant)
+            .filter(|_| is_running(timeline, now))
+        {
+            Some(edge) => {
+                let is_complete = (now.instant - edge.seen_at).as_secs() >= SAVED_SEQUENCES;
+                (edge
+                    .position
+                    .sequence
+                    .saturating_sub(SAVED_SEQUENCES * u64::from(!is_complete)))
+                .max(edge.header.broadcast.first_sequence.saturating_sub(1))
+            }
+            None => (timeline.clock.get_unix_ms(now.instant) / 1000)
+                .saturating_sub(SAVED_SEQUENCES)
+                .max(self.catalog.find_last_sequence().unwrap_or(0))
+                .max(missing.sequence * u64::from(self.ending.state() != EndState::NotReached)),
+        }
+    }
+
+    /// Passes the time before a new broadcast, if neither the live feed nor the records show video in it. The records
+    /// that close the previous one come seconds later, so they are checked at the end.
+    pub fn pass_pause(
+        &mut self,
+        context: &mut Context,
+        timeline: &mut Timeline,
+        control: &ChannelControl,
+    ) -> bool {
+        let now = context.now.instant;
+        let Some((start, first)) = (timeline.next_position().zip(timeline.find_restart(now)))
+            .filter(|_| timeline.is_lossless() && !self.flood.is_catching_up(now))
+            .filter(|(start, first)| !self.catalog.has_video(*start..first.position))
+        else {
+            return false;
+        };
+        let (end, unix_seconds) = (first.position, context.estimate_unix_ms() / 1000);
+        let is_observed = (self.flood.interrupted_at())
+            .is_none_or(|instant| unix_seconds < start.sequence + (now - instant).as_secs());
+        let is_read = self.flood.confirmed_at().is_some() && self.flood.is_current();
+        // A run that does not link to its predecessor may yet upload that one's spool.
+        let has_open_predecessor =
+            timeline.has_released() && timeline.last_header().is_none_or(|last| !last.flags.is_end);
+        let mut statuses = self
+            .catalog
+            .list_statuses(start.sequence..end.sequence, control, unix_seconds)
+            .into_iter();
+        let is_empty = timeline.is_successor(&first.header)
+            || statuses.all(|status| match status {
+                SegmentStatus::NotPublished if is_read => true,
+                SegmentStatus::Revoked => is_observed,
+                _ => is_observed && !has_open_predecessor,
+            });
+        if is_empty {
+            // The clock that dates the session's start can be wrong by a second.
+            let is_lead_in = !timeline.has_started();
+            let first_sequence = start.sequence
+                + if is_lead_in {
+                    2
+                } else {
+                    u64::from(start.part > 0)
+                };
+            let sequences = first_sequence..end.sequence;
+            self.ending.add_pause(Pause {
+                sequences,
+                is_lead_in,
+            });
+            timeline.skip_pause(end, context.events);
+        }
+        is_empty
+    }
+
+    /// Returns the next saved part if it is due, after passing the holes before it. Until the session `has_records`
+    /// from enough relays, no revocation may be able to withdraw the part.
+    pub fn poll_part(
+        &mut self,
+        context: &mut Context,
+        timeline: &mut Timeline,
+        control: &ChannelControl,
+        has_records: bool,
+    ) -> Option<SavedPart> {
+        let now = context.now;
+        while let Source::Archive(archive) = &mut self.source
+            && let Some(hole) = archive.poll_hole(now, timeline.get_first_missing()?, context.pool)
+            && !timeline.holds_next_part()
+            && self.react_to_hole(context, timeline, hole)
+        {}
+        let needs_quorum = needs_quorum(context, timeline);
+        let archive = self.source.get_archive_mut()?;
+        let saved = archive.peek_part()?;
+        if !(has_records || saved.is_from_identity || needs_quorum && archive.has_read_quorum()) {
+            if needs_quorum {
+                archive.request_quorum(now, context.pool);
+            }
+            return None;
+        }
+        if !timeline.is_due(now.instant, &saved.part.header) {
+            return None;
+        }
+        let saved = archive.take_part()?;
+        let is_next = Some(saved.part.header.position) >= timeline.next_position();
+        timeline.renditions.observe_part(&saved.part, is_next);
+        let is_current = is_next && timeline.renditions.has_init(&saved.part);
+        if is_current {
+            timeline.renditions.apply_switch(now.instant, &saved.part);
+        }
+        let renditions = timeline.renditions.get_saved_selection();
+        // The rendition or the manifest has changed, so the segments that were read ahead are of no use.
+        if is_current && !saved.part.renditions().is_superset(renditions) {
+            self.restart_fetch(context, timeline, control);
+            return None;
+        }
+        archive.set_renditions(renditions);
+        self.wait.take_if(|_| is_next);
+        Some(saved)
+    }
+
+    /// Applies the table to `hole`, and returns whether the session has passed it.
+    fn react_to_hole(
+        &mut self,
+        context: &mut Context,
+        timeline: &mut Timeline,
+        hole: Hole,
+    ) -> bool {
+        let Source::Archive(archive) = &self.source else {
+            return false;
+        };
+        let (now, fetcher) = (context.now.instant, archive.fetcher());
+        let hole = hole.limit_by(&self.catalog, timeline);
+        let output = match timeline.playback() {
+            _ if timeline.is_rewinding() => OutputKind::Rewind,
+            Playback::Lossless => OutputKind::File,
+            _ => OutputKind::Pipe,
+        };
+        let reaction = select_reaction(Some(hole.reason), output);
+        let signed_end =
+            (self.catalog.find_signed_end(hole.end).map(|end| end.serial)).or(hole.end_serial);
+        let is_followed = signed_end.is_some()
+            || fetcher.has_playable_after(hole.end.sequence - 1)
+            || self.catalog.find_published(hole.end).is_some()
+            || matches!(
+                hole.reason,
+                MissingReason::Forked | MissingReason::Superseded | MissingReason::Expired
+            );
+        let restarted_at = timeline
+            .released_at()
+            .max(self.flood.interrupted_at().unwrap_or_default());
+        let max_timeout = context.pool.config.gap_timeout;
+        let timeout = is_followed.then(|| match reaction.wait {
+            None => Duration::ZERO,
+            Some(_) => wait::compute_timeout(
+                hole,
+                &Circumstances {
+                    catalog: &self.catalog,
+                    unix_seconds: context.estimate_unix_ms() / 1000,
+                    has_silent_holder: fetcher.is_busy(now)
+                        || !fetcher.list_silent_relays().is_empty(),
+                    is_rewinding: timeline.is_rewinding(),
+                    max_timeout,
+                },
+            ),
+        });
+        let wait = Wait::update(
+            self.wait.as_deref().copied(),
+            now,
+            restarted_at,
+            hole,
+            timeout,
+        );
+        self.wait = Some(Box::new(wait));
+        let may_get_vouch = hole.reason == MissingReason::Revoked
+            && (self.revoked_at).is_some_and(|instant| now - instant < VOUCH_TIMEOUT);
+        if hole.reason == MissingReason::Revoked && self.catalog.has_video(hole.start..hole.end) {
+            timeline.record_revoked_key();
+        }
+        if !wait.is_over(now, max_timeout) || may_get_vouch {
+            if !wait.is_blocking() {
+                timeline.declare_skips(context.events);
+            }
+            return false;
+        }
+        if hole.reason.is_uncertain() {
+            self.ending.record_uncertain_gap();
+        }
+        let reason = match reaction.action {
+            Action::Gap => wait::get_gap_reason(hole, &self.catalog),
+            Action::Play | Action::Skip | Action::Exit => GapReason::Restart,
+        };
+        timeline.skip_hole(hole.end, reason, context.events);
+        if let Some(serial) = signed_end {
+            timeline.pass_end(serial, context.events);
+        }
+        true
+    }
+
+    /// Returns why the archive does not supply the next segment in time.
+    pub fn find_stall_reason(&self, now: Instant, timeline: &Timeline) -> Option<StallReason> {
+        let fetcher = self.source.get_archive()?.fetcher();
+        let hole = (self.wait.as_ref().map(|wait| wait.hole))
+            .filter(|hole| Some(hole.start) == timeline.next_position());
+        // A relay also says that it is busy while its parts queue on the viewer's own link.
+        let is_receiving = (fetcher.received_at()).is_some_and(|time| now - time < REPLY_TIMEOUT);
+        match hole.map(|hole| hole.reason) {
+            None if is_receiving => Some(StallReason::SlowConnection),
+            Some(MissingReason::UnconfirmedKey) => Some(StallReason::Unconfirmed),
+            _ if fetcher.is_busy(now) => Some(StallReason::RelaysBusy),
+            Some(MissingReason::Unconfirmed | MissingReason::Unreachable)
+                if !fetcher.list_silent_relays().is_empty() =>
+            {
+                Some(StallReason::HoldersUnreachable)
+            }
+            Some(MissingReason::Unconfirmed) => Some(StallReason::Unconfirmed),
+            _ => (self.wait.as_ref())
+                .is_some_and(|wait| hole.is_some() && wait.is_blocking())
+                .then_some(StallReason::Delayed),
+        }
+    }
+}
+
+/// Returns whether the playing broadcast has stopped without an end so recently that its publisher may be cut off.
+fn is_publisher_missing(now: Instant, timeline: &Timeline) -> bool {
+    timeline
+        .last_header()
+        .is_some_and(|last| !last.flags.is_end)
+        && now - timeline.released_at() < TAIL_TIMEOUT
+}
+
+/// Returns whether an unknown range or an end needs the registrars. A session that follows the live feed or a raid has
+/// many others beside it, and is not cut off from the publisher.
+fn needs_quorum(context: &Context, timeline: &Timeline) -> bool {
+    timeline.is_rewinding()
+        && !timeline.playback().is_player()
+        && !timeline.is_after_raid()
+        && !context.pool.config.is_pinned
+}
+
+fn report_shows(context: &mut Context) {
+    if context.pool.config.playback == Playback::Reported {
+        context.events.push(ViewerEvent::Shows);
+    }
+}
