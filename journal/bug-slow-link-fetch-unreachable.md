@@ -29,3 +29,7 @@
 - **Result (real links, one run each):** 61, 97 and 100 s instead of 73, 127 and 206 s at 80, 50 and 50 kbit/s. A segment then crossed the link
   once for each request, and the rest of the cost was the search for the show's bounds, which downloaded it twice more.
 - **Its tests:** `slow_link_carries_each_segment_about_once` and `reader_keeps_its_connection_for_as_long_as_its_segment_takes_at_8_kbit`.
+- **With the fetch on records** the four links took 24, 47, 38 and 89 s. At 30 kbit/s the first 40 s went to twelve handshakes that timed out behind one
+  another and were redialled. Bytes on a connection without a download now postpone the timeouts of first answers, for at most 15 s: 62 to 90 s in
+  four runs, against 89 and 98 s. The limit is 42 s. Deriving a part's timeout from the fastest first listing gained nothing (62 to 91 s in six runs), and
+  was not kept. What remains is that the read of the records and the search dial each relay separately.

@@ -328,6 +328,9 @@ impl RangeFetcher {
     pub fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
         self.quorum.handle_partial_frame(now.instant, connection);
         (self.downloads).record_bytes(now.instant, connection, byte_count);
+        if !self.downloads.is_downloading(&self.search, connection) {
+            self.search.postpone_first_answers(now.instant);
+        }
     }
 
     /// Runs the timers that are due.

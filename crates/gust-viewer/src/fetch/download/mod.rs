@@ -339,14 +339,14 @@ impl Downloads {
         self.slow_link.record_needed_part();
     }
 
+    /// Returns whether a download is pending on `connection`.
+    pub fn is_downloading(&self, search: &Search, connection: ConnectionId) -> bool {
+        has_download(&self.pipelines, search, connection)
+    }
+
     /// Leaves a slow link to one holder. Returns whether the link is so slow that no timeout may run.
     pub fn update_link(&mut self, now: Instant, search: &mut Search, outbox: &mut Outbox) -> bool {
-        let is_downloading = |connection| {
-            let pipeline = search
-                .find_holder_index(connection)
-                .and_then(|index| self.pipelines.get(index));
-            pipeline.is_some_and(|pipeline| !pipeline.is_empty())
-        };
+        let is_downloading = |connection| has_download(&self.pipelines, search, connection);
         if self.slow_link.update_leader(now, is_downloading) {
             let leader = (self.slow_link.get_leader())
                 .and_then(|connection| search.find_holder_index(connection));
@@ -414,4 +414,9 @@ impl Downloads {
             .iter()
             .filter(move |pipeline| pipeline.find_request_time(id).is_some())
     }
+}
+
+fn has_download(pipelines: &[Pipeline], search: &Search, connection: ConnectionId) -> bool {
+    let pipeline = (search.find_holder_index(connection)).and_then(|index| pipelines.get(index));
+    pipeline.is_some_and(|pipeline| !pipeline.is_empty())
 }

@@ -12,6 +12,8 @@ use gust_wire::{
 
 /// A relay that owes an answer and sends nothing for this long has failed.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long other connections' bytes can postpone that timeout: twelve handshakes and answers at 30 kbit/s.
+const MAX_FIRST_ANSWER_DELAY: Duration = Duration::from_secs(15);
 /// How long in all one relay can keep a search waiting that has enough other answers.
 const MAX_TOTAL_DELAY: Duration = Duration::from_secs(8);
 /// How long a relay's claims can keep a fetch waiting before it supplies a needed part. Later ones are only tried.
@@ -358,6 +360,12 @@ impl Holder {
     /// Makes the search wait until the relay has listed the remaining range again.
     pub(super) fn invalidate_listing(&mut self) {
         (self.first_unlisted_sequence, self.is_polled) = (0, false);
+    }
+
+    pub(super) fn postpone_first_answer(&mut self, now: Instant) {
+        if self.listing.is_none() && now < self.queried_at + MAX_FIRST_ANSWER_DELAY {
+            self.progressed_at = now;
+        }
     }
 
     pub(super) fn handle_connected(&mut self, now: Instant, peer: Option<RelayId>) {

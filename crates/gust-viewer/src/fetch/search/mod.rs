@@ -299,6 +299,13 @@ impl Search {
             .collect()
     }
 
+    /// Restarts the timeouts of first answers, since handshakes or other answers are filling the link.
+    pub fn postpone_first_answers(&mut self, now: Instant) {
+        for index in 0..self.holders.len() {
+            self.holders[index].postpone_first_answer(now);
+        }
+    }
+
     /// Sets the `timeout` for a part while one is pending, since a listing may be queued behind it.
     pub fn set_part_timeout(&mut self, index: usize, timeout: Option<Duration>) {
         self.holders[index].response_timeout = timeout.unwrap_or(RESPONSE_TIMEOUT);
