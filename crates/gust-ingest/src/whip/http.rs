@@ -132,7 +132,7 @@ impl Endpoint {
                 response
             }
             (&Method::POST, None) => self.create_session(&head.headers, body),
-            // A client may close DTLS first, so the session need not exist. ffmpeg reports an empty body as a failure.
+            // A client may close DTLS first, so the session need not exist.
             (&Method::DELETE, Some(id)) => {
                 lock_server(&self.sessions).delete_session(id, Instant::now());
                 create_response(StatusCode::OK, "deleted".into())
