@@ -48,7 +48,16 @@ Each rule was removed in turn, and `crates/gust-testnet/tests/leases.rs` was run
 | The rule for lost ranks | 11 of 30 relays register what the other 19 do not read |
 | Counting only arrivals | Liars keep a relay behind a firewall in |
 
-## Open
+## The order that clients see
 
-`RelayQuery::StorageOrder` answers from `Roster::searched_order`, which includes lapsed and departed relays, so three silent domains among them still fail a
-default fetch. It can answer from `Roster::storage_order` once no client infers absence from silence.
+While fetches inferred absence from silence, relays answered them with an order that still had the lapsed relays, and three silent domains among those failed a default fetch: 85% of them in the
+model's `volunteers` family (one seed, simulated). Since fetches read broadcast records, the order has only leased relays.
+
+That exposed two faults in the client's merged order, which assumed that a valid advertisement is a member. A publisher never forgot a lapsed relay. And an advertisement stays valid for
+a year, so after a month of churn one liar could list 64 dead relays that outrank every live one.
+
+| Option | Result |
+|---|---|
+| Answers carry leases, and the client checks their age | Not built. It doubles the client's signature checks, and a minority or a network that was off ranks relays whose leases are old |
+| Keep what most answers list | Rejected: colluders that answer first could then hide the true homes, where one honest answer was enough |
+| **Relays that most answers omit take at most 20 ranks ahead of the others** | Chosen. One honest answer still gives the first 20 ranks, and a liar can delay a start by 20 failed dials but not prevent it |

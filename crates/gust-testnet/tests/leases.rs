@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use gust_log::fixtures::create_relay;
 use gust_log::{
-    ChannelId, ControlRecord, LeaseDuration, LeaseStanding, RECORD_LIFETIME, RecordKind,
-    RelayLease, SEARCHED_RANK_COUNT, Signed,
+    Advertisement, ChannelId, ControlRecord, LeaseDuration, LeaseStanding, RECORD_LIFETIME,
+    RankKey, RecordKind, RelayLease, SEARCHED_RANK_COUNT, Signed, compute_storage_order,
 };
 use gust_publisher::{PublisherEvent, PublisherWarning};
 use gust_testnet::{
@@ -15,7 +16,8 @@ use gust_testnet::{
 };
 use gust_viewer::fetch::Bound;
 use gust_wire::{
-    ControlMessage, DialBackOutcome, Input, Message, RelayQuery, SessionMessage, SubmitRefusal,
+    ControlMessage, DialBackOutcome, Input, Message, RelayQuery, SessionMessage, StorageOrder,
+    SubmitRefusal,
 };
 
 const LEASE_SECONDS: u64 = 30;
@@ -677,4 +679,86 @@ fn minority_that_only_receives_from_the_majority_has_no_quorum() {
         })
     });
     assert!(is_network_of(&network, &Vec::from_iter(6..14)));
+}
+
+#[test]
+fn clients_order_forgets_a_lapsed_home_and_needs_only_one_honest_answer() {
+    let mut network = start_network(30);
+    let authorities = network.get_network().authorities.clone();
+    let mut order = StorageOrder::new(get_channel(), authorities);
+    let ask_relay = |network: &mut TestNetwork, index| {
+        let (channel, offset) = (get_channel(), 0);
+        let indices = query_relays(network, index, RelayQuery::StorageOrder { channel, offset });
+        Vec::from_iter(
+            (indices.iter())
+                .map(|&index| network.get_relay_host(index).settings.advertisement.clone()),
+        )
+    };
+    let list_indices = |network: &TestNetwork, order: &StorageOrder| {
+        Vec::from_iter(
+            order
+                .iter()
+                .filter_map(|relay| network.find_relay(relay.id())),
+        )
+    };
+    let expected = network.get_storage_order(0, get_channel());
+    let (home, other) = (expected[0], expected[1]);
+    let answer = ask_relay(&mut network, other);
+    let is_late_rank =
+        |relay: &&Advertisement| expected[20..].contains(&network.find_relay(relay.id()).unwrap());
+    let partial = Vec::from_iter(answer.iter().filter(is_late_rank).cloned());
+    for index in 0..15 {
+        let relays = if index == 3 { &answer } else { &partial };
+        order.add_relays(relays.clone()).unwrap();
+    }
+    assert_eq!(list_indices(&network, &order), expected);
+
+    network.cut_power(home);
+    network.run_for(LEASE * 3 / 2);
+    for _ in 0..16 {
+        order.add_relays(ask_relay(&mut network, other)).unwrap();
+    }
+    let expected = network.get_storage_order(other, get_channel());
+    assert!(!expected.contains(&home));
+    assert_eq!(list_indices(&network, &order), expected);
+}
+
+#[test]
+fn liar_that_lists_long_lapsed_relays_does_not_stop_a_show() {
+    let mut network = start_network(30);
+    let (identity, channel) = create_channel(0);
+    let authority = network.get_authority().clone();
+    let lapsed = Vec::from_iter(
+        (100..5100)
+            .map(|index| create_relay(&authority, index, &format!("d{}", index % 5), 1000).1),
+    );
+    let keys = Vec::from_iter(
+        lapsed
+            .iter()
+            .map(|relay| RankKey::from(relay.certificate.content())),
+    );
+    let first_ranks = Vec::from_iter(
+        compute_storage_order(channel, &keys, 64)
+            .into_iter()
+            .map(|index| lapsed[index].clone()),
+    );
+    network.set_message_filter(0, move |_, message| {
+        if let Message::Session(SessionMessage::Relays {
+            query: RelayQuery::StorageOrder { .. },
+            relays,
+            ..
+        }) = message
+        {
+            relays.clone_from(&first_ranks);
+        }
+        Some(Duration::ZERO)
+    });
+    let publisher = network.start_publisher(&identity);
+    network.run_for_seconds(30);
+    network.wait_until_saved(publisher);
+    let parts = network.get_client(publisher).list_parts();
+    assert!(parts.len() > 100, "{}", parts.len());
+    let config = network.configure_viewer();
+    let fetched = network.run_task(run_fetch(config, channel, Bound::LastBroadcast, None));
+    assert_eq!((fetched.exit_code, fetched.list_parts()), (0, parts));
 }

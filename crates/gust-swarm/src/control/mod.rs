@@ -637,7 +637,7 @@ impl ControlPlane {
             RelayQuery::StorageOrder { channel, offset } => {
                 let depth = (usize::from(offset) + count).min(MAX_STORAGE_ORDER_DEPTH);
                 roster
-                    .searched_order(channel, depth)
+                    .storage_order(channel, depth)
                     .into_iter()
                     .skip(offset.into())
                     .collect()

@@ -120,13 +120,6 @@ impl Roster {
         &self.certified.relays
     }
 
-    /// Returns the first `count` storage candidates of `channel` as if no lease had lapsed. A client that
-    /// infers from silence that nothing was saved must search these: a lapsed relay may run beyond a partition.
-    pub fn searched_order(&self, channel: ChannelId, count: usize) -> Vec<Advertisement> {
-        let certified = &self.certified;
-        certified.collect_relays(compute_storage_order(channel, &certified.rank_keys, count))
-    }
-
     /// Returns the ranked relays, sorted by ID.
     pub fn relays(&self) -> &[Advertisement] {
         &self.ranked.relays
