@@ -30,10 +30,10 @@ fn seeds_show_each_frequent_known_issue_and_no_unknown_violation() {
         );
     }
     assert!(
-        !report
+        report
             .list_missed_targets(Tolerance::Statistical)
             .is_empty(),
-        "the known issue of availability no longer shows; assert that no target is missed\n{report}"
+        "an availability target is missed\n{report}"
     );
     for (situation, count) in report.sum_coverage() {
         assert!(count > 0, "no seed has {situation}\n{report}");
