@@ -47,6 +47,11 @@ impl MaliciousRelay {
         self.attack = Some(Box::new(Attack::new(settings, self.relay.advertisement())));
     }
 
+    /// Returns whether the relay withholds control records.
+    pub fn drops_control(&self) -> bool {
+        (self.attack.as_ref()).is_some_and(|attack| attack.has_behaviour(Behaviour::DropControl))
+    }
+
     /// Returns to honest behaviour. Delayed messages are lost.
     pub fn stop_attack(&mut self) {
         self.attack = None;

@@ -230,6 +230,14 @@ impl<N: RelayNode> ServedNode for RelayHost<N> {
         self.relay_mut().record_peer_address(connection, ip);
     }
 
+    fn get_client_rate(&self) -> Option<u64> {
+        self.relay().get_client_rate()
+    }
+
+    fn get_refusal_records(&self) -> Option<&std::sync::Arc<[ControlRecord]>> {
+        Some(self.relay().get_recent_revocations())
+    }
+
     fn handle_load(&mut self, now: Now, load: ServerLoad) {
         self.relay_mut().handle_input_delay(now, load.input_delay);
         self.relay_mut().handle_cpu_load(load.cpu_percent);

@@ -21,7 +21,7 @@ use std::time::Duration;
 use gust_log::RelayId;
 use gust_wire::{CloseReason, MAX_FRAME_LENGTH, PROTOCOL_NAME};
 
-pub use busy::BUSY_RESPONSE;
+pub use busy::format_busy_response;
 pub use clock::{BootClock, Clock, SystemClock, read_boot_clock, read_monotonic_clock, sleep};
 pub use connection::{Buffers, Connection};
 pub use driver::{ConnectionFailure, Driver, DriverOptions};
@@ -51,6 +51,8 @@ pub enum TransportError {
     Busy {
         /// The delay that the server asked for.
         retry_after: Duration,
+        /// Unverified revocations.
+        records: Vec<gust_log::ControlRecord>,
     },
     /// The server refused a client that had waited too long for its handshake.
     #[error("no CPU time for the handshake")]
@@ -138,7 +140,7 @@ impl TransportError {
         match self {
             Self::Frame(error) => CloseReason::InvalidFrame((*error).into()),
             Self::ControlQueueFull | Self::MemoryBudgetExceeded => CloseReason::QueueFull,
-            &Self::Busy { retry_after } => CloseReason::Busy { retry_after },
+            &Self::Busy { retry_after, .. } => CloseReason::Busy { retry_after },
             _ if was_established => CloseReason::Disconnected,
             _ => CloseReason::ConnectFailed,
         }

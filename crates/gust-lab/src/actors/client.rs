@@ -231,6 +231,12 @@ impl Node for ClientActor {
         }
     }
 
+    fn handle_refusal_records(&mut self, now: Now, records: &[gust_log::ControlRecord]) {
+        if let Some(node) = self.role.get_node() {
+            node.handle_refusal_records(now, records);
+        }
+    }
+
     fn handle_timeout(&mut self, now: Now) {
         // Media that is due reaches the publisher before its own timers run.
         self.role.advance(now, &mut self.recorder);

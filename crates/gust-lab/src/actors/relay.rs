@@ -103,6 +103,12 @@ impl RelayActor {
         actor
     }
 
+    /// Returns the records that this relay's refusals carry.
+    pub fn get_refusal_records(&self) -> Option<&Arc<[gust_log::ControlRecord]>> {
+        let relay: &Relay = self.borrow();
+        (!self.node.drops_control()).then(|| relay.get_recent_revocations())
+    }
+
     /// Follows an instruction of the director.
     pub fn handle_action(&mut self, now: Now, action: RelayAction) {
         let environment = &self.recorder.environment;

@@ -199,12 +199,14 @@ impl Host {
         let now = self.read_clock(time);
         if let Some(Actor::Relay(actor)) = &mut self.actor {
             let timer_delay = now.instant - actor.poll_timeout().unwrap_or(now.instant);
+            self.transport.refusal_records = actor.get_refusal_records().cloned();
             let relay: &mut Relay = (**actor).borrow_mut();
             relay.handle_input_delay(
                 now,
                 timer_delay.max(self.transport.measure_input_delay(time)),
             );
             relay.handle_cpu_load(self.transport.cpu.measure_load_percent(time));
+            self.transport.client_rate = relay.get_client_rate();
         }
         let mut earliest_timeout = time;
         match (kind, &mut self.actor) {
@@ -282,6 +284,11 @@ impl Host {
             );
         }
         if let Some(actor) = &mut self.actor {
+            if !matches!(actor, Actor::Relay(_))
+                && let Some(records) = self.transport.refusal_records.take()
+            {
+                actor.get_node().handle_refusal_records(now, &records);
+            }
             actor.get_node().handle_input(now, input);
         }
     }

@@ -2,8 +2,10 @@
 //!
 //! Nothing here performs I/O, so the simulator uses it too. See `journal/server-scheduling.md`.
 
+mod client_limiter;
 mod input_queue;
 mod scheduler;
 
+pub use client_limiter::ClientLimiter;
 pub use input_queue::{InputQueue, QueuedInput};
 pub use scheduler::{CpuClass, CpuScheduler};

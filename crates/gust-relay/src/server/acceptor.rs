@@ -12,7 +12,7 @@ use rustls::ServerConfig;
 use socket2::SockRef;
 
 use super::listen_backlog::ListenBacklog;
-use gust_transport::{BUSY_RESPONSE, Connection, TransportError, socket, tls};
+use gust_transport::{Connection, TransportError, socket, tls};
 
 pub(super) const LISTENER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 /// Delay before accepting again after an error such as `EMFILE`.
@@ -148,8 +148,8 @@ impl Acceptor {
 }
 
 /// Tells the client of `stream` to come back later, without any cryptography.
-pub(super) fn send_busy_response(stream: &mut TcpStream) {
+pub(super) fn send_busy_response(stream: &mut TcpStream, response: &[u8]) {
     // Closing with unread input would send a reset. The connection ends whatever these return.
     let _ = stream.read(&mut [0; FIRST_FLIGHT_LENGTH]);
-    let _ = stream.write(BUSY_RESPONSE);
+    let _ = stream.write(response);
 }

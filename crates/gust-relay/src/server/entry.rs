@@ -24,7 +24,7 @@ pub(super) struct Entry {
     pub media_check_at: Option<Instant>,
     pub read_state: ReadState,
     pub peer_kind: PeerKind,
-    /// The server was at its connection limit when it accepted the connection.
+    /// The server was at a limit on connections when it accepted the connection.
     pub requires_priority: bool,
     /// Whether the latest read was a newcomer's.
     pub is_newcomer: bool,

@@ -9,9 +9,14 @@ use std::time::{Duration, Instant};
 /// overloaded relay would answer every client just after it had given up.
 const MAX_FIFO_DELAY: Duration = Duration::from_millis(250);
 
-/// A client that has waited this long is told that the relay is busy, before its own timeout.
-/// Waiting is free, while a refusal costs a fifth of a handshake and brings a redial.
-const MAX_DELAY: Duration = Duration::from_secs(3);
+/// A client that has waited this long is told that the relay is busy, before it takes the silence for an
+/// outage and dials many others.
+const MAX_DELAY: Duration = Duration::from_millis(500);
+/// The same for relays, publishers and submitters, which need this relay and no other.
+const MAX_PRIORITY_DELAY: Duration = Duration::from_secs(3);
+/// Refusals after which a handshake goes first. Five cost as much as it does, and a flood of them
+/// would otherwise leave no time for any.
+const MAX_CONSECUTIVE_REFUSAL_COUNT: u8 = 5;
 
 /// Slots with the arrival time of their first bytes.
 type Waiters = BTreeSet<(Instant, usize)>;
@@ -22,6 +27,7 @@ pub(super) struct HandshakeQueue {
     priority: Waiters,
     /// Any client can claim priority, so the two classes alternate.
     is_ordinary_next: bool,
+    refusal_count: u8,
 }
 
 impl HandshakeQueue {
@@ -44,13 +50,19 @@ impl HandshakeQueue {
 
     /// Returns a slot that has waited too long.
     pub fn pop_expired(&mut self, now: Instant) -> Option<usize> {
-        let waiters = [&mut self.ordinary, &mut self.priority]
-            .into_iter()
-            .find(|waiters| {
-                waiters
-                    .first()
-                    .is_some_and(|&(time, _)| now - time > MAX_DELAY)
-            })?;
+        let queues = [
+            (&mut self.ordinary, MAX_DELAY),
+            (&mut self.priority, MAX_PRIORITY_DELAY),
+        ];
+        let (waiters, _) = queues.into_iter().find(|(waiters, max_delay)| {
+            let is_expired = |entry: Option<&(Instant, usize)>| {
+                entry.is_some_and(|&(time, _)| now - time > *max_delay)
+            };
+            is_expired(waiters.first())
+                && (self.refusal_count < MAX_CONSECUTIVE_REFUSAL_COUNT
+                    || is_expired(waiters.last()))
+        })?;
+        self.refusal_count = self.refusal_count.saturating_add(1);
         Some(waiters.pop_first()?.1)
     }
 
@@ -58,7 +70,7 @@ impl HandshakeQueue {
     pub fn pop(&mut self, now: Instant) -> Option<usize> {
         let is_ordinary =
             !self.ordinary.is_empty() && (self.is_ordinary_next || self.priority.is_empty());
-        self.is_ordinary_next = !is_ordinary;
+        (self.is_ordinary_next, self.refusal_count) = (!is_ordinary, 0);
         match is_ordinary {
             true => pop_waiter(&mut self.ordinary, now),
             false => pop_waiter(&mut self.priority, now),
@@ -98,6 +110,21 @@ mod tests {
     #[test]
     fn newest_client_goes_first_after_a_long_wait() {
         assert_eq!(list_started_slots(300), [4, 2, 3, 1, 0]);
+    }
+
+    #[test]
+    fn ordinary_client_is_refused_within_a_second() {
+        assert_eq!(list_started_slots(600), [4, 3]);
+    }
+
+    #[test]
+    fn refusals_leave_time_for_handshakes() {
+        let (mut queue, start) = (HandshakeQueue::default(), Instant::now());
+        let now = start + Duration::from_secs(1);
+        (0..100).for_each(|slot| queue.push(start, slot, false));
+        queue.push(now, 100, false);
+        assert_eq!(std::iter::from_fn(|| queue.pop_expired(now)).count(), 5);
+        assert_eq!(queue.pop(now), Some(100));
     }
 
     #[test]

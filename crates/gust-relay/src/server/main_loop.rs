@@ -43,6 +43,7 @@ pub(super) struct MainLoop<N> {
     options: ServerOptions,
     acceptor: Acceptor,
     accepted_count: u64,
+    client_limiter: crate::schedule::ClientLimiter,
     load_sampled_at: Instant,
     routes: FxHashMap<ConnectionId, Route>,
     /// The connections whose IDs the node holds, and for which it expects inputs.
@@ -99,6 +100,7 @@ impl<N: ServedNode> MainLoop<N> {
             node: create_node(&handle),
             acceptor,
             accepted_count: 0,
+            client_limiter: Default::default(),
             load_sampled_at: Instant::now(),
             routes: FxHashMap::default(),
             node_connections: FxHashSet::default(),
@@ -188,6 +190,9 @@ impl<N: ServedNode> MainLoop<N> {
             input_delay,
         };
         self.node.handle_load(now, load);
+        self.pool
+            .local
+            .set_refusal_records(self.node.get_refusal_records());
     }
 
     /// Moves accepted connections to worker threads once this thread has become busy.
@@ -269,7 +274,7 @@ impl<N: ServedNode> MainLoop<N> {
             match self.admit_connection(&incoming) {
                 Ok(id) => self.route_to_worker(id, WorkerCommand::Attach(id, Ok(incoming.stream))),
                 Err(reason) => {
-                    send_busy_response(&mut incoming.stream);
+                    send_busy_response(&mut incoming.stream, &self.pool.local.get_busy_response());
                     self.record_refusal(incoming.address, reason);
                 }
             }
@@ -311,6 +316,12 @@ impl<N: ServedNode> MainLoop<N> {
             if !may_displace_later {
                 self.route_to_worker(id, WorkerCommand::RequirePriority(id));
             }
+        } else if !self.client_limiter.try_admit(
+            self.options.clock.now().instant,
+            self.node.get_client_rate(),
+            1,
+        ) {
+            self.route_to_worker(id, WorkerCommand::RequirePriority(id));
         }
         Ok(id)
     }

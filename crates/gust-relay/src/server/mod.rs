@@ -64,6 +64,16 @@ pub trait ServedNode: Node + Send + 'static {
     fn record_peer_address(&mut self, _connection: gust_wire::ConnectionId, _ip: std::net::IpAddr) {
     }
 
+    /// Returns the connections a second to accept from clients without priority, if there is a limit.
+    fn get_client_rate(&self) -> Option<u64> {
+        None
+    }
+
+    /// Returns the records that each refusal of a connection carries. A change must replace the `Arc`.
+    fn get_refusal_records(&self) -> Option<&std::sync::Arc<[gust_log::ControlRecord]>> {
+        None
+    }
+
     /// Reports the server's load. It is called before each batch of input.
     fn handle_load(&mut self, now: Now, load: ServerLoad);
 }

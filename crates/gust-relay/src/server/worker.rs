@@ -7,11 +7,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Shutdown};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use gust_log::RelayId;
+use gust_log::{ControlRecord, RelayId};
+use gust_transport::format_busy_response;
 use gust_wire::{ConnectionId, LocalHealth, Message, Priority};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -104,6 +105,9 @@ pub(super) struct Worker {
     received_messages: Vec<Message>,
     events: Vec<(ConnectionId, WorkerEvent)>,
     egress: Arc<EgressLimiter>,
+    /// The refusal that all workers send, and on the node's thread the records in it.
+    busy_response: Arc<Mutex<Arc<[u8]>>>,
+    refusal_records: Arc<[ControlRecord]>,
     metrics: TransportMetrics,
 }
 
@@ -123,6 +127,8 @@ impl Worker {
             memory: MemoryBudget::default(),
             received_messages: Vec::new(),
             events: Vec::new(),
+            busy_response: Arc::new(Mutex::new(format_busy_response(&[]).into())),
+            refusal_records: Arc::default(),
             egress: Arc::new(EgressLimiter::new(Instant::now())),
             metrics,
         })
@@ -131,10 +137,39 @@ impl Worker {
     /// Creates an empty worker that shares this one's limits and metrics.
     pub fn create_sibling(&self) -> io::Result<Self> {
         Ok(Self {
+            busy_response: Arc::clone(&self.busy_response),
             egress: Arc::clone(&self.egress),
             memory: self.memory.create_sibling(),
             ..Self::new(self.metrics.clone())?
         })
+    }
+
+    /// Sets the records in the refusals of this worker and its siblings.
+    pub fn set_refusal_records(&mut self, records: Option<&Arc<[ControlRecord]>>) {
+        if let Some(records) = records.filter(|new| !Arc::ptr_eq(new, &self.refusal_records)) {
+            self.refusal_records = Arc::clone(records);
+            *self
+                .busy_response
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner) = format_busy_response(records).into();
+        }
+    }
+
+    pub fn get_busy_response(&self) -> Arc<[u8]> {
+        Arc::clone(
+            &self
+                .busy_response
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner),
+        )
+    }
+
+    fn refuse_entry(&mut self, slot: usize, error: TransportError) {
+        let response = self.get_busy_response();
+        if let Some(stream) = &mut self.entries[slot].stream {
+            send_busy_response(stream, &response);
+        }
+        self.remove_entry(slot, error);
     }
 
     /// Sets the limits of this worker and its siblings.
@@ -221,8 +256,7 @@ impl Worker {
                 if entry.has_hangup {
                     self.remove_entry(slot, TransportError::Abandoned);
                 } else {
-                    entry.stream.iter_mut().for_each(send_busy_response);
-                    self.remove_entry(slot, TransportError::ConnectionLimit);
+                    self.refuse_entry(slot, TransportError::ConnectionLimit);
                 }
             }
             self.busy_timer.record_turn(CpuClass::Join, now.elapsed());
@@ -515,11 +549,7 @@ impl Worker {
     /// Returns the slot to handshake next, or the vacant slot of a client that was refused.
     fn pop_handshake(&mut self, now: Instant) -> Option<usize> {
         if let Some(slot) = self.run_queues.handshakes.pop_expired(now) {
-            self.entries[slot]
-                .stream
-                .iter_mut()
-                .for_each(send_busy_response);
-            self.remove_entry(slot, TransportError::HandshakeBacklog);
+            self.refuse_entry(slot, TransportError::HandshakeBacklog);
             return Some(slot);
         }
         let slot = self.run_queues.handshakes.pop(now)?;

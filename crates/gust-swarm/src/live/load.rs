@@ -11,6 +11,10 @@ pub(super) const NEW_VIEWER_PERCENT: u64 = 97;
 /// Limit on the sum of the mean rates, for any kind of subscriber. Above it a queue never drains,
 /// since replies and framing take the rest.
 const MAX_COMMITTED_PERCENT: u64 = 94;
+/// CPU load from which connections are rationed. Each viewer that waits on one costs the others CPU time.
+const NEW_CLIENT_PERCENT: u64 = 90;
+/// Such a relay accepts one a second for this many viewers, which is about the rate at which they leave.
+const VIEWER_SECONDS_PER_CONNECTION: usize = 128;
 /// Five headers a second, with their framing.
 pub(super) const HEADER_BYTES_PER_SECOND: u64 = 3000;
 /// Headroom beyond any share of the capacity, so that a small relay can take six viewers at once.
@@ -170,6 +174,15 @@ impl Load {
         self.has_bandwidth(rate)
             && self.estimate_egress_peak() + rate <= self.get_capacity_share(percent)
             && self.forecast_cpu_percent() < percent.max(NEW_VIEWER_PERCENT)
+    }
+
+    /// Returns the new clients a second that a relay without spare CPU time accepts: as many as replace those that leave.
+    pub fn get_client_rate(&self) -> Option<u64> {
+        (self.forecast_cpu_percent() >= NEW_CLIENT_PERCENT).then(|| {
+            self.total
+                .viewer_count
+                .div_ceil(VIEWER_SECONDS_PER_CONNECTION) as u64
+        })
     }
 
     /// Returns whether the uplink can sustain another `rate`, whatever the peaks and the CPU.

@@ -193,6 +193,10 @@ impl Live {
         self.table.load.record_cpu_load(now, percent);
     }
 
+    pub fn get_client_rate(&self) -> Option<u64> {
+        self.table.load.get_client_rate()
+    }
+
     /// Counts egress that is not media, which an overload multiplies.
     pub fn record_overhead(&mut self, byte_count: usize) {
         self.table.load.record_burst(byte_count as u64);

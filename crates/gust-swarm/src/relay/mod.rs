@@ -1,5 +1,6 @@
 //! The relay: sessions, and the routing of input to the state machines that it composes.
 
+mod recent_revocations;
 mod sessions;
 
 use std::collections::VecDeque;
@@ -60,6 +61,7 @@ pub struct Relay {
     /// The failure domain that the connected peers know.
     announced_domain: Arc<str>,
     introduction_budget: TokenBucket,
+    recent_revocations: recent_revocations::RecentRevocations,
     live: Live,
     witness: Witness,
     broadcasts: Broadcasts,
@@ -84,6 +86,7 @@ impl Relay {
             broadcasts: Broadcasts::new(now.instant, context.rng.clone().fork()),
             context,
             sessions: Sessions::default(),
+            recent_revocations: Default::default(),
             introduction_budget: TokenBucket::new(CALM_INTRODUCTION_RATE, CALM_INTRODUCTION_RATE),
             live,
             events: VecDeque::new(),
@@ -92,6 +95,17 @@ impl Relay {
         };
         relay.process_events();
         relay
+    }
+
+    /// Returns the connections a second that the host may accept from clients without priority, if CPU
+    /// time is short. It refuses the others at once.
+    pub fn get_client_rate(&self) -> Option<u64> {
+        self.live.get_client_rate()
+    }
+
+    /// Returns the records that a refusal of a connection carries, for viewers that no honest relay admits.
+    pub fn get_recent_revocations(&self) -> &Arc<[ControlRecord]> {
+        self.recent_revocations.get_records()
     }
 
     /// Gives a new relay the broadcast records on its disk.
@@ -682,6 +696,7 @@ impl Relay {
         match event {
             ControlEvent::RecordAccepted(record) => {
                 self.live.handle_record(&mut self.context, &record);
+                self.recent_revocations.insert_record(&record);
                 if let ControlRecord::Denial(denial) = &record
                     && denial.is_denied
                 {

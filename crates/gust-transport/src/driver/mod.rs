@@ -238,6 +238,9 @@ impl<N: Node> Driver<N> {
         for link in self.links.extract_if(.., |link| link.error.is_some()) {
             if let Some(error) = link.error.filter(|_| !link.connection.is_closing()) {
                 error.log_closure(&link.address);
+                if let TransportError::Busy { records, .. } = &error {
+                    self.node.handle_refusal_records(self.clock.now(), records);
+                }
                 let reason = error.to_close_reason(link.connection.is_established());
                 self.last_failure = Some(ConnectionFailure {
                     address: link.address,

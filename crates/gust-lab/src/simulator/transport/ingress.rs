@@ -65,7 +65,7 @@ impl Transport {
         }) else {
             match (packet, &mut self.receive_queue) {
                 (Packet::Reset, Some(queue)) => queue.abandon_handshake(remote),
-                (Packet::Reset | Packet::Throttle(_) | Packet::Busy, _) => {}
+                (Packet::Reset | Packet::Throttle(_) | Packet::Busy(_), _) => {}
                 _ if (self.abandoned_connections).contains(&(remote.host, remote.token)) => {}
                 _ => Connection::new(now, remote).send_reset(scheduler, id),
             }

@@ -69,7 +69,7 @@ pub(super) enum Packet {
     /// Stands for congestion control: the sender starts no frame before this time.
     Throttle(Time),
     /// The server refuses the handshake.
-    Busy,
+    Busy(Option<std::sync::Arc<[gust_log::ControlRecord]>>),
     Reset,
 }
 
@@ -122,6 +122,11 @@ pub(super) struct Transport {
     rng: SeededRng,
     usage: Usage,
     received_hop: Option<Box<Hop>>,
+    /// See [`gust_swarm::Relay::get_client_rate`].
+    pub client_rate: Option<u64>,
+    client_limiter: gust_relay::schedule::ClientLimiter,
+    /// What a relay's refusals carry, or what the latest refusal brought a client.
+    pub refusal_records: Option<std::sync::Arc<[gust_log::ControlRecord]>>,
 }
 
 impl Scheduler<'_> {
@@ -160,6 +165,9 @@ impl Transport {
             rng,
             usage: Usage::default(),
             received_hop: None,
+            refusal_records: None,
+            client_rate: None,
+            client_limiter: Default::default(),
         }
     }
 
@@ -486,8 +494,11 @@ impl Transport {
                     reason,
                 })
             }
-            Packet::Busy => {
+            Packet::Busy(records) => {
                 self.connections.remove(&id)?;
+                if !self.is_relay {
+                    self.refusal_records = records;
+                }
                 Some(Input::Closed {
                     connection: id,
                     reason: CloseReason::Busy {

@@ -31,7 +31,8 @@ const WINDOW_PROBE_INTERVAL: Time = 10 * SECOND;
 /// The real server's limits. Once the oldest client has waited for the first time, the newest goes
 /// first. A client that has waited for the second, or exceeds the connection limit, is refused.
 const MAX_FIFO_DELAY: Time = 250 * MILLISECOND;
-const MAX_HANDSHAKE_DELAY: Time = 3 * SECOND;
+const MAX_HANDSHAKE_DELAYS: [Time; 2] = [500 * MILLISECOND, 3 * SECOND];
+const MAX_CONSECUTIVE_REFUSAL_COUNT: u8 = 5;
 const MAX_CONNECTION_COUNT: usize = 100_000;
 
 #[derive(Default)]
@@ -42,6 +43,7 @@ pub(super) struct ReceiveQueue {
     /// By whether the client has priority. The two kinds alternate.
     handshakes: [VecDeque<(Time, Remote)>; 2],
     handshake_count: usize,
+    refusal_count: u8,
     /// The hosts and tokens of the waiting handshakes whose clients have given up.
     abandoned: FxHashSet<(HostId, u32)>,
     /// The inputs that open a connection, which bypass `inputs`.
@@ -106,12 +108,17 @@ impl ReceiveQueue {
                 .find(|&index| !self.handshakes[index].is_empty())?;
             let waiting = &mut self.handshakes[index];
             let delay = now - waiting.front()?.0;
-            let (_, remote) = match delay {
-                MAX_FIFO_DELAY..MAX_HANDSHAKE_DELAY => waiting.pop_back()?,
-                _ => waiting.pop_front()?,
+            let max_delay = MAX_HANDSHAKE_DELAYS[index];
+            let is_expired = delay >= max_delay
+                && (self.refusal_count < MAX_CONSECUTIVE_REFUSAL_COUNT
+                    || now - waiting.back()?.0 >= max_delay);
+            let (_, remote) = match delay >= MAX_FIFO_DELAY && !is_expired {
+                true => waiting.pop_back()?,
+                false => waiting.pop_front()?,
             };
             if !self.abandoned.remove(&(remote.host, remote.token)) {
-                return Some((remote, delay >= MAX_HANDSHAKE_DELAY));
+                self.refusal_count = self.refusal_count.saturating_add(1) * u8::from(is_expired);
+                return Some((remote, is_expired));
             }
         }
     }
@@ -280,7 +287,11 @@ impl Transport {
     fn answer_hello(&mut self, scheduler: &mut Scheduler, remote: Remote, is_expired: bool) {
         let weight = scheduler.topology.get_link(remote.host).weight;
         self.cpu.set_weight(weight.into());
-        if is_expired || self.connections.sum_weights() >= MAX_CONNECTION_COUNT {
+        let now = convert_to_instant(scheduler.now);
+        let is_refused = is_expired
+            || !(self.client_limiter).try_admit(now, self.client_rate, weight.into())
+                && !scheduler.topology.has_priority(remote.host);
+        if is_refused || self.connections.sum_weights() >= MAX_CONNECTION_COUNT {
             self.cpu.charge_refusal(scheduler.now);
             let delay = scheduler
                 .topology
@@ -290,7 +301,7 @@ impl Transport {
                 scheduler,
                 remote.connection,
                 scheduler.now + delay,
-                Packet::Busy,
+                Packet::Busy(self.refusal_records.clone()),
             );
         } else {
             self.accept(scheduler, remote);
