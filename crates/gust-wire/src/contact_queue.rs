@@ -263,11 +263,6 @@ impl ContactQueue {
         entry.deferral_count = entry.deferral_count.saturating_add(1);
         self.has_busy_relay |= deferral == Deferral::Busy;
     }
-
-    /// Records that a relay has refused a dial for lack of capacity.
-    pub fn record_busy_relay(&mut self) {
-        self.has_busy_relay = true;
-    }
 }
 
 impl Deref for ContactQueue {
@@ -308,7 +303,7 @@ mod tests {
         let mut queue = create_queue(64);
         assert_eq!(dial_missing(&mut queue, 0, 5), 5);
         assert_eq!(dial_missing(&mut queue, 1, 5), 15);
-        queue.record_busy_relay();
+        queue.record_deferral(0, Deferral::Busy);
         assert_eq!(dial_missing(&mut queue, 2, 5), 5);
     }
 

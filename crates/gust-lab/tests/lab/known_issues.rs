@@ -35,22 +35,6 @@ fn assert_promise(scenario_name: &str, is_kept: impl Fn(&Report) -> bool) {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_cpu_overload_delays_a_revocation() {
-    assert_promise("known-issues/revocation-in-overload", |report| {
-        report.figures.revocation_max_ms.unwrap() <= 10_000.0
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_cold_start_overloads_the_seeds() {
-    assert_promise("known-issues/cold-start", |report| {
-        !is_violated(report, Property::P8)
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn known_issue_small_relays_stall_established_viewers() {
     assert_promise("known-issues/small-relays", |report| {
         report.figures.established_live_share.unwrap() >= 0.999
@@ -78,14 +62,6 @@ fn known_issue_recovery_near_cpu_saturation_is_slow() {
 fn known_issue_one_way_partition_stalls_viewers() {
     assert_promise("known-issues/one-way-partition", |report| {
         !is_violated(report, Property::P5b)
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_partition_leaves_viewers_without_an_honest_relay() {
-    assert_promise("known-issues/partition-without-seeds", |report| {
-        report.figures.isolated_viewer_share.unwrap() <= 0.0005
     });
 }
 

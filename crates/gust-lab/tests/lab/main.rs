@@ -3,6 +3,7 @@
 mod churn;
 mod compare;
 mod explore;
+mod first_contact;
 mod known_issues;
 mod lossless_recovery;
 mod renditions;

@@ -57,11 +57,11 @@ fn random_faults_rarely_stall_viewers_or_multiply_the_streamers_traffic() {
 #[ignore = "simulates 53 large runs"]
 fn scenarios_of_known_issues_are_safe_on_other_seeds() {
     for (name, seed_count) in [
-        ("known-issues/cold-start", 2),
+        ("resilience/cold-start", 2),
         ("resilience/join-beyond-partition", 2),
         ("known-issues/long-round-trips", 2),
         ("known-issues/one-way-partition", 4),
-        ("known-issues/partition-without-seeds", 8),
+        ("resilience/partition-of-a-region", 8),
         ("known-issues/pause-saturated", 4),
         ("known-issues/reduced-bandwidth", 2),
         ("known-issues/small-relays", 2),

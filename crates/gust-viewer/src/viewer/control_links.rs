@@ -1,110 +1,127 @@
-//! Chooses the relays that stay connected for revocations and proofs, and replaces dead ones.
+//! Keeps five relays connected for revocations and proofs.
 //!
-//! Colluders name only each other, so a relay from a sample is only a substitute. A bootstrap relay
-//! or an earlier source may be the only honest one that the viewer knows, and is always redialled.
-
-mod reserve;
+//! Colluders name only each other, so a link never stands in for a candidate of higher [`Trust`]. One rule
+//! follows: a candidate is dialled while fewer than five links of at least its trust work. Only its pace
+//! varies. See `journal/control-links.md`.
 
 use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection};
 use gust_wire::{
-    CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, KnownPeers, Now, RelayQuery, SeedList,
-    SessionMessage, Transport,
+    ConnectionId, Contact, Instant, KnownPeers, LOOKUP_LENGTH, Now, RelayQuery, SessionMessage,
+    Transport,
 };
 
-use self::reserve::Reserve;
+use super::candidates::{Candidate, Candidates, Origin};
 use super::introduction::Introduction;
-use super::link::{AddressKey, Link, REPLY_TIMEOUT};
-use super::pool::{DIAL_BURST, Pool, REDIAL_DELAY, REJECTION_BACKOFF};
+use super::link::{AddressKey, Link, REPLY_TIMEOUT, Trust};
+use super::pool::{Pool, REJECTION_BACKOFF, is_certified};
 use super::source_check::SourceCheck;
 use crate::ViewerConfig;
 
-/// An idle link is pinged with every third checkpoint. The two in between reveal a restarted relay.
-const PING_INTERVAL: Duration = Duration::from_secs(3 * CHECKPOINT_INTERVAL - 2);
-/// The same while the channel has no checkpoints.
-const QUIET_PING_INTERVAL: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
+/// One quiet link is pinged this often, and the others if it does not answer. A partition then shows within
+/// 8 s, even while a colluder supplies media.
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// Each link is pinged this often while no checkpoints are sent, which would reveal a restarted relay.
+const STARVED_PING_PERIOD: Duration = Duration::from_secs(7);
 /// The same on a compromised channel, where no missing media reveals that the links are dead.
-const URGENT_PING_INTERVAL: Duration = Duration::from_secs(2);
-/// Each lost bootstrap relay or source is dialled about this often, which leaves time to hear it within
-/// 10 s of its return. They take turns, within the retry budget.
-const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
-/// Mean interval between those dials while the viewer is starved.
-const URGENT_RECONNECT_INTERVAL: Duration = Duration::from_millis(1600);
-/// Links to earlier sources beyond the target. Further ones take the slots of lost bootstrap relays.
-const EXTRA_SOURCE_LINK_COUNT: usize = 2;
-/// Mean interval between the first dials of each known relay in a partition.
+const URGENT_PING_PERIOD: Duration = Duration::from_secs(2);
+/// A relay that has failed is dialled at most this often, which leaves time to hear it within 10 s of its return.
+const REDIAL_PERIOD: Duration = Duration::from_secs(4);
+/// Mean interval between those dials, of all relays together.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(1400);
+/// Mean interval between the first dials of each candidate while most relays are silent.
 const PROBE_INTERVAL: Duration = Duration::from_millis(125);
-/// Those dials may exceed the retry budget, and again only this long after the partition.
+/// Those dials exceed the retry budget. With a sixth of the relays reachable, 0.02% of the viewers find none.
+const MAX_PROBE_COUNT: usize = 48;
+/// They are allowed again this long after the partition.
 const PROBE_RESET_DELAY: Duration = Duration::from_secs(30);
-/// Addresses that are drawn from the seeds for them, beyond the introducers.
-const EXTRA_SEEDED_COUNT: usize = 20;
-/// Relays whose turn to be redialled is remembered.
-const MAX_REDIALLED_COUNT: usize = 128;
+/// Refusals from which the network, and not one relay, is busy. Dials then go one at a time.
+const OVERLOAD_REFUSAL_COUNT: usize = 2;
+/// Earlier sources that stay connected while the control links work. One may be the only honest relay.
+const KEPT_SOURCE_COUNT: usize = 2;
+/// Earlier sources that are remembered. The first ones stay, since colluders could otherwise displace them.
+const MAX_SOURCE_COUNT: usize = 7;
 /// Shortest interval between requests for more relays.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Each sample that names no new relay doubles that interval, up to this many times.
 const MAX_DISCOVERY_DOUBLINGS: u8 = 6;
-/// Entries requested from a relay that is the only one to ask.
-const MAX_DISCOVERED_COUNT: usize = 8;
 /// Further control links while every relay blocks the channel, and how long each that does too is avoided.
 const TRIAL_LINK_COUNT: usize = 3;
 const BLOCKED_BACKOFF: Duration = Duration::from_secs(30);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct ControlLinks {
+    candidates: Candidates,
     /// Present while further introducers may be asked.
     introduction: Option<Box<Introduction>>,
     /// Present while some source of relays has yet to be heard.
     source_check: Option<Box<SourceCheck>>,
-    /// The replaced bootstrap relays. They are dialled again only in a partition or an outage.
-    introducers: Vec<Contact>,
-    /// The seeds' addresses, until the first partition adds some to `introducers`.
-    seeded: Vec<SeedList>,
-    reserve: Reserve,
-    /// Links to bootstrap relays that have timed out since most of them last answered.
-    timeout_count: usize,
-    /// Since when the viewer has been starved or has awaited a record.
-    urgent_since: Option<Instant>,
+    /// The relays that have delivered parts of this session.
+    sources: Vec<AddressKey>,
+    starved_at: Option<Instant>,
     /// The search should start again, since it has followed a false sample.
     has_rejoined: bool,
     /// A sample that the application has yet to put in its peer cache.
     unsaved_sample: Option<Vec<Contact>>,
-    /// Bootstrap relays dialled so far. The next index is this count modulo their number.
-    bootstrap_dial_count: usize,
-    /// Unverified entries from the relays' random samples.
-    discovered: Vec<Advertisement>,
-    /// The link that was asked for a sample, and the number of entries requested.
-    discovery: Option<(ConnectionId, usize)>,
+    /// Most links have fallen silent, and too few independent ones have replaced them.
+    is_cut_off: bool,
+    /// The dials beyond the retry budget, and when the viewer was last cut off.
+    probe_count: usize,
+    cut_off_at: Instant,
+    /// When no relay was last responsive.
+    isolated_at: Instant,
+    /// The earliest time of a probe, or of any dial in an overload.
+    next_dial_at: Instant,
+    next_redial_at: Instant,
+    redial_count: usize,
+    next_ping_at: Instant,
+    pinged_link: Option<ConnectionId>,
+    /// The link that was asked for a random sample, and the trust that its relays get.
+    discovery: Option<(ConnectionId, Trust)>,
     next_discovery_at: Instant,
     discovery_count: usize,
     discovery_doublings: u8,
-    /// The first disconnected relays that delivered parts of this session, bootstrap relays aside.
-    past_sources: Vec<Advertisement>,
-    next_reconnect_at: Instant,
-    /// The relays that those dials went to, the least recently first.
-    redialled: Vec<AddressKey>,
-    /// Those dials since the viewer was cut off.
-    probe_count: usize,
-    /// When the viewer was last cut off.
-    cut_off_at: Option<Instant>,
-    /// When the idle links were last shown a header.
-    shown_at: Instant,
+    /// The samples that are still to be collected for a partition.
+    missing_reserve_count: u8,
 }
 
 impl ControlLinks {
+    /// Makes `config.bootstrap` the relays to contact, in order, from every source that it names.
     pub fn new(config: &mut ViewerConfig, rng: &mut fastrand::Rng) -> Self {
-        let (listed, seeded) = (config.bootstrap.clone(), config.known_peers.seeded.clone());
-        let sources: Vec<_> = seeded
-            .iter()
-            .map(|list| &list[..])
-            .chain([&listed[..]])
-            .collect();
+        let (peers, transport) = (std::mem::take(&mut config.known_peers), config.transport);
+        let key = peers.draw_sample_key(rng);
+        let ordered = peers.order_contacts_by_key(key, &config.bootstrap, transport, rng);
+        let listed = std::mem::replace(&mut config.bootstrap, ordered);
+        let lists = peers.seeded.iter().map(|list| &list[..]);
+        let lists: Vec<_> = lists.chain([&listed[..]]).collect();
+        let candidates = Candidates::new(&config.bootstrap, &peers, transport);
+        let introduction = Introduction::begin(key, config, &peers, &candidates);
+        let needs_reserve = introduction.is_some()
+            && candidates.count_known() < MAX_PROBE_COUNT
+            && candidates.iter().all(|entry| entry.origin != Origin::Page);
         Self {
-            introduction: Introduction::begin(config, rng),
-            source_check: SourceCheck::begin(&sources, config, &mut rng.clone()),
-            seeded,
-            ..Self::default()
+            source_check: SourceCheck::begin(&lists, config, &mut rng.clone()),
+            missing_reserve_count: config.control_relay_count * u8::from(needs_reserve),
+            candidates,
+            introduction,
+            sources: Vec::new(),
+            starved_at: None,
+            has_rejoined: false,
+            unsaved_sample: None,
+            is_cut_off: false,
+            probe_count: 0,
+            cut_off_at: Instant::default(),
+            isolated_at: Instant::default(),
+            next_dial_at: Instant::default(),
+            next_redial_at: Instant::default(),
+            redial_count: 0,
+            next_ping_at: Instant::default(),
+            pinged_link: None,
+            discovery: None,
+            next_discovery_at: Instant::default(),
+            discovery_count: 0,
+            discovery_doublings: 0,
         }
     }
 
@@ -112,10 +129,25 @@ impl ControlLinks {
         self.introduction.as_deref()
     }
 
+    /// Returns whether most relays have fallen silent, as in a partition. Busy or restarted relays answer.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
+    /// Returns whether the link to `address` stays open when it no longer supplies media.
+    pub fn is_kept_source(&self, address: AddressKey) -> bool {
+        self.iter_sources()
+            .take(KEPT_SOURCE_COUNT)
+            .any(|source| source == address)
+    }
+
+    fn iter_sources(&self) -> impl Iterator<Item = AddressKey> {
+        let sources = self.sources.iter().copied();
+        sources.filter(|&address| self.candidates.get_trust(address) != Trust::Bootstrap)
+    }
+
     pub fn handle_crowded(&mut self) {
-        self.introduction
-            .iter_mut()
-            .for_each(|introduction| introduction.record_crowd());
+        (self.introduction.iter_mut()).for_each(|introduction| introduction.record_crowd());
     }
 
     pub fn take_rejoin(&mut self) -> bool {
@@ -126,90 +158,37 @@ impl ControlLinks {
         self.unsaved_sample.take()
     }
 
-    pub fn handle_closed(&mut self, link: &Link, target: usize) {
-        if let Some(introduction) = &mut self.introduction {
-            introduction.record_closure(link.connection);
-        }
+    pub fn handle_closed(&mut self, now: Instant, link: &Link) {
         self.discovery
             .take_if(|(asked, _)| *asked == link.connection);
         if link.is_connected() && std::mem::take(&mut self.discovery_doublings) > 0 {
             self.next_discovery_at = Instant::default();
         }
-        self.record_source(link, target);
-    }
-
-    fn record_source(&mut self, link: &Link, target: usize) {
-        if link.has_served
-            && link.has_delivered
-            && !link.is_bootstrap
-            && let Some(relay) = &link.advertisement
+        if let Some(candidate) = self.candidates.find_mut(link.address)
+            && link.subscription.has_answered()
+            && link.is_idle()
+            && now - link.dialled_at() >= REDIAL_PERIOD
         {
-            self.add_past_source(relay, target);
+            candidate.dial_count = 0;
         }
     }
 
-    fn add_past_source(&mut self, relay: &Advertisement, target: usize) {
-        if self.past_sources.len() < target + EXTRA_SOURCE_LINK_COUNT
-            && self
-                .past_sources
-                .iter()
-                .all(|known| known.id() != relay.id())
-        {
-            self.past_sources.push(relay.clone());
-        }
-    }
-
-    /// Also discards the rest of the sample, which may come from a colluder.
+    /// Also discards the undialled substitutes, which may come from that relay.
     pub fn handle_banned(&mut self, link: &Link) {
-        self.past_sources
-            .retain(|relay| Some(relay.id()) != link.relay());
+        self.sources.retain(|&source| source != link.address);
         if link.is_control() {
-            self.discovered = Vec::new();
+            (self.candidates)
+                .retain(|entry| entry.trust != Trust::Substitute || entry.unverified.is_none());
         }
     }
 
     pub fn end_session(&mut self) {
-        self.past_sources = Vec::new();
-    }
-
-    fn record_redial(&mut self, address: AddressKey) {
-        self.redialled.retain(|&other| other != address);
-        if self.redialled.len() == MAX_REDIALLED_COUNT {
-            self.redialled.remove(0);
-        }
-        self.redialled.push(address);
-    }
-
-    fn reset_probes(&mut self, now: Instant) {
-        self.probe_count = 0;
-        if (self
-            .cut_off_at
-            .take_if(|time| now - *time >= PROBE_RESET_DELAY))
-        .is_some()
-        {
-            self.redialled = Vec::new();
-        }
-    }
-
-    /// Records that `link` is closed for its silence.
-    pub fn record_timeout(&mut self, link: &Link) {
-        self.timeout_count += usize::from(link.is_bootstrap);
-        if link.is_known() {
-            self.record_redial(link.address);
-        }
-    }
-
-    fn is_past_source(&self, link: &Link) -> bool {
-        self.past_sources
-            .iter()
-            .any(|relay| Some(relay.id()) == link.relay())
+        self.sources = Vec::new();
     }
 
     pub fn restart(&mut self) {
-        self.discovery = None;
-        self.timeout_count = 0;
-        self.bootstrap_dial_count = 0;
-        self.next_reconnect_at = Instant::default();
+        self.candidates.clear_failures();
+        (self.discovery, self.is_cut_off) = (None, false);
     }
 }
 
@@ -227,13 +206,15 @@ impl Pool {
     /// Asks the relays of `peers` for an introduction, and after them the present ones.
     pub fn restart_introduction(&mut self, peers: KnownPeers) {
         if !self.config.is_pinned && peers != KnownPeers::default() {
-            self.config
-                .bootstrap
-                .append(&mut self.control_links.introducers);
-            self.config.bootstrap.truncate(MAX_REDIALLED_COUNT);
-            self.control_links.seeded = peers.seeded.clone();
-            self.config.known_peers = peers;
-            self.control_links.introduction = Introduction::begin(&mut self.config, &mut self.rng);
+            let kept = (self.control_links.candidates.iter())
+                .filter(|entry| entry.trust == Trust::Bootstrap || entry.origin == Origin::Link);
+            let kept = kept
+                .take(MAX_PROBE_COUNT)
+                .map(|entry| entry.contact.clone());
+            (self.config.bootstrap, self.config.known_peers) = (kept.collect(), peers);
+            let source_check = self.control_links.source_check.take();
+            *self.control_links = ControlLinks::new(&mut self.config, &mut self.rng);
+            self.control_links.source_check = source_check;
         }
     }
 
@@ -253,75 +234,231 @@ impl Pool {
 
     /// Records that `relay` supplied a saved segment. The connections of a fetch carry no later records.
     pub fn add_archive_source(&mut self, relay: &Advertisement) {
-        if !self.is_bootstrap(relay) {
-            let target = self.control_link_target();
-            self.control_links.add_past_source(relay, target);
+        self.insert_source(relay);
+    }
+
+    fn insert_source(&mut self, relay: &Advertisement) {
+        let state = &mut *self.control_links;
+        if let Some(contact) = Contact::from_advertisement(relay, self.config.transport)
+            && state.sources.len() < MAX_SOURCE_COUNT
+            && !self.config.is_pinned
+        {
+            let entry = (state.candidates).insert(contact, Origin::Relay, Trust::Substitute);
+            if !state.sources.contains(&entry.address) {
+                state.sources.push(entry.address);
+            }
         }
     }
 
-    fn is_bootstrap(&self, relay: &Advertisement) -> bool {
-        Contact::from_advertisement(relay, self.config.transport).is_some_and(|contact| {
-            let mut bootstrap = self.config.bootstrap.iter();
-            bootstrap.any(|known| known.address == contact.address)
-        })
+    /// Records that the link at `index` has delivered a needed part.
+    pub fn record_delivery(&mut self, index: usize) {
+        let link = &mut self.links[index];
+        link.has_served = true;
+        if !std::mem::replace(&mut link.has_delivered, true)
+            && let Some(relay) = link.advertisement.clone()
+        {
+            self.insert_source(&relay);
+        }
     }
 
     /// Closes unresponsive links, pings idle ones and replaces lost control links.
     pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool, is_starved: bool) {
+        let starved_at = self.control_links.starved_at.or(Some(now.instant));
+        self.control_links.starved_at = starved_at.filter(|_| is_starved);
         self.close_overdue_links(now.instant);
-        self.advance_introduction(now.instant, is_starved);
+        if self.is_isolated(now.instant) {
+            self.control_links.isolated_at = now.instant;
+        }
+        self.ping_quiet_links(now.instant, is_awaiting_record);
+        let mut target = self.control_link_target();
+        if let Some(mut introduction) = self.control_links.introduction.take() {
+            self.advance_introduction(now, &mut introduction);
+            let state = &mut *self.control_links;
+            target = introduction.limit_links(now.instant, target);
+            state.introduction = Some(introduction).filter(|it| !it.is_complete(&state.candidates));
+        }
+        let trial_count = self.replace_blocking_links(now.instant);
+        self.detect_partition(now.instant);
+        while let Some(address) = self.select_untried(now.instant, target, trial_count) {
+            self.control_links.probe_count += usize::from(self.control_links.is_cut_off);
+            self.dial_candidate(now, address);
+        }
+        self.redial_failed(now, target);
+        self.request_relays(now.instant, target + trial_count);
         self.close_introducers(now.instant);
-        let is_urgent = is_starved || is_awaiting_record;
-        // The next dial was timed for a viewer with media.
-        if is_urgent && self.control_links.urgent_since.is_none() {
-            let due_at = now.instant + REDIAL_DELAY.mul_f64(self.rng.f64());
-            self.control_links.next_reconnect_at = self.control_links.next_reconnect_at.min(due_at);
+    }
+
+    /// Counts the control links of at least `trust` that answer, or whose dial is not yet overdue if `has_dials`.
+    fn count_working(&self, now: Instant, trust: Trust, has_dials: bool) -> usize {
+        self.count_links(|link| {
+            link.is_control()
+                && link.trust >= trust
+                && (has_dials || link.is_connected())
+                && !self.is_overdue(now, link)
+        })
+    }
+
+    /// Media may delay the replies to a viewer that is not starved.
+    fn is_overdue(&self, now: Instant, link: &Link) -> bool {
+        link.is_silent_for(now, self.get_hedge_delay())
+            || self.control_links.starved_at.is_some() && link.is_unresponsive(now)
+    }
+
+    /// Returns whether several relays have lately refused a dial.
+    fn is_overloaded(&self) -> bool {
+        self.count_busy_relays() >= OVERLOAD_REFUSAL_COUNT
+    }
+
+    fn detect_partition(&mut self, now: Instant) {
+        let target = self.control_link_target();
+        let overdue_count =
+            self.count_links(|link| link.is_control() && self.is_overdue(now, link));
+        let working_count = self.count_working(now, Trust::Independent, false);
+        let is_busy = self.count_busy_relays() > overdue_count.max(1);
+        let state = &mut *self.control_links;
+        let has_untried = state.probe_count < MAX_PROBE_COUNT
+            && (state.candidates.iter()).any(|entry| entry.dial_count == 0);
+        state.is_cut_off = (state.is_cut_off || overdue_count * 2 > target)
+            && !is_busy
+            && (working_count * 2 <= target || working_count < target && has_untried);
+        if state.is_cut_off {
+            state.cut_off_at = now;
+        } else if state.probe_count > 0 && now - state.cut_off_at >= PROBE_RESET_DELAY {
+            state.probe_count = 0;
+            state.candidates.clear_failures();
         }
-        let urgent_since = self.control_links.urgent_since.or(Some(now.instant));
-        self.control_links.urgent_since = urgent_since.filter(|_| is_urgent);
-        if is_awaiting_record {
-            self.ping_idle_links(now.instant, URGENT_PING_INTERVAL);
-        } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
-            self.ping_idle_links(now.instant, QUIET_PING_INTERVAL);
+    }
+
+    /// Returns whether `entry` would be a better control link than some of those that work. A crowd must not
+    /// return to the few relays that introduced it unless most others have failed.
+    fn is_needed(&self, now: Instant, entry: &Candidate, target: usize) -> bool {
+        let state = &self.control_links;
+        // In a partition most dials fail.
+        let working_count = self.count_working(now, entry.trust, !state.is_cut_off);
+        working_count < target
+            && (!entry.is_shared()
+                || !self.is_overloaded()
+                    && (state.is_cut_off || working_count * 2 <= self.control_link_target()))
+    }
+
+    /// Returns the candidate to dial now among those that have not failed.
+    fn select_untried(
+        &mut self,
+        now: Instant,
+        target: usize,
+        trial_count: usize,
+    ) -> Option<AddressKey> {
+        if self.count_working(now, Trust::Bootstrap, !self.control_links.is_cut_off)
+            >= target + trial_count
+        {
+            return None;
         }
-        if (self.control_links.introduction.as_ref()).is_some_and(|state| !state.has_moved()) {
+        let is_introducing = (self.control_links.introduction()).is_some_and(|it| !it.has_moved());
+        let trust = [Trust::Independent, Trust::Bootstrap][usize::from(is_introducing)];
+        self.control_links
+            .candidates
+            .draw_seeded(trust, &mut self.rng);
+        let state = &self.control_links;
+        // After an outage of every relay, those that failed in it are probably back.
+        let is_back = |entry: &Candidate| {
+            entry.trust == Trust::Bootstrap
+                && entry.dialled_at <= state.isolated_at
+                && state.isolated_at < now
+        };
+        let may_dial = match state.is_cut_off {
+            true => state.probe_count < MAX_PROBE_COUNT && now >= state.next_dial_at,
+            false if self.is_overloaded() => now >= state.next_dial_at,
+            false => self.has_spare_retry(now) && self.has_spare_dial(now),
+        };
+        let untried = state.candidates.iter().filter(|entry| {
+            may_dial
+                && (entry.dial_count == 0 || is_back(entry))
+                && self.is_needed(now, entry, target + trial_count)
+                && self.count_links(|link| link.address == entry.address) == 0
+                && self.is_dialable(now, &entry.contact)
+        });
+        let best = untried.min_by_key(|entry| {
+            (
+                entry.dial_count > 0,
+                std::cmp::Reverse(entry.trust),
+                entry.origin == Origin::Link && entry.is_shared(),
+            )
+        });
+        best.map(|entry| entry.address)
+    }
+
+    /// Dials the bootstrap relay or earlier source that has waited longest. In a partition, every third dial
+    /// goes to any other candidate.
+    fn redial_failed(&mut self, now: Now, target: usize) {
+        let (state, instant) = (&self.control_links, now.instant);
+        if instant < state.next_redial_at || self.is_overloaded() && instant < state.next_dial_at {
             return;
         }
-        let target = self.control_link_target();
-        let trial_count = self.replace_blocking_links(now.instant);
-        // While no relay answers, one dial at a time tests whether the network is back.
-        let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
-        let is_resuming = self.is_resuming(now.instant);
-        let is_usable = |link: &Link| {
-            let is_lost =
-                link.is_replaceable(now.instant) || is_starved && link.is_unresponsive(now.instant);
-            link.is_control() && (!is_lost || is_resuming && link.is_connected())
+        let missing_count =
+            target.saturating_sub(self.count_working(instant, Trust::Bootstrap, true));
+        let source_count = match state.starved_at {
+            Some(_) => MAX_SOURCE_COUNT,
+            None => KEPT_SOURCE_COUNT + missing_count,
         };
-        while (has_untried || !self.is_isolated(now.instant))
-            && self.count_links(is_usable) < target + trial_count
-            && self.has_spare_retry(now.instant)
-            && self.has_spare_dial(now.instant)
-            && self.add_control_link(now)
-        {}
-        let bootstrap_count =
-            self.count_links(|link| link.is_bootstrap && link.is_responsive(now.instant));
-        if bootstrap_count * 2 > target.min(self.config.bootstrap.len()) {
-            self.control_links.timeout_count = 0;
+        let sources: Vec<_> = state.iter_sources().take(source_count).collect();
+        let is_preferred = |entry: &Candidate| {
+            entry.trust == Trust::Bootstrap && missing_count > 0 || sources.contains(&entry.address)
+        };
+        let is_lost = state.is_cut_off || self.is_isolated(instant);
+        if missing_count == 0 && sources.is_empty() {
+            return;
         }
-        let is_cut_off = self.is_cut_off(now.instant);
-        if is_cut_off {
-            self.control_links.cut_off_at = Some(now.instant);
-            self.add_seeded_introducers();
-        } else {
-            self.control_links.reset_probes(now.instant);
+        let is_others_turn = state.redial_count % 3 == 2;
+        let due = state.candidates.iter().filter(|entry| {
+            (is_preferred(entry) || is_lost && self.is_needed(instant, entry, target))
+                && (entry.is_due(instant, REDIAL_PERIOD) || self.is_isolated(instant))
+                && self.count_links(|link| {
+                    link.address == entry.address && !self.is_overdue(instant, link)
+                }) == 0
+                && self.is_available(instant, &entry.contact)
+        });
+        let chosen =
+            due.min_by_key(|entry| (is_preferred(entry) == is_others_turn, entry.dialled_at));
+        if let Some(address) = chosen.map(|entry| entry.address) {
+            self.control_links.redial_count += 1;
+            self.control_links.next_redial_at =
+                instant + REDIAL_INTERVAL.mul_f64(0.6 + 0.8 * self.rng.f64());
+            self.dial_candidate(now, address);
         }
-        if !is_urgent && bootstrap_count * 2 > target && self.count_busy_relays() == 0 {
-            self.request_reserve(now.instant);
+    }
+
+    /// Dials the candidate at `address`, or removes it if its roster entry is invalid.
+    fn dial_candidate(&mut self, now: Now, address: AddressKey) {
+        let delay = match self.is_overloaded() {
+            true => self.draw_overload_delay(now.instant),
+            false => PROBE_INTERVAL.mul_f64(0.6 + 0.8 * self.rng.f64()),
+        };
+        let state = &mut *self.control_links;
+        let Some(entry) = state.candidates.find_mut(address) else {
+            return;
+        };
+        if (entry.unverified.take()).is_some_and(|relay| !is_certified(now, &relay, &self.config)) {
+            return state.candidates.retain(|entry| entry.address != address);
         }
-        if now.instant >= self.control_links.next_reconnect_at
-            || is_cut_off && self.control_links.probe_count == 0
-        {
-            self.reconnect_known_relay(now, is_urgent, is_cut_off);
+        (entry.dial_count, entry.dialled_at) = (entry.dial_count.saturating_add(1), now.instant);
+        state.next_dial_at = now.instant + delay;
+        let (contact, trust) = (entry.contact.clone(), entry.trust);
+        let has_served = state.sources.contains(&address);
+        let link = self.open_link(now.instant, contact, None);
+        (link.trust, link.has_served) = (trust, has_served);
+    }
+
+    /// Returns the time between dials in an overload. Refusals take the CPU time that handshakes need, and a
+    /// viewer with fewer links goes first.
+    fn draw_overload_delay(&mut self, now: Instant) -> Duration {
+        let working_count = self.count_working(now, Trust::Independent, false) as u32;
+        (Duration::from_millis(500) * (3 + working_count)).mul_f64(1.0 + self.rng.f64())
+    }
+
+    /// Delays the next dial after a refusal.
+    pub fn handle_refusal(&mut self, now: Instant) {
+        if self.count_busy_relays() == OVERLOAD_REFUSAL_COUNT {
+            self.control_links.next_dial_at = now + self.draw_overload_delay(now);
         }
     }
 
@@ -334,56 +471,37 @@ impl Pool {
         if blocked_count < answer_count || blocked_count * 2 <= target || self.config.is_pinned {
             return 0;
         }
-        let is_substitute = |link: &Link| link.subscription.is_blocked() && !link.is_bootstrap;
+        let blocked = self.filter_links(|link| link.subscription.is_blocked());
         if blocked_count > target
-            && let Some(index) = self.links.iter().position(is_substitute)
+            && let Some((index, _)) = blocked.min_by_key(|(_, link)| link.trust)
         {
             self.close_link(now, index, BLOCKED_BACKOFF);
         }
         TRIAL_LINK_COUNT
     }
 
-    /// Asks the next bootstrap relay for its share of the reserve, if the viewer came through introducers.
-    fn request_reserve(&mut self, now: Instant) {
-        let state = &self.control_links;
-        let asked = (self.links.iter())
-            .filter(|link| link.is_bootstrap && link.is_responsive(now))
-            .take(self.control_link_target())
-            .nth(state.reserve.request_count());
-        if let Some(link) =
-            asked.filter(|_| !state.introducers.is_empty() && state.discovery.is_none())
+    fn ping_quiet_links(&mut self, now: Instant, is_awaiting_record: bool) {
+        let is_quiet = |link: &Link, period| link.is_idle() && now - link.active_at() >= period;
+        let (is_overloaded, state) = (self.is_overloaded(), &mut *self.control_links);
+        let has_missed = (state.pinged_link.take_if(|pinged| {
+            (self.links.iter()).any(|link| link.connection == *pinged && link.is_unresponsive(now))
+        }))
+        .is_some();
+        let period = match state.starved_at {
+            _ if is_awaiting_record || has_missed && !is_overloaded => URGENT_PING_PERIOD,
+            Some(_) if !is_overloaded => STARVED_PING_PERIOD,
+            _ => Duration::MAX,
+        };
+        while let Some(index) = self.links.iter().position(|link| is_quiet(link, period)) {
+            self.ping_link(now, index);
+        }
+        let quiet = self.filter_links(|link| is_quiet(link, PING_INTERVAL));
+        if let Some((index, link)) = quiet.min_by_key(|(_, link)| link.active_at())
+            && now >= self.control_links.next_ping_at
         {
-            let connection = link.connection;
-            self.send_sample_request(connection, MAX_DISCOVERED_COUNT);
-            self.control_links.reserve.record_request(connection);
-        }
-    }
-
-    /// Draws more of the seeds' addresses, since any one may be the only honest relay within reach.
-    fn add_seeded_introducers(&mut self) {
-        let seeded = std::mem::take(&mut self.control_links.seeded);
-        for list in seeded.iter().filter(|_| !self.config.is_pinned) {
-            let introducers = &mut self.control_links.introducers;
-            let unknown = list.iter().filter(|contact| {
-                contact.transport() == self.config.transport && !introducers.contains(contact)
-            });
-            let count = EXTRA_SEEDED_COUNT.div_ceil(seeded.len());
-            let drawn = self.rng.choose_multiple(unknown.cloned(), count);
-            introducers.extend(drawn);
-        }
-    }
-
-    /// Sends the pings that are due with a header that was just shown, so that they share its packet.
-    pub fn handle_header_shown(&mut self, now: Instant) {
-        self.control_links.shown_at = now;
-        self.ping_idle_links(now, PING_INTERVAL);
-    }
-
-    fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
-        for index in 0..self.links.len() {
-            if now - self.links[index].active_at() >= ping_interval {
-                self.ping_link(now, index);
-            }
+            self.control_links.pinged_link = Some(link.connection);
+            self.control_links.next_ping_at = now + PING_INTERVAL;
+            self.ping_link(now, index);
         }
     }
 
@@ -397,333 +515,165 @@ impl Pool {
         }
     }
 
-    /// Dials the known relay without a responsive link that was redialled least recently. Among those
-    /// that never were, one with a silent link comes last.
-    fn reconnect_known_relay(&mut self, now: Now, is_urgent: bool, is_cut_off: bool) {
-        let mut contacts = self.list_lost_relays(now.instant, is_urgent, is_cut_off);
-        let is_partial = is_cut_off && !self.is_isolated(now.instant);
-        // In an outage of every relay, the reserve would only add handshakes to the recovery.
-        let probe_limit = match is_cut_off
-            && (1..=self.control_link_target() / 2)
-                .contains(&self.count_independent_links(now.instant))
-        {
-            true => usize::MAX,
-            false => contacts.len().max(DIAL_BURST as usize),
-        };
-        let verified_count = contacts.len();
-        if is_cut_off {
-            let reserve = self
-                .control_links
-                .reserve
-                .iter_contacts(self.config.transport);
-            // One dial each, so that the relays that have worked keep their turns.
-            let redialled = &self.control_links.redialled;
-            let reserve =
-                reserve.filter(|contact| !redialled.contains(&AddressKey::new(&contact.address)));
-            self.append_unlinked(now.instant, reserve, &mut contacts);
-        }
-        // A partition may have left only relays that have no link, so each gets an early first dial.
-        let is_probe =
-            is_cut_off && self.control_links.probe_count < contacts.len().min(probe_limit);
-        self.control_links.probe_count += usize::from(is_cut_off);
-        // The introducers then get one turn in three, in addition to those of the viewer's own relays.
-        if is_partial && !is_probe && !self.control_links.probe_count.is_multiple_of(3) {
-            contacts = self.list_lost_relays(now.instant, is_urgent, false);
-        }
-        let redialled = &self.control_links.redialled;
-        let chosen = (contacts.iter())
-            .filter(|contact| {
-                match is_probe && !redialled.contains(&AddressKey::new(&contact.address)) {
-                    true => self.is_dialable(now.instant, contact),
-                    false => self.is_available(now.instant, contact),
-                }
-            })
-            .min_by_key(|contact| {
-                let address = AddressKey::new(&contact.address);
-                let turn = redialled.iter().position(|&other| other == address);
-                (turn, self.count_links(|link| link.address == address))
-            });
-        let mut interval = REDIAL_DELAY;
-        if let Some(contact) = chosen.filter(|contact| {
-            contacts
-                .iter()
-                .skip(verified_count)
-                .any(|other| other == *contact)
-        }) && !(self.control_links.reserve).verify_contact(now, contact, &self.config)
-        {
-            interval = Duration::ZERO;
-        } else if let Some(contact) = chosen.cloned() {
-            self.control_links
-                .record_redial(AddressKey::new(&contact.address));
-            let is_bootstrap = self.config.bootstrap.contains(&contact);
-            let link = self.open_link(now.instant, contact, None);
-            (link.is_bootstrap, link.has_served) = (is_bootstrap, !is_bootstrap);
-            interval = if is_probe {
-                PROBE_INTERVAL
-            } else if is_partial {
-                URGENT_RECONNECT_INTERVAL * 2 / 3
-            } else if is_urgent {
-                URGENT_RECONNECT_INTERVAL
-            } else {
-                (RECONNECT_PERIOD / contacts.len() as u32).max(URGENT_RECONNECT_INTERVAL)
-            };
-        }
-        self.control_links.next_reconnect_at =
-            now.instant + interval.mul_f64(0.6 + 0.8 * self.rng.f64());
-    }
-
-    /// Returns whether most relays have fallen silent, as in a partition, and too few independently
-    /// chosen ones have replaced them. Busy or restarted relays answer.
-    pub fn is_cut_off(&self, now: Instant) -> bool {
-        let (state, target) = (&self.control_links, self.control_link_target());
-        // Media may delay the replies to a viewer that is not starved.
-        let late_count =
-            self.count_links(|link| state.urgent_since.is_some() && link.is_unresponsive(now));
-        (state.timeout_count + late_count) * 2 > target
-            && self.count_independent_links(now) < target
-    }
-
-    /// Counts the responsive links that no single relay has chosen.
-    fn count_independent_links(&self, now: Instant) -> usize {
+    /// Asks the most trusted links in turn for a random sample: for substitutes if no candidate is left, or
+    /// for a partition while the bootstrap relays work.
+    fn request_relays(&mut self, now: Instant, target: usize) {
         let state = &self.control_links;
-        let introducers: Vec<_> = (state.introducers.iter().cloned())
-            .chain(state.reserve.iter_contacts(self.config.transport))
-            .map(|contact| AddressKey::new(&contact.address))
-            .collect();
-        let is_independent = |link: &Link| link.is_bootstrap || introducers.contains(&link.address);
-        self.count_links(|link| is_independent(link) && link.is_responsive(now))
-    }
-
-    /// Returns the bootstrap relays and earlier sources to reconnect to. If `is_urgent`, they include
-    /// every relay that is known to have worked.
-    fn list_lost_relays(&self, now: Instant, is_urgent: bool, is_cut_off: bool) -> Vec<Contact> {
-        let target = self.control_link_target();
-        let bootstrap_count = self.count_links(|link| link.is_bootstrap && link.is_responsive(now));
-        let bootstrap = (self.config.bootstrap.iter())
-            .filter(|_| bootstrap_count < target * (1 + usize::from(is_urgent)));
-        let source_count = target.saturating_sub(bootstrap_count) + EXTRA_SOURCE_LINK_COUNT;
-        let linked = self
-            .links
-            .iter()
-            .filter_map(|link| link.advertisement.as_ref());
-        let others = self
-            .former_sources()
-            .iter()
-            .chain(linked)
-            .filter(|_| is_urgent);
-        let relays = (self.control_links.past_sources.iter().take(source_count))
-            .chain(others)
-            .filter(|_| !self.config.is_pinned)
-            .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport));
-        let is_lasting =
-            (self.control_links.urgent_since).is_some_and(|since| now - since >= RECONNECT_PERIOD);
-        // A crowd that is only starved must not return to the few relays that introduced it.
-        let is_cut_off = is_cut_off || is_lasting && self.is_isolated(now);
-        let introducers = self.control_links.introducers.iter().filter(|_| is_cut_off);
-        let candidates = bootstrap.cloned().chain(relays).chain(introducers.cloned());
-        let mut contacts = Vec::new();
-        self.append_unlinked(now, candidates, &mut contacts);
-        contacts
-    }
-
-    /// Appends to `contacts` the new `candidates` that have no responsive link.
-    fn append_unlinked(
-        &self,
-        now: Instant,
-        candidates: impl Iterator<Item = Contact>,
-        contacts: &mut Vec<Contact>,
-    ) {
-        for contact in candidates {
-            let address = AddressKey::new(&contact.address);
-            if self.count_links(|link| link.address == address && link.is_responsive(now)) == 0
-                && contacts
-                    .iter()
-                    .all(|known| known.address != contact.address)
-            {
-                contacts.push(contact);
-            }
-        }
-    }
-
-    /// Dials an independently chosen relay, and returns whether one was available.
-    fn add_control_link(&mut self, now: Now) -> bool {
-        let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
-        if (has_untried || self.is_resuming(now.instant)) && self.dial_bootstrap(now.instant) {
-            return true;
-        }
-        while let Some(relay) = self.control_links.discovered.pop() {
-            if !self.is_bootstrap(&relay) && self.dial_relay(now, &relay, None) {
-                return true;
-            }
-        }
-        self.request_relays(now.instant);
-        false
-    }
-
-    /// Dials the next bootstrap relay that is neither connected nor backed off.
-    fn dial_bootstrap(&mut self, now: Instant) -> bool {
-        (0..self.config.bootstrap.len()).any(|_| {
-            let index = self.control_links.bootstrap_dial_count % self.config.bootstrap.len();
-            self.control_links.bootstrap_dial_count += 1;
-            let contact = self.config.bootstrap[index].clone();
-            let is_available = self.is_available(now, &contact);
-            if is_available {
-                self.open_link(now, contact, None).is_bootstrap = true;
-            }
-            is_available
-        })
-    }
-
-    /// Asks the bootstrap relays in turn for a sample, or the other control links if none
-    /// responds.
-    fn request_relays(&mut self, now: Instant) {
-        if now < self.control_links.next_discovery_at {
+        let has_moved = state.introduction().is_none_or(Introduction::has_moved);
+        if now < state.next_discovery_at || self.config.is_pinned || self.is_overloaded() {
             return;
         }
-        let unanswered = self.control_links.discovery.take();
-        let is_responsive = |link: &Link| link.is_responsive(now);
-        let has_bootstrap = self.count_links(|link| link.is_bootstrap && is_responsive(link)) > 0;
-        let is_askable = |link: &Link| {
-            link.is_control() && is_responsive(link) && link.is_bootstrap == has_bootstrap
+        let is_untried = |entry: &Candidate| {
+            entry.dial_count == 0 && !entry.is_shared() && self.is_dialable(now, &entry.contact)
         };
-        let askable_count = self.count_links(is_askable);
-        if self.config.is_pinned || askable_count == 0 {
-            return;
-        }
-        self.control_links.discovery_count += 1;
-        let choice = self.control_links.discovery_count % askable_count;
-        let Some((_, link)) = self.filter_links(is_askable).nth(choice) else {
-            return;
-        };
-        let is_repeat = unanswered.is_some_and(|(asked, _)| asked == link.connection);
-        // One relay supplies few entries if others can be asked, since it may name only colluders.
-        let count = if askable_count > 2 {
-            3
+        let trust = if self.count_working(now, Trust::Substitute, true) < target && has_moved {
+            Some(Trust::Substitute).filter(|_| !state.candidates.iter().any(is_untried))
         } else {
-            MAX_DISCOVERED_COUNT
+            let has_majority = self.count_working(now, Trust::Bootstrap, false) * 2 > target;
+            (state.missing_reserve_count > 0
+                && has_moved
+                && has_majority
+                && state.starved_at.is_none())
+            .then_some(Trust::Independent)
         };
-        let connection = link.connection;
-        self.send_sample_request(connection, count);
-        self.control_links.discovery = Some((connection, count));
-        // Answers take the same CPU time as handshakes, and name relays that are probably busy too.
-        self.control_links.next_discovery_at = now
-            + REPLY_TIMEOUT / 2 * self.count_busy_relays().min(MAX_DISCOVERED_COUNT) as u32
-            + DISCOVERY_INTERVAL
-                * (askable_count as u32).max(1 << self.control_links.discovery_doublings)
+        let is_askable = |link: &Link| link.is_control() && link.is_responsive(now);
+        let best_trust = self
+            .filter_links(is_askable)
+            .map(|(_, link)| link.trust)
+            .max();
+        let askable = self.filter_links(|link| is_askable(link) && Some(link.trust) == best_trust);
+        let Some(trust) = trust else { return };
+        let askable: Vec<_> = askable.map(|(_, link)| link.connection).collect();
+        let state = &mut *self.control_links;
+        let Some(&connection) = askable.get(state.discovery_count % askable.len().max(1)) else {
+            return;
+        };
+        state.discovery_count += 1;
+        state.missing_reserve_count -= u8::from(trust == Trust::Independent);
+        let is_repeat =
+            (state.discovery.replace((connection, trust))).is_some_and(|it| it.0 == connection);
+        state.next_discovery_at = now
+            + DISCOVERY_INTERVAL * (1 << state.discovery_doublings)
             + REPLY_TIMEOUT / 2 * u32::from(is_repeat);
-    }
-
-    fn send_sample_request(&mut self, connection: ConnectionId, count: usize) {
         let query = match self.config.transport {
             Transport::Tls => RelayQuery::Random,
             Transport::WebSocket => RelayQuery::RandomBrowser,
         };
-        let request = SessionMessage::GetRelays {
-            query,
-            count: count as u16,
-        };
-        self.outbox.send_control(connection, request);
+        let count = LOOKUP_LENGTH as u16;
+        (self.outbox).send_control(connection, SessionMessage::GetRelays { query, count });
     }
 
     /// Sends the lookup to the link at `index`, if it is an introducer.
     pub fn request_introduction(&mut self, index: usize) {
-        let link = &self.links[index];
-        if let Some(introduction) = &self.control_links.introduction
-            && link.is_control()
+        let (link, state) = (&self.links[index], &self.control_links);
+        if let Some(introduction) = &state.introduction
+            && let Some(entry) = state
+                .candidates
+                .find(link.address)
+                .filter(|_| link.is_control())
         {
-            for request in introduction.create_requests(link.address) {
+            for request in introduction.create_requests(entry) {
                 self.outbox.send_control(link.connection, request);
             }
         }
     }
 
-    /// Records that the relay at `index` has refused a dial.
-    pub fn handle_busy_introducer(&mut self, now: Instant, index: usize) {
-        if let Some(introduction) = &mut self.control_links.introduction {
-            introduction.record_refusal(now, self.links[index].address);
+    /// Moves to the sample, and asks the introducers that are still needed. The earlier links close as the
+    /// new ones start to work.
+    fn advance_introduction(&mut self, now: Now, introduction: &mut Introduction) {
+        let (instant, had_moved) = (now.instant, introduction.has_moved());
+        if self.count_busy_relays() > 0 {
+            introduction.record_refusal();
         }
-    }
-
-    /// Moves to the sample, and asks the introducers that are still needed. The earlier links become
-    /// substitutes, which close as the new ones start to work.
-    fn advance_introduction(&mut self, now: Instant, is_starved: bool) {
-        let Some(mut introduction) = self.control_links.introduction.take() else {
-            return;
-        };
-        // Once the sample is confirmed, the silence of all its relays shows an outage, and not colluders.
-        let is_outage = self.is_isolated(now) && introduction.has_enough_answers();
-        introduction.observe_time(now, is_starved && !is_outage, &mut self.rng);
-        let has_moved = introduction.has_moved();
-        if let Some(change) = introduction.poll_move(now, &mut self.config, &mut self.rng) {
-            self.control_links.introducers.extend(change.last_resorts);
-            self.control_links.unsaved_sample = Some(introduction.to_sample());
-            self.control_links.timeout_count *= usize::from(has_moved);
-            if change.is_rejoin {
-                self.rejoin(now, has_moved, &introduction);
+        if let Some(contacts) = introduction.poll_move(instant, &self.control_links.candidates) {
+            let state = &mut *self.control_links;
+            state.candidates.replace_bootstrap(&contacts);
+            state.unsaved_sample = Some(introduction.to_sample());
+            for link in self.links.iter_mut().filter(|link| link.is_control()) {
+                link.trust = state.candidates.get_trust(link.address);
             }
-            self.dial_sample(now);
+            let old = std::mem::replace(&mut self.config.bootstrap, contacts);
+            let is_kept = |old: &&Contact| {
+                (self.config.bootstrap.iter()).any(|new| new.address == old.address)
+            };
+            let was_false = had_moved && old.iter().filter(is_kept).count() * 2 < old.len();
+            if was_false
+                || !had_moved && self.count_links(|link| link.trust == Trust::Bootstrap) < 2
+            {
+                self.rejoin(instant, was_false);
+            }
         }
-        while let Some((index, contact)) =
-            introduction.select_introducer(now, |contact| match introduction.is_dial_urgent(now) {
-                true => self.is_dialable(now, contact),
-                false => self.is_available(now, contact),
-            })
+        let state = &self.control_links;
+        // Once the sample is confirmed, the silence of all its relays shows an outage, and not colluders.
+        let starved_at = (state.starved_at)
+            .filter(|_| !self.is_isolated(instant) || !introduction.has_enough_answers());
+        let is_available = |contact: &Contact| self.is_dialable(instant, contact);
+        let entry =
+            introduction.select_introducer(instant, starved_at, &state.candidates, is_available);
+        if let Some(address) = entry.map(|entry| entry.address)
+            && (!self.is_overloaded() || instant >= state.next_dial_at)
         {
-            let link = self.open_link(now, contact, None);
-            link.is_bootstrap = !introduction.has_moved();
-            introduction.record_dial(now, index, link.connection, &mut self.rng);
+            introduction.record_dial(instant, &mut self.rng);
+            self.dial_candidate(now, address);
+            (self.control_links.candidates).draw_seeded(Trust::Independent, &mut self.rng);
         }
-        self.control_links.introduction = Some(introduction).filter(|state| !state.is_complete());
     }
 
-    /// Restores the retry budget. If an earlier sample `was_false`, the links that it led to and that have
-    /// delivered nothing are closed, since they would fill the pool and hold up the search.
-    fn rejoin(&mut self, now: Instant, was_false: bool, introduction: &Introduction) {
+    /// Restores the retry budget for a new sample, whose relays are not those that were busy. If the earlier one
+    /// `was_false`, the links that it led to and that have delivered nothing are closed, since they would fill
+    /// the pool and hold up the search.
+    fn rejoin(&mut self, now: Instant, was_false: bool) {
         self.begin_session(now);
-        self.control_links.has_rejoined |= was_false;
-        self.control_links.discovered = Vec::new();
+        self.forget_refusals();
+        let state = &mut *self.control_links;
+        state.has_rejoined |= was_false;
+        state.is_cut_off = false;
         let is_useless =
-            |link: &Link| was_false && !link.has_served && !introduction.is_unrefuted(link.address);
+            |link: &Link| was_false && !link.has_served && link.trust == Trust::Substitute;
         while let Some(index) = self.links.iter().position(is_useless) {
-            self.close_link(now, index, Duration::ZERO);
-        }
-    }
-
-    /// Leaves the introducers that supply no media, once most of the sample answers. A starved viewer
-    /// does so too, since their overload may be what starves it.
-    fn close_introducers(&mut self, now: Instant) {
-        let is_replacement = |link: &Link| {
-            link.is_bootstrap && link.subscription.has_answered() && link.is_responsive(now)
-        };
-        if self.count_links(is_replacement) * 2 <= self.control_link_target() {
-            return;
-        }
-        let is_needless = |link: &Link| {
-            link.has_introduced
-                && link.subscription.has_answered()
-                && !link.is_known()
-                && !link.is_carrying()
-        };
-        while let Some(index) = self.links.iter().position(is_needless) {
             self.close_link(now, index, REJECTION_BACKOFF);
         }
+        if was_false {
+            self.remove_substitutes();
+        }
     }
 
-    /// Connects to the first of the new bootstrap relays. A later honest answer displaces colluders.
-    fn dial_sample(&mut self, now: Instant) {
+    fn remove_substitutes(&mut self) {
+        let ControlLinks {
+            candidates,
+            sources,
+            ..
+        } = &mut *self.control_links;
+        candidates.retain(|entry| {
+            entry.trust != Trust::Substitute
+                || sources.contains(&entry.address)
+                || self.links.iter().any(|link| link.address == entry.address)
+        });
+    }
+
+    /// Once most bootstrap relays answer, leaves the shared introducers that supply no media. A starved viewer
+    /// does so too, since their overload may be what starves it.
+    fn close_introducers(&mut self, now: Instant) {
         let target = self.control_link_target();
-        let bootstrap = self.config.bootstrap.iter().take(target);
-        let addresses: Vec<_> = bootstrap
-            .map(|contact| AddressKey::new(&contact.address))
-            .collect();
-        for link in self.links.iter_mut().filter(|link| link.is_control()) {
-            link.is_bootstrap = addresses.contains(&link.address);
+        let working_count = self.count_links(|link| {
+            link.trust == Trust::Bootstrap
+                && link.subscription.has_answered()
+                && link.is_responsive(now)
+        });
+        let find_needless = |pool: &Self| {
+            pool.links.iter().position(|link| {
+                let entry = || pool.control_links.candidates.find(link.address);
+                working_count * 2 > target
+                    && link.is_control()
+                    && !link.is_known()
+                    && link.subscription.has_answered()
+                    && !link.is_carrying()
+                    && entry().is_some_and(|entry| entry.has_introduced && entry.is_shared())
+            })
+        };
+        while let Some(index) = find_needless(self) {
+            self.close_link(now, index, REJECTION_BACKOFF);
         }
-        self.control_links.bootstrap_dial_count = 0;
-        // Colluders may have led the search to spend all but the reserve of the retry budget.
-        while self.count_links(|link| link.is_bootstrap) < addresses.len()
-            && self.dial_bootstrap(now)
-        {}
     }
 
     /// Handles the answer to `query` from the link at `index`.
@@ -732,59 +682,47 @@ impl Pool {
         now: Now,
         index: usize,
         query: RelayQuery,
-        relays: Vec<Advertisement>,
+        mut relays: Vec<Advertisement>,
     ) -> Result<(), Rejection> {
-        let link = &self.links[index];
-        if !matches!(query, RelayQuery::Sample { .. }) {
-            self.store_substitutes(link.connection, relays);
-        } else if let Some(introduction) = &mut self.control_links.introduction
-            && introduction.add_answer(
-                now,
-                link.address,
-                (query, &relays),
-                &self.config.authorities,
-                &mut self.rng,
-            )?
-        {
-            self.links[index].has_introduced = true;
-            // A session may end before the move.
-            if introduction.has_enough_answers() {
-                self.control_links.unsaved_sample = Some(introduction.to_sample());
+        let (link, state) = (&self.links[index], &mut *self.control_links);
+        if matches!(query, RelayQuery::Sample { .. }) {
+            if let Some(introduction) = &mut state.introduction
+                && let Some(entry) = state.candidates.find_mut(link.address)
+            {
+                let authorities = &self.config.authorities;
+                introduction.add_answer(
+                    now,
+                    entry,
+                    (query, &relays),
+                    authorities,
+                    &mut self.rng,
+                )?;
+                // A session may end before the move.
+                if introduction.has_enough_answers() {
+                    state.unsaved_sample = Some(introduction.to_sample());
+                }
             }
+        } else if let Some((_, trust)) = state.discovery.take_if(|it| it.0 == link.connection) {
+            relays.truncate(LOOKUP_LENGTH);
+            let is_new = |relay: &Advertisement| {
+                Contact::from_advertisement(relay, self.config.transport).is_some_and(|contact| {
+                    state
+                        .candidates
+                        .find(AddressKey::new(&contact.address))
+                        .is_none()
+                })
+            };
+            state.discovery_doublings = match relays.iter().any(is_new) {
+                true => 0,
+                false => (state.discovery_doublings + 1).min(MAX_DISCOVERY_DOUBLINGS),
+            };
+            self.remove_substitutes();
+            self.control_links.candidates.insert_sample(relays, trust);
         }
         Ok(())
     }
 
-    /// Stores a requested sample. Entries are verified only when they are dialled.
-    fn store_substitutes(&mut self, connection: ConnectionId, relays: Vec<Advertisement>) {
-        if self.control_links.reserve.take_request(connection) {
-            let relays = relays.into_iter().take(MAX_DISCOVERED_COUNT);
-            self.control_links
-                .reserve
-                .insert_relays(relays, &mut self.rng);
-        } else if let Some((_, count)) = self
-            .control_links
-            .discovery
-            .take_if(|(asked, _)| *asked == connection)
-        {
-            let is_linked = |relay: &Advertisement| {
-                self.links
-                    .iter()
-                    .any(|link| link.relay() == Some(relay.id()))
-                    || self.is_bootstrap(relay)
-            };
-            self.control_links.discovery_doublings = if relays.iter().all(is_linked) {
-                (self.control_links.discovery_doublings + 1).min(MAX_DISCOVERY_DOUBLINGS)
-            } else {
-                0
-            };
-            self.control_links.discovered = relays.into_iter().take(count).collect();
-            self.control_links.discovered.shrink_to_fit();
-        }
-    }
-
-    /// Closes one control link above the target: a substitute, or a bootstrap relay if there are
-    /// enough others.
+    /// Closes the least trusted control link above the target.
     pub fn drop_surplus_control_link(&mut self, now: Instant) {
         let is_working =
             |link: &Link| link.is_control() && link.subscription.has_answered() && link.is_idle();
@@ -792,22 +730,14 @@ impl Pool {
         if self.count_links(is_working) <= target {
             return;
         }
-        let has_surplus_bootstrap =
-            self.count_links(|link| is_working(link) && link.is_bootstrap) > target;
         let surplus = self.filter_links(|link| {
             is_working(link)
                 && !link.is_media()
-                && (has_surplus_bootstrap || !link.is_bootstrap)
-                && !self.control_links.is_past_source(link)
+                && self.count_links(|other| is_working(other) && other.trust >= link.trust) > target
+                && !self.control_links.is_kept_source(link.address)
         });
-        if let Some((index, _)) =
-            surplus.max_by_key(|(_, link)| (!link.is_bootstrap, !link.has_served))
-        {
-            // An earlier source would be redialled at once.
-            self.control_links.record_source(&self.links[index], target);
-            if !self.control_links.is_past_source(&self.links[index]) {
-                self.close_link(now, index, Duration::ZERO);
-            }
+        if let Some((index, _)) = surplus.min_by_key(|(_, link)| (link.trust, link.has_served)) {
+            self.close_link(now, index, Duration::ZERO);
         }
     }
 }

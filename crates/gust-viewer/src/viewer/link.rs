@@ -19,6 +19,17 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct AddressKey(u64);
 
+/// How little say colluders had in the choice of a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Trust {
+    /// One relay named it when the viewer needed one.
+    Substitute,
+    /// A seed or the link names it, or it was collected while the bootstrap relays worked.
+    Independent,
+    /// It is among the viewer's first contacts, or in the sample that has replaced them.
+    Bootstrap,
+}
+
 #[derive(Debug)]
 pub(super) struct Link {
     pub connection: ConnectionId,
@@ -31,10 +42,7 @@ pub(super) struct Link {
     pub origin: ConnectionId,
     /// The link served an earlier session.
     pub has_switched: bool,
-    /// The user supplied this relay.
-    pub is_bootstrap: bool,
-    /// The relay has answered the lookup of the viewer's own sample.
-    pub has_introduced: bool,
+    pub trust: Trust,
     /// The relay has delivered a part that was needed: in any session, and in the current one.
     pub has_served: bool,
     pub has_delivered: bool,
@@ -75,8 +83,7 @@ impl Link {
             peer: None,
             origin,
             has_switched: false,
-            is_bootstrap: false,
-            has_introduced: false,
+            trust: Trust::Substitute,
             has_served: false,
             has_delivered: false,
             next_clock_check_at: Instant::default(),
@@ -199,9 +206,9 @@ impl Link {
         !self.is_control() && !self.has_switched
     }
 
-    /// Returns whether the user supplied the relay or it has delivered parts.
+    /// Returns whether the relay is a bootstrap relay or has delivered parts.
     pub fn is_known(&self) -> bool {
-        self.is_bootstrap || self.has_served
+        self.trust == Trust::Bootstrap || self.has_served
     }
 
     /// Returns whether the relay has accepted or declined the subscription.

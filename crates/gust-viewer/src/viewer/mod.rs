@@ -7,6 +7,7 @@
 mod adaptation;
 mod arrivals;
 mod authenticator;
+mod candidates;
 mod challenge;
 mod clock;
 mod context;
@@ -422,6 +423,12 @@ impl Node for Viewer {
                     session.ban_link(context, index);
                 }
             }
+        });
+    }
+
+    fn handle_refusal_records(&mut self, now: Now, records: &[ControlRecord]) {
+        self.update_session(now, |session, context| {
+            session.apply_unsolicited_records(context, records)
         });
     }
 

@@ -17,23 +17,22 @@ const RETRY_RATE: u64 = 1;
 const RETRY_BURST: u64 = 32;
 /// Dials of one rejoin. A handshake costs a relay far more than a message, so only a join may spend the
 /// whole burst on them.
-pub(super) const DIAL_BURST: u64 = 13;
+const DIAL_BURST: u64 = 13;
 /// Retries that a search leaves for hedges, challenges and known relays.
 const RETRY_RESERVE: u64 = 4;
 /// Delay before a relay whose connection failed is dialled again.
 pub(super) const REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// How long a referred relay is not dialled after it declined or performed badly.
 pub(super) const REJECTION_BACKOFF: Duration = Duration::from_secs(3);
-/// Most times by which the backoff of a busy relay grows because others are busy too.
-const MAX_BUSY_BACKOFF_FACTOR: usize = 6;
 /// How long after a refusal a relay's silence is taken for its overload.
 const BUSY_DURATION: Duration = Duration::from_secs(30);
+/// An overloaded relay answers or refuses a dial within this time, so a longer silence shows an outage.
+const HEDGE_DELAY: Duration = Duration::from_millis(1600);
 /// How long a relay is avoided after it sent an invalid message.
 const BAN_DURATION: Duration = Duration::from_secs(600);
 /// How long a second address of a connected relay is not dialled.
 const DUPLICATE_BACKOFF: Duration = Duration::from_secs(20);
-/// Limits on remembered relays. The oldest entry makes room.
-const MAX_FORMER_SOURCE_COUNT: usize = 6;
+/// Limit on the relays with a backoff. The oldest entry makes room.
 const MAX_BACKOFF_COUNT: usize = 64;
 
 /// Returns whether `relay` is a current member of the network, and so may be dialled.
@@ -49,8 +48,6 @@ pub(super) struct Pool {
     pub links: Vec<Link>,
     pub rng: fastrand::Rng,
     pub control_links: Box<ControlLinks>,
-    /// Disconnected relays that once delivered parts, the oldest first.
-    former_sources: Vec<Advertisement>,
     budget: RetryBudget,
     /// The share of `budget` for dials, which applies from `joined_at` on.
     dial_budget: RetryBudget,
@@ -77,7 +74,6 @@ impl Pool {
             links: Vec::new(),
             rng,
             control_links,
-            former_sources: Vec::new(),
             budget: RetryBudget::new(RETRY_RATE, RETRY_BURST),
             dial_budget: RetryBudget::new(RETRY_RATE, DIAL_BURST),
             joined_at: Instant::default(),
@@ -140,7 +136,8 @@ impl Pool {
     }
 
     pub fn is_full(&self) -> bool {
-        self.links.len() >= self.control_link_target() + MAX_EXTRA_LINK_COUNT
+        let is_counted = |link: &Link| link.is_connected() || !link.is_control();
+        self.count_links(is_counted) >= self.control_link_target() + MAX_EXTRA_LINK_COUNT
     }
 
     /// Restores the budget for a join that the application asked for.
@@ -239,13 +236,10 @@ impl Pool {
             .map(|(index, link)| (index, is_overdue(link)))
             .collect();
         for (index, is_timeout) in overdue.into_iter().rev() {
-            let link = &self.links[index];
-            let mut backoff = Duration::ZERO;
-            if is_timeout && self.is_busy(link.address) {
-                backoff = self.draw_busy_backoff(now, REPLY_TIMEOUT / 2);
-            } else if is_timeout {
-                self.control_links.record_timeout(link);
-            }
+            let backoff = match is_timeout && self.is_busy(self.links[index].address) {
+                true => self.draw_retry_delay(REPLY_TIMEOUT / 2),
+                false => Duration::ZERO,
+            };
             self.close_link(now, index, backoff);
         }
     }
@@ -258,9 +252,9 @@ impl Pool {
         self.request_introduction(index);
     }
 
-    /// Returns the disconnected relays that once delivered parts.
-    pub fn former_sources(&self) -> &[Advertisement] {
-        &self.former_sources
+    /// Returns how long a relay may be silent before another is dialled in its place.
+    pub fn get_hedge_delay(&self) -> Duration {
+        HEDGE_DELAY.max(self.handshake_duration * 2)
     }
 
     /// Verifies and dials `relay`: as a control link, or for media if it has an `origin`.
@@ -281,8 +275,7 @@ impl Pool {
             && self.is_available(now.instant, &contact)
             && is_certified(now, relay, &self.config);
         if is_usable {
-            self.open_link(now.instant, contact, origin).has_served =
-                self.former_sources.contains(relay);
+            self.open_link(now.instant, contact, origin);
         }
         is_usable
     }
@@ -381,8 +374,8 @@ impl Pool {
         let address = self.links[index].address;
         self.busy_relays.retain(|&(other, _)| other != address);
         self.busy_relays.push((address, now));
-        self.handle_busy_introducer(now, index);
-        let backoff = self.draw_busy_backoff(now, retry_after);
+        self.handle_refusal(now);
+        let backoff = self.draw_retry_delay(retry_after);
         self.close_link(now, index, backoff);
     }
 
@@ -394,14 +387,13 @@ impl Pool {
         self.busy_relays.iter().any(|busy| busy.0 == address)
     }
 
-    /// The backoff grows with the number of busy relays, since refusals would otherwise take the CPU
-    /// time that their handshakes need. A viewer without any connection goes first.
-    fn draw_busy_backoff(&mut self, now: Instant, retry_after: Duration) -> Duration {
-        let factor = match self.is_isolated(now) {
-            true => 1,
-            false => self.busy_relays.len().min(MAX_BUSY_BACKOFF_FACTOR),
-        };
-        self.draw_retry_delay(retry_after) * factor as u32
+    /// Returns the relays whose latest answer to a dial was a recent refusal.
+    pub fn iter_busy_relays(&self) -> impl Iterator<Item = AddressKey> {
+        self.busy_relays.iter().map(|busy| busy.0)
+    }
+
+    pub fn forget_refusals(&mut self) {
+        self.busy_relays.clear();
     }
 
     /// Closes the link at `index`, and does not dial its relay for `backoff`.
@@ -409,17 +401,7 @@ impl Pool {
         let link = self.links.remove(index);
         self.links.shrink_to_fit();
         self.outbox.close(link.connection);
-        let target = self.control_link_target();
-        self.control_links.handle_closed(&link, target);
-        if let Some(relay) = link.advertisement.filter(|_| link.has_served) {
-            self.former_sources
-                .retain(|former| former.id() != relay.id());
-            if self.former_sources.len() == MAX_FORMER_SOURCE_COUNT {
-                // The oldest ones stay, since colluders could otherwise displace them all.
-                self.former_sources.remove(MAX_FORMER_SOURCE_COUNT / 2);
-            }
-            self.former_sources.push(relay);
-        }
+        self.control_links.handle_closed(now, &link);
         self.backoffs.retain(|&(_, until)| until > now);
         if self.backoffs.len() == MAX_BACKOFF_COUNT {
             self.backoffs.remove(0);

@@ -24,6 +24,7 @@ pub(super) struct RecordQuorum {
     answered: Vec<(AddressKey, RelayId)>,
     silent: Vec<AddressKey>,
     first_answer_at: Option<Instant>,
+    has_refusal: bool,
 }
 
 impl RecordQuorum {
@@ -32,6 +33,16 @@ impl RecordQuorum {
     }
 
     pub fn observe_links(&mut self, now: Instant, pool: &Pool) {
+        // A busy relay runs, and may hold a revocation.
+        for address in pool.iter_busy_relays() {
+            if !self.silent.contains(&address)
+                && self.answered.iter().all(|answer| answer.0 != address)
+                && self.silent.len() < MAX_QUORUM_SIZE
+            {
+                self.silent.push(address);
+                self.has_refusal = true;
+            }
+        }
         for link in &pool.links {
             let is_counted = |&(address, relay): &(AddressKey, RelayId)| {
                 address == link.address || Some(relay) == link.relay()
@@ -62,7 +73,7 @@ impl RecordQuorum {
             (self.first_answer_at).is_some_and(|instant| now - instant >= SILENT_MAJORITY_TIMEOUT);
         if self.answered.len() <= 1 {
             return self.silent.len() <= TOLERATED_SILENT_COUNT * usize::from(is_overdue)
-                && !introduction.is_some_and(Introduction::has_busy_introducer);
+                && !(self.has_refusal && introduction.is_some());
         }
         let independent_count = introduction.map_or(usize::MAX, Introduction::count_answers);
         is_overdue

@@ -203,6 +203,19 @@ impl Session {
         self.diagnosis.record_busy_relay(now);
     }
 
+    /// Applies the first of `records` that concerns this channel, if it is valid, and tells the connected relays.
+    pub fn apply_unsolicited_records(
+        &mut self,
+        context: &mut Context,
+        records: &[gust_log::ControlRecord],
+    ) {
+        let channel = Some(self.channel());
+        if let Some(record) = records.iter().find(|record| record.channel() == channel) {
+            let change = self.authenticator.spread_record(context, record.clone());
+            self.apply_change(context, change);
+        }
+    }
+
     /// Bans the relay at `index`, which sent an invalid message, and drops its referrals.
     pub fn ban_link(&mut self, context: &mut Context, index: usize) {
         self.supply

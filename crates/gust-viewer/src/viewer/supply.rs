@@ -6,6 +6,7 @@ mod thinning;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, Position, RenditionSet, VerifiedPart};
+use gust_wire::schedule::Peer;
 use gust_wire::{ConnectionId, Instant, Now, ReferralReason, SubscriptionMode};
 
 use self::thinning::Thinning;
@@ -91,7 +92,9 @@ impl Supply {
         let is_control = pool.links[index].is_control();
         let is_likely_refused =
             is_control && pool.count_links(|link| link.subscription.refusal().is_some()) > 0;
+        let is_first_credible = !is_control && self.lacks_credible_source(*now, pool, timeline);
         let mode = match pool.find_source() {
+            _ if is_first_credible => SubscriptionMode::Push,
             None if !is_likely_refused && self.needs_parts(*now, timeline) => {
                 SubscriptionMode::Push
             }
@@ -100,6 +103,21 @@ impl Supply {
         };
         self.delivery
             .subscribe_link(*now, pool, index, mode, false, timeline);
+    }
+
+    /// Returns whether a join has asked for parts only of relays that have shown no header, or will probably refuse.
+    fn lacks_credible_source(&self, now: Now, pool: &Pool, timeline: &Timeline) -> bool {
+        let is_credible = |link: &Link| {
+            link.is_source()
+                && (link.is_referred() && link.subscription.is_pending() || self.is_warm(link))
+        };
+        timeline.last_header().is_none()
+            && self.needs_parts(now, timeline)
+            && pool.count_links(is_credible) == 0
+    }
+
+    fn is_warm(&self, link: &Link) -> bool {
+        self.delivery.find_peer(link).is_some_and(Peer::is_warm)
     }
 
     /// Assigns the missing parts, and returns the next deadline.
@@ -225,6 +243,21 @@ impl Supply {
         if context.pool.control_links.take_rejoin() {
             self.search = Search::new(&mut context.pool.rng);
         }
+        let Context { now, pool, .. } = context;
+        if self.lacks_credible_source(*now, pool, timeline)
+            && let Some((index, _)) = pool
+                .filter_links(|link| link.is_standby() && link.is_idle() && self.is_warm(link))
+                .min_by_key(|(_, link)| link.round_trip())
+        {
+            (self.delivery).subscribe_link(
+                *now,
+                pool,
+                index,
+                SubscriptionMode::Push,
+                false,
+                timeline,
+            );
+        }
         let links = &mut Links::new(context, &mut self.delivery, timeline);
         self.search.maintain_links(health, links);
     }
@@ -348,8 +381,9 @@ impl Supply {
                 .push(ViewerEvent::Warning(ViewerWarning::UnknownRendition));
         }
         self.adaptation.record_supplier(link.address);
-        link.has_served |= is_new;
-        link.has_delivered |= is_new;
+        if is_new {
+            context.pool.record_delivery(index);
+        }
         // A part without the playing rendition is no delivery.
         if timeline.renditions.is_playable(&copy) {
             self.delivery

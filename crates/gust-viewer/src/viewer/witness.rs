@@ -129,7 +129,6 @@ impl Witness {
         {
             return;
         }
-        pool.handle_header_shown(now);
         // A round for new links alone neither delays the next checkpoint nor takes the live edge for an end.
         let mut due = Vec::new();
         if self.waiting.has_due(now) {

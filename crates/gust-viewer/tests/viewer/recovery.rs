@@ -351,9 +351,11 @@ fn fetch_keeps_its_connections_when_the_stream_resumes() {
     for relay in &mut harness.relays {
         (relay.latency_ms, relay.archive) = (90, Some(parts[..125].to_vec()));
     }
-    harness.watch_for(12_000);
+    // The fetch starts after a jittered read of the records, and before the stream resumes.
+    harness.watch_for(14_000);
     let dial_count = harness.dialled.len();
-    harness.run_for(2800);
+    assert_eq!(dial_count, 10);
+    harness.run_for(800);
     harness.relays[2].archive = Some(parts[..175].to_vec());
     harness.run_for(800);
     assert_eq!(harness.dialled.len(), dial_count);

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use gust_wire::schedule::Peer;
-use gust_wire::{Now, SubscriptionMode};
+use gust_wire::{Instant, Now, SubscriptionMode};
 
 use crate::viewer::context::Context;
 use crate::viewer::delivery::Delivery;
-use crate::viewer::link::{Link, REPLY_TIMEOUT, SILENCE_TIMEOUT};
+use crate::viewer::link::{Link, REPLY_TIMEOUT, SILENCE_TIMEOUT, Trust};
 use crate::viewer::pool::{Pool, REJECTION_BACKOFF};
 use crate::viewer::timeline::Timeline;
 
@@ -99,6 +99,15 @@ impl<'a> Links<'a> {
     pub(super) fn has_supplier(&self) -> bool {
         let awaited = self.timeline.find_awaited(self.now);
         awaited.is_some_and(|slot| self.delivery.scheduler().is_in_flight(slot.position))
+    }
+
+    /// Returns when slow start should have brought a keyframe from the first source that has shown a header.
+    pub(super) fn estimate_first_part_time(&self) -> Option<Instant> {
+        let sources = self
+            .pool
+            .filter_links(|link| link.is_source() && self.is_peer(link, Peer::is_warm));
+        (sources.map(|(_, link)| link.subscription.requested_at() + link.min_round_trip() * 3))
+            .min()
     }
 
     /// Returns whether every source is unreachable and no other relay announces parts. The relays that
@@ -233,8 +242,12 @@ impl<'a> Links<'a> {
                 && link.subscription.may_request(now, is_insisting)
                 && predicate(link)
         });
-        let chosen =
-            idle.min_by_key(|(_, link)| (!link.is_bootstrap, link.subscription.requested_at()));
+        let chosen = idle.min_by_key(|(_, link)| {
+            (
+                link.trust != Trust::Bootstrap,
+                link.subscription.requested_at(),
+            )
+        });
         let is_allowed =
             self.pool.has_spare_retry(now) || is_insisting && self.pool.may_insist(now);
         let Some((index, _)) = chosen.filter(|_| is_allowed) else {
@@ -253,6 +266,10 @@ impl<'a> Links<'a> {
     }
 
     fn release_link(&mut self, index: usize) {
+        let link = &mut self.pool.links[index];
+        if self.pool.control_links.is_kept_source(link.address) && link.is_idle() {
+            link.origin = link.connection;
+        }
         let link = &self.pool.links[index];
         if !link.is_control() {
             self.pool
@@ -275,7 +292,12 @@ impl<'a> Links<'a> {
 
     /// Returns whether `timeout` has passed since the dial of `link`, or since its answer was due.
     fn has_had_time(&self, link: &Link, timeout: Duration) -> bool {
-        let answered_at = link.subscription.requested_at() + link.round_trip();
+        // A handshake takes two round trips, of which `timeout` covers one.
+        let longest = || self.pool.links.iter().map(Link::min_round_trip).max();
+        let answered_at = match link.is_connected() {
+            true => link.subscription.requested_at() + link.round_trip(),
+            false => link.dialled_at() + longest().unwrap_or_default(),
+        };
         self.now.instant - link.dialled_at().max(answered_at) >= timeout
     }
 

@@ -211,9 +211,13 @@ impl Search {
         }
         let is_cut_off = links.is_cut_off();
         // A supplier may be within its time, and a join begins with a handshake and a referral.
-        let is_expected = links.has_supplier() || links.timeline.last_header().is_none();
-        let overdue = elapsed.saturating_sub(SILENCE_TIMEOUT * 2 * u32::from(is_expected));
-        let may_skip_dial = links.pool.is_cut_off(now);
+        let is_joining = links.timeline.last_header().is_none();
+        let grace = SILENCE_TIMEOUT * 2 * u32::from(links.has_supplier() || is_joining);
+        let first_part_at = links.estimate_first_part_time().filter(|_| is_joining);
+        let overdue = elapsed.saturating_sub(first_part_at.map_or(grace, |due_at| {
+            (due_at - period.start).clamp(grace, grace * 2)
+        }));
+        let may_skip_dial = links.pool.control_links.is_cut_off();
         while (is_cut_off || overdue >= SILENCE_TIMEOUT) && self.cover_origin(links, may_skip_dial)
         {
         }
@@ -225,7 +229,7 @@ impl Search {
             }
             self.add_link(links, overdue);
         }
-        if links.timeline.last_header().is_none() {
+        if is_joining {
             self.dial_nearer_carrier(links);
         }
     }

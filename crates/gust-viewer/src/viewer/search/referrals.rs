@@ -7,7 +7,7 @@ use gust_log::Advertisement;
 use gust_wire::{ConnectionId, Contact};
 
 use super::Links;
-use crate::viewer::link::{AddressKey, Link, SILENCE_TIMEOUT};
+use crate::viewer::link::{AddressKey, Link, SILENCE_TIMEOUT, Trust};
 
 const MAX_GROUP_SIZE: usize = 5;
 /// Beyond this, the group that would be dialled last makes room.
@@ -41,7 +41,7 @@ impl Referrals {
     /// Replaces the relays that `referrer`, or another relay on its chain of referrals, named before.
     pub fn insert_relays(&mut self, referrer: &Link, mut relays: Vec<Advertisement>) {
         relays.truncate(MAX_GROUP_SIZE);
-        let stride = if referrer.is_bootstrap {
+        let stride = if referrer.trust == Trust::Bootstrap {
             1
         } else {
             BOOTSTRAP_WEIGHT

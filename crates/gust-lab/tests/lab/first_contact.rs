@@ -1,0 +1,29 @@
+//! Joins and revocations in a crowd, an overload and a partition.
+
+use gust_check::Property;
+
+use crate::known_issues::{is_violated, read_scenario, simulate_text};
+
+#[test]
+fn crowd_joins_in_time_through_one_link() {
+    let report = simulate_text(&read_scenario("resilience/cold-start"));
+    assert!(!is_violated(&report, Property::P8), "{report}");
+}
+
+#[test]
+fn revocation_reaches_viewers_that_every_relay_refuses() {
+    let report = simulate_text(&read_scenario("resilience/revocation-in-overload"));
+    assert!(
+        report.figures.revocation_max_ms.unwrap() <= 10_000.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn partition_leaves_no_viewer_without_an_honest_relay() {
+    let report = simulate_text(&read_scenario("resilience/partition-of-a-region"));
+    assert!(
+        report.figures.isolated_viewer_share.unwrap() <= 0.0005,
+        "{report}"
+    );
+}
