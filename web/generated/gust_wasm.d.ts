@@ -194,9 +194,9 @@ export class BrowserViewer {
     handleTimeout(): void;
     /**
      * Starts watching a share link live. `seed` is 32 secret random bytes. With `only_relay`, no
-     * other relay is contacted. `seed_lists` are the texts of seed lists.
+     * other relay is contacted. `seed_lists` are the texts of seed lists, or of their pages for `page_key`.
      */
-    constructor(link: string, only_relay: string | null | undefined, seed: Uint8Array | number[], seed_lists: string[]);
+    constructor(link: string, only_relay: string | null | undefined, seed: Uint8Array | number[], seed_lists: string[], page_key: number);
     /**
      * Returns the next command or event.
      */
@@ -257,7 +257,7 @@ export interface InitOutput {
     readonly browserviewer_handleOpen: (a: number, b: number) => void;
     readonly browserviewer_handleTimeout: (a: number) => void;
     readonly browserviewer_link: (a: number) => [number, number];
-    readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number) => [number, number, number];
+    readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => [number, number, number];
     readonly browserviewer_pollOutput: (a: number) => [number, number, number];
     readonly browserviewer_removeAudio: (a: number) => void;
     readonly browserviewer_replayShow: (a: number) => [number, number];

@@ -82,13 +82,15 @@ export class BrowserViewer {
     }
     /**
      * Starts watching a share link live. `seed` is 32 secret random bytes. With `only_relay`, no
-     * other relay is contacted. `seed_lists` are the texts of seed lists.
+     * other relay is contacted. `seed_lists` are the texts of seed lists, or of their pages for `page_key`.
      * @param {string} link
      * @param {string | null | undefined} only_relay
      * @param {Uint8Array | number[]} seed
      * @param {string[]} seed_lists
+     * @param {number} page_key
      */
-    constructor(link, only_relay, seed, seed_lists) {
+    constructor(link, only_relay, seed, seed_lists, page_key) {
+        const val5 = +page_key;
         let ptr0, len0, ptr1, len1, ptr2, len2, ptr3, len3;
         try {
             ptr0 = passStringToWasm0(link, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
@@ -106,7 +108,7 @@ export class BrowserViewer {
             if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
             throw e;
         }
-        const ret = wasm.browserviewer_new(ptr0, len0, ptr1, len1, ptr2, len2, ptr3, len3);
+        const ret = wasm.browserviewer_new(ptr0, len0, ptr1, len1, ptr2, len2, ptr3, len3, val5);
         if (ret[2]) {
             throw takeFromExternrefTable0(ret[1]);
         }
