@@ -50,10 +50,7 @@ impl Fetcher {
         let phase = config.bounds.map_or(Phase::Fetching, Phase::Selecting);
         let sequences = config.bounds.is_none().then(|| config.sequences.clone());
         config.sequences = sequences.clone().unwrap_or(RangeInclusive::new(1, 0));
-        let mut range = RangeFetcher::new(now, config, seed, &mut outbox);
-        if matches!(phase, Phase::Selecting(bounds) if !matches!(bounds[0], Bound::Show(_))) {
-            range.request_quorum(now, &mut outbox);
-        }
+        let range = RangeFetcher::new(now, config, seed, &mut outbox);
         Self {
             range,
             outbox,
@@ -128,6 +125,7 @@ impl Fetcher {
         Selector {
             shows: (self.range.broadcasts()).list_shows(self.range.control().floor()),
             start_sequences: self.range.estimate_start_sequences(),
+            unsaved_sequence: self.range.estimate_last_sequence(),
         }
     }
 
@@ -153,7 +151,7 @@ impl Fetcher {
                     .shows
                     .iter()
                     .filter_map(|show| show.last_sequence()))
-                .fold(selector.start_sequences.1.saturating_sub(1), u64::max);
+                .fold(selector.unsaved_sequence.saturating_sub(1), u64::max);
                 return self.start_range(
                     now,
                     Phase::Fetching,
@@ -191,7 +189,7 @@ impl Fetcher {
         if let Some((show, sequences)) = (self.range.show())
             .and_then(|id| selector.find_show(id))
             .zip(self.sequences.clone())
-            && *sequences.end() + 1 < selector.start_sequences.1
+            && *sequences.end() + 1 < selector.unsaved_sequence
             && let last_sequence = *selector.compute_range(show).end()
             && last_sequence > *sequences.end()
         {
@@ -249,7 +247,7 @@ impl Fetcher {
     /// Returns whether the sequence at the cursor may still be on its way to the relays.
     fn is_publisher_expected(&self, now: Instant, reason: MissingReason) -> bool {
         let (start_sequence, range) = (self.range.estimate_start_sequences().1, &self.range);
-        let is_recent = range.get_cursor() + LIVE_SEQUENCE_COUNT >= start_sequence;
+        let is_recent = range.get_cursor().abs_diff(start_sequence) <= LIVE_SEQUENCE_COUNT;
         let retry_seconds = range.config().retry_duration.as_secs();
         let may_upload = reason == MissingReason::Pending
             && (range.find_last_activity())
@@ -258,8 +256,7 @@ impl Fetcher {
         let may_begin = self
             .sequences
             .as_ref()
-            .is_some_and(|sequences| *sequences.start() == range.get_cursor())
-            && range.get_cursor() <= start_sequence + LIVE_SEQUENCE_COUNT;
+            .is_some_and(|sequences| *sequences.start() == range.get_cursor());
         (reason != MissingReason::BeyondHead || may_begin)
             && reason != MissingReason::UnconfirmedKey
             && (is_recent || may_upload)

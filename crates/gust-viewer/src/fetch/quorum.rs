@@ -20,6 +20,8 @@ pub(super) struct QuorumRead {
     state: ReadState,
     /// Relays that the owner trusts as much as a quorum have sent every record up to this sequence.
     flood_sequence: Option<u64>,
+    /// How long the first answer of the first read took.
+    answer_delay: Option<Duration>,
     rng: Rng,
 }
 
@@ -49,6 +51,7 @@ impl QuorumRead {
             query: None,
             state: ReadState::Unrequested,
             flood_sequence: None,
+            answer_delay: None,
             rng: Rng::with_seed(seed).fork(),
         }
     }
@@ -59,6 +62,14 @@ impl QuorumRead {
 
     pub fn is_awaited(&self) -> bool {
         matches!(self.state, ReadState::Awaited { .. })
+    }
+
+    pub fn round(&self) -> Option<&RegistrarRound> {
+        Some(self.query.as_ref()?.round())
+    }
+
+    pub fn answer_delay(&self) -> Option<Duration> {
+        self.answer_delay
     }
 
     /// Returns when the latest read began, if it has reached a quorum.
@@ -142,22 +153,27 @@ impl QuorumRead {
         }
     }
 
-    /// Does what is due, and returns the round at the end of a read.
-    pub fn advance_read(&mut self, now: Instant, outbox: &mut Outbox) -> Option<&RegistrarRound> {
-        let (ReadState::Awaited { started_at } | ReadState::Retrying { started_at, .. }) =
-            self.state
+    /// Does what is due, and returns whether a read has ended.
+    pub fn advance_read(&mut self, now: Instant, outbox: &mut Outbox) -> bool {
+        let (
+            ReadState::Awaited { started_at } | ReadState::Retrying { started_at, .. },
+            Some(query),
+        ) = (self.state, &mut self.query)
         else {
-            return None;
+            return false;
         };
-        let query = self.query.as_mut()?;
-        self.state = match query.advance_query(now, outbox)? {
-            Ok(()) => ReadState::Confirmed { started_at },
-            Err(error) => ReadState::Failed {
+        if query.round().count_answers() > 0 {
+            self.answer_delay.get_or_insert(now - started_at);
+        }
+        self.state = match query.advance_query(now, outbox) {
+            None => return false,
+            Some(Ok(())) => ReadState::Confirmed { started_at },
+            Some(Err(error)) => ReadState::Failed {
                 ended_at: now,
                 error,
             },
         };
-        Some(query.round())
+        true
     }
 
     /// Returns `input` if it is not for the read.

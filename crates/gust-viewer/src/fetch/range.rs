@@ -8,7 +8,10 @@ use gust_log::{
     Advertisement, BroadcastId, BroadcastSet, ChannelControl, ControlRecord, MAX_INDEX_HASH_COUNT,
     Part, Rejection, RelayId, RenditionSet, SAVED_DOMAIN_COUNT, Statement,
 };
-use gust_wire::{ArchiveMessage, ConnectionId, Contact, Input, Instant, Now, Outbox, SegmentId};
+use gust_wire::{
+    ArchiveMessage, ConnectionId, Contact, Input, Instant, Now, Outbox, SEARCH_STEP_DURATION,
+    SegmentId,
+};
 
 use super::download::{Downloads, Urgency};
 use super::evidence::Evidence;
@@ -16,7 +19,7 @@ use super::item::ItemBuilder;
 use super::quorum::QuorumRead;
 use super::reaction::MissingReason;
 use super::search::{Holder, POLL_INTERVAL, RESPONSE_TIMEOUT, Scope, Search};
-use super::types::{FetchConfig, FetchItem, FetchMode, FetchedSegment};
+use super::types::{Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment};
 use super::window::{LIVE_SEQUENCE_COUNT, Window};
 
 /// How long a silent relay can delay a wider search or the first segment, and the greatest age of the listings behind a gap.
@@ -90,6 +93,9 @@ impl RangeFetcher {
             next_tick_at: None,
             received_at: None,
         };
+        if (fetcher.config().bounds).is_some_and(|[first, _]| !matches!(first, Bound::Show(_))) {
+            (fetcher.quorum).start_read(now.instant, fetcher.search.config(), outbox);
+        }
         fetcher.update_requests(now.instant, outbox);
         fetcher
     }
@@ -413,9 +419,16 @@ impl RangeFetcher {
         self.search.holders().estimate_sequence(self.started_at)
     }
 
+    /// Returns the highest sequence that can have begun by then, also by the local clock.
+    pub(super) fn estimate_last_sequence(&self) -> u64 {
+        (self.estimate_start_sequences().1).max(self.started_at.unix_ms / 1000)
+    }
+
     /// Returns whether a relay has sent the channel's records, or all have failed.
     pub(super) fn has_records_answer(&self) -> bool {
-        self.search.holders().iter().any(Holder::has_records) || self.search.is_settled()
+        self.has_read_quorum()
+            || self.search.holders().iter().any(Holder::has_records)
+            || self.search.is_settled()
     }
 
     /// Returns whether an answer that is still possible can change a sequence with `reason`.
@@ -435,10 +448,11 @@ impl RangeFetcher {
         sequences: &RangeInclusive<u64>,
         show: Option<BroadcastId>,
     ) {
+        let is_first_range = self.window.show().is_none();
         self.window = Window::new(sequences, show);
         self.retry_from(now, outbox, *sequences.start());
-        // The time for retries has been used up if the read failed.
-        if self.quorum.error().is_none() {
+        // A stolen key can sign many shows, so those that are tried later get no further time for retries.
+        if is_first_range {
             self.progressed_at = now.instant;
         }
     }
@@ -446,12 +460,17 @@ impl RangeFetcher {
     /// Sends every request that the current state calls for.
     fn update_requests(&mut self, now: Instant, outbox: &mut Outbox) {
         self.cursor.item = None;
-        if let Some(round) = self.quorum.advance_read(now, outbox) {
-            self.search.add_relays(round.known_relays());
-            self.search.evidence_mut().add_broadcasts(round.records());
-            for record in round.control().to_records() {
-                let _ = self.search.evidence_mut().add_control_record(&record);
-            }
+        let has_read_ended = self.quorum.advance_read(now, outbox);
+        // The read finds the first relays. On a slow link, it also has the link to itself.
+        let is_first_request = self.search.holders().is_empty() && self.quorum.is_requested();
+        let is_link_fast =
+            (self.quorum.answer_delay()).is_some_and(|delay| delay < SEARCH_STEP_DURATION);
+        if is_first_request && self.quorum.is_awaited() && !is_link_fast {
+            return;
+        }
+        if let Some(round) = (self.quorum.round()).filter(|_| has_read_ended || is_first_request) {
+            self.search
+                .add_round(now, round, now - self.started_at.instant);
         }
         // Input that waited out the client's own pause may come before the overdue tick.
         let is_overdue = (self.next_tick_at).is_some_and(|due_at| now >= due_at + SEARCH_DELAY);
@@ -630,7 +649,7 @@ impl RangeFetcher {
             search: &self.search,
             has_read_quorum: self.quorum.covers_sequence(self.get_cursor()),
             now,
-            start_sequence: start_sequence.max(self.started_at.unix_ms / 1000),
+            start_sequence: self.estimate_last_sequence(),
             clock_sequence: start_sequence + (now - self.started_at.instant).as_secs(),
         }
     }

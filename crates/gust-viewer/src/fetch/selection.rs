@@ -12,6 +12,8 @@ pub(super) struct Selector {
     pub shows: Vec<Show>,
     /// The lower and upper estimate of the sequence at the start of the fetch.
     pub start_sequences: (u64, u64),
+    /// The lowest sequence that cannot have been saved by then.
+    pub unsaved_sequence: u64,
 }
 
 impl Selector {
@@ -59,7 +61,7 @@ impl Selector {
             .filter(|later| !later.is_revoked() && (has_identity(later) || !has_identity(show)))
             .map(|later| later.id().first_sequence)
             .filter(|&sequence| sequence > counted_sequence);
-        let end_sequence = later_starts.fold(self.start_sequences.1, u64::min);
+        let end_sequence = later_starts.fold(self.unsaved_sequence, u64::min);
         first_sequence..=counted_sequence.max(end_sequence.saturating_sub(1))
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::{Instant, SEARCH_STEP_DURATION};
 
-/// A request fails once it and the round's latest input are this old.
+/// A request fails once it and the round's latest input are this old, or up to three times that if most answers are slow.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lower bound of the hedge delay, above the scheduling jitter of a local network.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -71,6 +71,10 @@ impl Activity {
     }
 
     pub fn is_expired(&self, now: Instant, requested_at: Instant) -> bool {
-        now - requested_at.max(self.received_at) >= IDLE_TIMEOUT
+        let median = self.latencies.get(self.latencies.len() / 2);
+        let timeout = median.map_or(IDLE_TIMEOUT, |&median| {
+            (3 * median).clamp(IDLE_TIMEOUT, 3 * IDLE_TIMEOUT)
+        });
+        now - requested_at.max(self.received_at) >= timeout
     }
 }

@@ -17,6 +17,8 @@ pub struct Holders {
     holders: Vec<Holder>,
     /// The shortest time from a dial to its completed handshake. A slow link delays every relay's.
     handshake_duration: Option<Duration>,
+    /// The time of the introducers of a read, which no relay has chosen, and when it was that time.
+    clock: Option<(Instant, u64)>,
 }
 
 impl Holders {
@@ -26,12 +28,19 @@ impl Holders {
             .clamp(SEARCH_STEP_DURATION, MAX_USUAL_DELAY)
     }
 
-    pub(super) fn record_handshake(&mut self, now: Instant, index: usize) {
-        let duration = self[index].measure_dial(now);
+    pub(super) fn double_usual_delay(&mut self) {
+        self.handshake_duration = Some(self.get_usual_delay());
+    }
+
+    pub(super) fn record_handshake(&mut self, duration: Duration) {
         self.handshake_duration = Some(
             self.handshake_duration
                 .map_or(duration, |other| other.min(duration)),
         );
+    }
+
+    pub(super) fn set_clock(&mut self, now: Instant, unix_ms: u64) {
+        self.clock = Some((now, unix_ms));
     }
 
     pub fn is_searching(&self) -> bool {
@@ -60,13 +69,14 @@ impl Holders {
 
     /// Returns the lower and upper median of the local clock and those of the relays at `time`, in seconds.
     pub fn estimate_sequence(&self, time: Now) -> (u64, u64) {
+        let rewind_clock = |(instant, unix_ms): (Instant, u64)| {
+            unix_ms.saturating_sub((instant - time.instant).as_millis() as u64)
+        };
+        if let Some(unix_ms) = self.clock.map(rewind_clock) {
+            return (unix_ms / 1000, unix_ms / 1000);
+        }
         let clocks = self.iter().filter_map(|holder| holder.clock);
-        let mut times_ms: Vec<_> = clocks
-            .map(|(instant, unix_ms)| {
-                unix_ms.saturating_sub((instant - time.instant).as_millis() as u64)
-            })
-            .chain([time.unix_ms])
-            .collect();
+        let mut times_ms = Vec::from_iter(clocks.map(rewind_clock).chain([time.unix_ms]));
         times_ms.sort_unstable();
         let count = times_ms.len();
         (times_ms[(count - 1) / 2] / 1000, times_ms[count / 2] / 1000)

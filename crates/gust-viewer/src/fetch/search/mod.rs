@@ -16,8 +16,8 @@ use gust_log::{
 use gust_wire::{
     ArchiveMessage, BroadcastMessage, CloseReason, ConnectionId, Contact, ControlMessage,
     DATA_SHARD_COUNT, Input, Instant, LISTING_WATCH_DURATION, Listing, MAX_CONTACT_COUNT,
-    MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Outbox, RelayQuery, RetryBudget, SegmentId,
-    SessionMessage, StorageOrder, compute_search_width, merge_relays,
+    MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Outbox, RegistrarRound, RelayQuery,
+    RetryBudget, SegmentId, SessionMessage, StorageOrder, compute_search_width, merge_relays,
 };
 
 pub use self::holder::{Holder, RESPONSE_TIMEOUT};
@@ -131,9 +131,23 @@ impl Search {
         is_wider
     }
 
-    /// Ranks verified roster entries that another source has supplied.
-    pub fn add_relays(&mut self, relays: &[Advertisement]) {
-        let _ = self.order.add_relays(relays.to_vec());
+    /// Takes the verified results of a read, which has run for `duration`. If it precedes the search,
+    /// that dials introducers only once the holders do not suffice.
+    pub fn add_round(&mut self, now: Instant, round: &RegistrarRound, duration: Duration) {
+        let _ = self.order.add_relays(round.known_relays().to_vec());
+        self.evidence.add_broadcasts(round.records());
+        for record in round.control().to_records() {
+            let _ = self.evidence.add_control_record(&record);
+        }
+        if let Some(unix_ms) =
+            (round.estimate_unix_ms(now)).filter(|_| round.count_answers() >= SAVED_DOMAIN_COUNT)
+        {
+            self.holders.set_clock(now, unix_ms);
+        }
+        if self.holders.is_empty() && self.order.len() >= SAVED_DOMAIN_COUNT {
+            (self.width, self.started_at) = (0, now);
+            (self.holders).record_handshake(duration / 2);
+        }
     }
 
     /// Returns whether claims, holders or records have changed since the previous call.
@@ -156,6 +170,10 @@ impl Search {
 
     /// Contacts the relays that the search now includes, and continues their listings.
     pub fn send_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+        self.named_ids = match self.sequences.is_empty() {
+            true => Vec::new(),
+            false => self.evidence.list_holders(*self.sequences.start()),
+        };
         self.update_width(now);
         while self.needs_introducer(now)
             && let Some(contact) = self.unused_bootstrap.pop()
@@ -163,10 +181,6 @@ impl Search {
             self.add_holder(now, outbox, Holder::new(contact, Origin::Bootstrap));
         }
         self.update_proxy_connections(outbox);
-        self.named_ids = match self.sequences.is_empty() {
-            true => Vec::new(),
-            false => self.evidence.list_holders(*self.sequences.start()),
-        };
         let depth = self.compute_depth();
         self.request_entries(now, outbox, depth);
         let named = self.named_ids.iter().filter_map(|&id| self.find_entry(id));
@@ -377,7 +391,8 @@ impl Search {
         match input {
             Input::Message { message, .. } => result = self.handle_message(now, index, message),
             Input::Connected { peer, .. } => {
-                self.holders.record_handshake(now, index);
+                let duration = self.holders[index].measure_dial(now);
+                self.holders.record_handshake(duration);
                 self.holders[index].handle_connected(now, peer);
             }
             Input::Closed {
@@ -408,11 +423,24 @@ impl Search {
         let elapsed = now - std::mem::replace(&mut self.last_tick_at, now);
         self.charge_delay(elapsed.min(POLL_INTERVAL));
         let min_timeout = self.holders.get_usual_delay() * 3;
-        self.fail_holders(outbox, |holder| {
-            holder
-                .compute_deadline(min_timeout)
-                .is_some_and(|deadline| now >= deadline)
-        });
+        let is_overdue = |holder: &Holder| {
+            (holder.compute_deadline(min_timeout)).is_some_and(|deadline| now >= deadline)
+        };
+        let overdue_count = self
+            .holders
+            .iter()
+            .filter(|holder| is_overdue(holder))
+            .count();
+        let answered_count = self
+            .holders
+            .iter()
+            .filter(|holder| holder.relay.is_some())
+            .count();
+        self.fail_holders(outbox, is_overdue);
+        // The client's own link may be the cause, and redials would fill it. A viewer must notice the end of an outage.
+        if overdue_count > answered_count && self.config.mode != FetchMode::Playback {
+            self.holders.double_usual_delay();
+        }
     }
 
     /// Returns whether every contacted relay has failed, or has listed the first two needed sequences.
@@ -669,6 +697,14 @@ impl Search {
     }
 
     fn update_width(&mut self, now: Instant) {
+        if self.scope > Scope::Holders
+            || self
+                .named_ids
+                .iter()
+                .any(|&id| self.find_entry(id).is_none())
+        {
+            self.width = self.width.max(MIN_SEARCH_WIDTH);
+        }
         // Refused connections settle a search before any time has passed.
         let width = match self.scope > Scope::Holders && self.is_settled() {
             true => MAX_RELAYS_PER_MESSAGE,
