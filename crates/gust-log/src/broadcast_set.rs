@@ -33,6 +33,8 @@ struct Statements {
     hashes: BTreeSet<(u64, (u64, bool), Hash)>,
     /// The highest precedence that has stated a hash, also one that was removed since.
     hash_precedence: Option<(u64, bool)>,
+    /// The segment count at each end marker, with a serial that signed or vouches for it.
+    end_markers: BTreeSet<(u64, u64)>,
 }
 
 /// One broadcast under one revocation floor.
@@ -111,7 +113,8 @@ impl BroadcastSet {
         }
     }
 
-    /// Counts the segments that `header` shows to be complete, as pending ones. Another channel's is ignored.
+    /// Counts the segments that `header` shows to be complete, as pending ones. An end marker also closes the
+    /// broadcast, which is not final without its record. Another channel's is ignored.
     pub fn insert_header(&mut self, header: &VerifiedHeader) {
         if header.channel == self.channel {
             let earlier_count = header.position.sequence - header.broadcast.first_sequence;
@@ -121,6 +124,7 @@ impl BroadcastSet {
                 header.serial(),
                 &Progress::from_run(count, SaveState::Pending),
             );
+            statements.insert_end_marker(header, header.serial());
         }
     }
 
@@ -129,6 +133,7 @@ impl BroadcastSet {
         if last.channel == self.channel {
             let statements = self.broadcasts.entry(last.broadcast).or_default();
             statements.insert_hash(last.position.sequence, precedence, last.hash());
+            statements.insert_end_marker(last, precedence.0);
         }
     }
 
@@ -148,6 +153,7 @@ impl BroadcastSet {
                 statements.merge_progress(serial, progress);
             }
             statements.hashes.extend(&added.hashes);
+            statements.end_markers.extend(&added.end_markers);
             statements.hash_precedence = statements.hash_precedence.max(added.hash_precedence);
         }
         let added = other
@@ -262,6 +268,11 @@ impl BroadcastSet {
 }
 
 impl Statements {
+    fn insert_end_marker(&mut self, header: &VerifiedHeader, serial: u64) {
+        let segment_count = header.position.sequence + 1 - header.broadcast.first_sequence;
+        (self.end_markers).extend(header.flags.is_end.then_some((segment_count, serial)));
+    }
+
     fn insert_hash(&mut self, sequence: u64, precedence: (u64, bool), hash: Hash) {
         self.hashes.insert((sequence, precedence, hash));
         self.hash_precedence = self.hash_precedence.max(Some(precedence));
@@ -287,6 +298,15 @@ impl Statements {
             .filter(|record| record.progress.segment_count() == progress.segment_count())
             .map(|record| (record.serial(), record.state))
             .max();
+        let count = progress.segment_count();
+        let unclosed_state = match self
+            .end_markers
+            .range((count, floor)..=(count, u64::MAX))
+            .next()
+        {
+            Some(_) => BroadcastState::Ended,
+            None => BroadcastState::Open,
+        };
         let mut holders = Vec::new();
         let current = records.iter().flat_map(|record| &record.holders);
         for holder in current.chain(records.iter().flat_map(|record| &record.former_holders)) {
@@ -297,7 +317,7 @@ impl Statements {
         Some(MergedBroadcast {
             record,
             is_revoked: false,
-            state: close.map_or(BroadcastState::Open, |(_, state)| state),
+            state: close.map_or(unclosed_state, |(_, state)| state),
             is_final: close.is_some_and(|(serial, state)| {
                 serial == IDENTITY_SERIAL && state != BroadcastState::Aborted
             }) && !progress.has_pending(),

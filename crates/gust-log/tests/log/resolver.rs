@@ -186,6 +186,12 @@ fn a_header_counts_the_segments_before_it() {
     let header = verifier.verify_header(part.unwrap().header).unwrap();
     reader.set.insert_header(&header);
     assert_eq!(reader.format_statuses(), "SPP???????");
+
+    let mut end = header.content().clone();
+    (end.flags.is_last, end.flags.is_end) = (true, true);
+    let end = verifier.verify_header(key.sign_record(end)).unwrap();
+    reader.set.insert_header(&end);
+    assert_eq!(reader.format_statuses(), "SPPP------");
 }
 
 #[test]

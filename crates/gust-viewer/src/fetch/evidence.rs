@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastSet, BroadcastState, ChannelControl, ControlRecord, MAX_CHANNEL_RECORD_COUNT,
-    MAX_HOLDER_COUNT, MergedBroadcast, NetworkId, ReadContext, Rejection, RelayId, SaveState,
-    SegmentResolver, SignedBroadcastRecord, Statement, StatementSet, VerifiedBroadcastRecord,
+    BroadcastId, BroadcastSet, BroadcastState, ChannelControl, ControlRecord,
+    MAX_CHANNEL_RECORD_COUNT, MAX_HOLDER_COUNT, MergedBroadcast, NetworkId, ReadContext, Rejection,
+    RelayId, SaveState, SegmentResolver, SignedBroadcastRecord, Statement, StatementSet,
+    VerifiedBroadcastRecord,
 };
 use gust_wire::{RecordId, RecordRequest};
 
@@ -110,13 +111,16 @@ impl Evidence {
     pub fn add_branch(&mut self, branch: &FetchedSegment) {
         let (floor, id) = (self.control.floor(), branch.id);
         let last = branch.parts[branch.parts.len() - 1].to_verified_header();
-        self.broadcasts.insert_header(&last);
+        if !self.control.is_revoked(id.serial) || !self.is_open(last.broadcast) {
+            self.broadcasts.insert_header(&last);
+        }
         let stated = (self
             .broadcasts
             .iter_hashes(last.broadcast, id.sequence, floor))
         .next();
         if let Some(vouch) = self.statements.find_vouch(id.link(), floor)
-            && stated.is_none_or(|(precedence, _)| precedence < vouch.precedence())
+            && (last.flags.is_end
+                || stated.is_none_or(|(precedence, _)| precedence < vouch.precedence()))
         {
             (self.broadcasts).insert_vouched_segment(&last, vouch.precedence());
         }
@@ -190,6 +194,13 @@ impl Evidence {
         }
         holders.truncate(MAX_NAMED_HOLDER_COUNT);
         holders
+    }
+
+    /// Returns whether an unrevoked key has left `broadcast` open. It may yet vouch for the segments of a revoked one.
+    pub fn is_open(&self, broadcast: BroadcastId) -> bool {
+        (self.merged.iter()).any(|merged| {
+            merged.id() == broadcast && !merged.is_revoked && merged.state == BroadcastState::Open
+        })
     }
 
     /// Returns whether a record of a revoked key explains the unvouched segments of revoked keys at `sequence`.

@@ -82,7 +82,7 @@ impl ItemBuilder<'_> {
         let to_missing = |reason| FetchItem::Missing(MissingRange::from_sequence(cursor, reason));
         let is_displaced = self.is_displaced(&segment, &resolver);
         segment.defect = match (segment.defect, resolver.resolve_segment(cursor)) {
-            (Some(MissingReason::Revoked), _) => Some(surroundings.explain_revoked(cursor)),
+            (Some(MissingReason::Revoked), _) => Some(surroundings.explain_revoked(&segment)),
             (Some(MissingReason::Forked), _) | (_, SegmentStatus::Forked) => {
                 Some(MissingReason::Forked)
             }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Advertisement, BroadcastId, Rejection, RelayId};
+use gust_log::{Advertisement, BroadcastId, Rejection, RelayId, Show};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Outbox, QuorumError};
 
 use super::confirmation::ReleaseHistory;
@@ -28,6 +28,8 @@ pub struct Fetcher {
     silent_relays: Vec<Advertisement>,
     /// The result rests on a read quorum, if it has one.
     needs_quorum: bool,
+    /// The newest show, if that was chosen without a read quorum.
+    unconfirmed_show: Option<BroadcastId>,
     /// A wait for relays has timed out, so what they could only confirm is not waited for again.
     has_timed_out: bool,
 }
@@ -59,6 +61,7 @@ impl Fetcher {
             history: ReleaseHistory::default(),
             silent_relays: Vec::new(),
             needs_quorum: false,
+            unconfirmed_show: None,
             has_timed_out: false,
         }
     }
@@ -115,10 +118,13 @@ impl Fetcher {
             .filter(|_| self.needs_quorum || self.history.has_revocable_segment())
     }
 
-    /// Returns whether a revocation, proof or fork has become known after a segment that it may concern. A new fetch
+    /// Returns whether a revocation, proof or fork has become known after a segment that it may concern, or a newer show
+    /// after a choice without a read quorum. A new fetch
     /// with [`FetchConfig::records`] and [`FetchConfig::broadcasts`] judges those again.
     pub fn is_outdated(&self) -> bool {
+        let is_replaced = |id| self.create_selector().shows.first().map(Show::id) != Some(id);
         self.history.is_outdated(self.range.evidence())
+            || self.unconfirmed_show.is_some_and(is_replaced)
     }
 
     fn create_selector(&self) -> Selector {
@@ -142,6 +148,9 @@ impl Fetcher {
             }
         }
         self.needs_quorum = !is_final && self.range.config().has_show_bound();
+        if bounds.contains(&Bound::LastBroadcast) && !self.range.has_read_quorum() {
+            self.unconfirmed_show = selector.shows.first().map(Show::id);
+        }
         let is_evidence = self.range.config().mode == FetchMode::Evidence;
         let (phase, show) = match bounds {
             [Bound::LastBroadcast, Bound::LastBroadcast] if is_evidence => {

@@ -75,14 +75,18 @@ impl Surroundings<'_> {
         }
     }
 
-    /// Returns the status of `sequence`, of which a revoked key has signed a segment.
-    pub fn explain_revoked(&self, sequence: u64) -> MissingReason {
+    /// Returns the status of the sequence of `segment`, which only a revoked key has signed.
+    pub fn explain_revoked(&self, segment: &FetchedSegment) -> MissingReason {
+        let reason = match self.evidence.is_open(segment.first_header().broadcast) {
+            true => MissingReason::Unclosed,
+            false => MissingReason::Revoked,
+        };
         let alone = Surroundings {
             next: None,
             current: self.current.clone(),
             ..*self
         };
-        (alone.explain_published(sequence)).unwrap_or(self.require_denial(MissingReason::Revoked))
+        (alone.explain_published(segment.id.sequence)).unwrap_or(self.require_denial(reason))
     }
 
     pub fn explain_sequence(&self, sequence: u64) -> MissingReason {

@@ -394,6 +394,48 @@ fn fork_that_becomes_known_during_a_fetch_makes_it_outdated() {
 }
 
 #[test]
+fn show_that_a_late_read_quorum_reveals_makes_a_fetch_outdated() {
+    let (mut relays, earlier) = create_final_show();
+    relays[5..20]
+        .iter_mut()
+        .for_each(|relay| relay.downtime_ms = 0..60_000);
+    let mut network = start_fetch(&relays, LAST_SHOW);
+    network.fetch_next();
+    let parts = sign_broadcast(&earlier, 2, 20, 3, true);
+    add_show(
+        &mut network.relays[5..20],
+        &get_identity_key(),
+        &parts,
+        Ended,
+        5..10,
+    );
+    network.fetch_next();
+    network.fetch_next();
+    network.run_until(70_000);
+    network.finish_fetch();
+    assert!(network.get_fetcher().is_outdated());
+}
+
+#[test]
+fn end_marker_closes_a_show_whose_last_record_is_lost() {
+    let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 3, true));
+    for floor in [0, 2] {
+        let mut relays = store_on_homes(&[], floor);
+        add_show(&mut relays, &key, &parts, Open, 0..5);
+        assert_output(&relays, LAST_SHOW, 0, &parts);
+    }
+}
+
+#[test]
+fn revoked_segment_of_an_open_broadcast_may_yet_be_vouched_for() {
+    let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 3, false));
+    let mut relays = store_on_homes(&parts, 2);
+    add_show(&mut relays, &key, &parts[..2], Open, 0..5);
+    let (items, _) = assert_output(&relays, create_bounds(0, 2), 4, &parts[..2]);
+    assert!(!has_defect(&items, MissingReason::Revoked));
+}
+
+#[test]
 fn segment_of_an_unsynchronized_relay_waits_for_its_records() {
     let mut relays = store_on_homes(&sign_broadcast(&[], 1, 0, 1, true), 0);
     (relays.iter_mut()).for_each(|relay| relay.behaviour = Behaviour::CatchUp);
