@@ -145,6 +145,7 @@ fn rewind_plays_nothing_of_a_branch_that_outlasts_the_vouched_one() {
     let viewer = channel.start_viewer(Playback::Lossless, start);
     let outcome = channel.wait_for_task(viewer);
     assert_parts(&outcome, &channel.list_parts(&[winner]));
+    assert_eq!(list_losses(&outcome), [""; 0]);
     assert_eq!(outcome.exit_code, Some(0));
 }
 

@@ -92,20 +92,14 @@ pub fn select_reaction(defect: Option<MissingReason>, output: OutputKind) -> Rea
         (Some(Reason::Unreachable), Fetch) => (RELAYS, Exit),
         (Some(Reason::UnconfirmedKey), Fetch) => (RELAYS, Play),
         (Some(_), Live) => (None, Gap),
-        (Some(Reason::Pending | Reason::Unclosed), _) => (PUBLISHER, Gap),
+        (Some(Reason::Revoked), Fetch) => (None, Gap),
+        (Some(Reason::Pending | Reason::Unclosed | Reason::Revoked), _) => (PUBLISHER, Gap),
         (Some(Reason::Unconfirmed | Reason::UnconfirmedKey | Reason::Unreachable), _) => {
             (RELAYS, Gap)
         }
-        (
-            Some(
-                Reason::Expired
-                | Reason::Revoked
-                | Reason::Superseded
-                | Reason::Forked
-                | Reason::Abandoned,
-            ),
-            _,
-        ) => (None, Gap),
+        (Some(Reason::Expired | Reason::Superseded | Reason::Forked | Reason::Abandoned), _) => {
+            (None, Gap)
+        }
     };
     Reaction { wait, action }
 }

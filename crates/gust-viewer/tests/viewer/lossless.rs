@@ -1798,3 +1798,21 @@ fn upload_after_an_outage_of_the_publisher_is_not_missed() {
             .all(is_complete)
     );
 }
+
+#[test]
+fn revoked_rest_of_an_open_broadcast_waits_for_the_record_that_closes_it() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=30, false);
+    let stale = sign_records(&[&parts[0]], Some(&create_key(100)), |_| SaveState::Saved);
+    parts.extend(create_broadcast(&create_key(2), 40..=60));
+    let mut show = Show::start(parts.clone(), Playback::Lossless, StartAt::Live);
+    show.delay_vouches(1);
+    show.run_until(25_000);
+    show.revoke_keys(2);
+    for relay in &mut show.harness.relays {
+        (relay.parts, relay.archive) = (parts[45..].to_vec(), Some(parts[..45].to_vec()));
+        relay.broadcasts = Some(stale.clone());
+    }
+    show.harness.run_for(17_000);
+    show.assert_complete(65_000);
+}

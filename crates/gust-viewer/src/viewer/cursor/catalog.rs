@@ -308,6 +308,15 @@ impl Catalog {
             .find(|extent| extent.state == BroadcastState::Ended && extent.end == end)
     }
 
+    /// Returns whether the last record that begins by `position` is open, and its key is not revoked.
+    pub fn is_open_at(&self, position: Position) -> bool {
+        (self
+            .recorded
+            .iter()
+            .rfind(|extent| extent.get_start() <= position))
+        .is_some_and(|extent| extent.state == BroadcastState::Open && extent.serial >= self.floor)
+    }
+
     /// Returns the first sequence of the first show that began after the last record of the broadcast at `position`, and
     /// whether its record shows another state directory. The same directory signs that broadcast's record again.
     pub fn find_takeover(&self, position: Position) -> Option<(u64, bool)> {

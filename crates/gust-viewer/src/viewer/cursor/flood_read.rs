@@ -13,6 +13,7 @@ use gust_wire::{
 use crate::viewer::link::{Link, REPLY_TIMEOUT};
 use crate::viewer::pool::Pool;
 use crate::viewer::records::compute_records_timeout;
+use crate::viewer::timeline::Timeline;
 
 /// Time for the relays to answer.
 const READ_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -91,6 +92,11 @@ impl FloodRead {
     /// Returns whether the first read from `since` on has yet to finish.
     pub fn is_reading_since(&self, now: Instant, since: Instant) -> bool {
         !self.has_read_since(since) && now - since < REPLY_TIMEOUT + READ_TIMEOUT
+    }
+
+    /// Returns whether the playing broadcast may have continued during an outage of the viewer.
+    pub fn has_missed_headers(&self, timeline: &Timeline) -> bool {
+        self.interrupted_at >= Some(timeline.released_at()) && !timeline.has_reached_end()
     }
 
     /// Finishes the read that is complete, and starts one if `demand` makes it due.

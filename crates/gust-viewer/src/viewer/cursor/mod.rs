@@ -8,19 +8,16 @@ mod catalog;
 mod ending;
 mod entry;
 mod flood_read;
+mod source;
 mod wait;
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{
     ChannelControl, ControlRecord, Position, Rejection, SegmentStatus, Show, VerifiedHeader,
 };
 use gust_wire::schedule::Want;
-use gust_wire::{
-    ArchiveMessage, BroadcastMessage, ConnectionId, Input, Instant, LISTING_WATCH_DURATION,
-    Message, Now,
-};
+use gust_wire::{ArchiveMessage, BroadcastMessage, ConnectionId, Input, Instant, Message, Now};
 
 pub(super) use self::archive::SavedPart;
 use self::archive::{Archive, Hole};
@@ -28,22 +25,14 @@ use self::catalog::Catalog;
 use self::ending::{EndState, Ending, Pause};
 use self::entry::Entry;
 use self::flood_read::{FloodRead, ReadDemand};
+use self::source::{Need, Source};
 use self::wait::{Circumstances, VOUCH_TIMEOUT, Wait};
 use super::context::Context;
 use super::link::{Link, REPLY_TIMEOUT};
 use super::pool::Pool;
-use super::timeline::{HOLE_TIMEOUT, Timeline, is_far_behind, is_running};
+use super::timeline::{HOLE_TIMEOUT, Timeline, is_running};
 use crate::fetch::{Action, MissingReason, OutputKind, select_reaction};
 use crate::{GapReason, Playback, StallReason, StartAt, ViewerEvent};
-
-/// A segment this many sequences behind the edge is complete, and normally saved.
-const SAVED_SEQUENCES: u64 = 2;
-/// A fetch that has caught up stays open for this long, since a source that lost one part often loses more.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A fetch waits for this long for video that nothing follows, and then pauses for as long.
-const TAIL_TIMEOUT: Duration = Duration::from_secs(60);
-/// One in this many maintenances of a silent session connects to the holders.
-const STANDBY_SPREAD: u8 = 8;
 
 #[derive(Debug)]
 pub(super) struct Cursor {
@@ -56,49 +45,6 @@ pub(super) struct Cursor {
     /// When the first relay answered the subscription.
     answered_at: Option<Instant>,
     revoked_at: Option<Instant>,
-}
-
-/// Where the first missing position is expected from.
-#[derive(Debug)]
-enum Source {
-    Feed,
-    Archive(Box<Archive>),
-    Exhausted(Box<Exhausted>),
-}
-
-/// The archive had nothing to play.
-#[derive(Debug)]
-struct Exhausted {
-    /// What [`Catalog::find_end`] was.
-    catalog_end: Option<Position>,
-    retry_at: Option<Instant>,
-    /// While the publisher may return with a backlog, the holders stay connected and announce what they store.
-    standby: Option<Box<Archive>>,
-}
-
-impl Source {
-    fn get_archive(&self) -> Option<&Archive> {
-        match self {
-            Self::Archive(archive) => Some(archive),
-            _ => None,
-        }
-    }
-
-    fn take_archive(&mut self) -> Option<Box<Archive>> {
-        match std::mem::replace(self, Self::Feed) {
-            Self::Feed => None,
-            Self::Archive(archive) => Some(archive),
-            Self::Exhausted(exhausted) => exhausted.standby,
-        }
-    }
-
-    fn get_archive_mut(&mut self) -> Option<&mut Archive> {
-        match self {
-            Self::Feed => None,
-            Self::Archive(archive) => Some(archive),
-            Self::Exhausted(exhausted) => exhausted.standby.as_deref_mut(),
-        }
-    }
 }
 
 impl Cursor {
@@ -175,9 +121,7 @@ impl Cursor {
     /// Records that the viewer was stopped or cut off until `now`.
     pub fn record_interruption(&mut self, now: Instant) {
         self.flood.record_interruption(now);
-        if let Source::Exhausted(exhausted) = &mut self.source {
-            exhausted.retry_at = Some(now);
-        }
+        self.source.schedule_search(now);
     }
 
     /// Drops the verdicts that a revocation or a conflict proof has outdated.
@@ -213,6 +157,9 @@ impl Cursor {
             let has_new_record =
                 (self.catalog).insert_signed(records, context.pool.config.network_id)?;
             self.flood.record_answer(connection, &answer);
+            if let Some(archive) = self.source.get_archive_mut().filter(|_| has_new_record) {
+                archive.add_statements(self.catalog.records(), None);
+            }
             if has_new_record || is_first {
                 report_shows(context);
             }
@@ -230,8 +177,9 @@ impl Cursor {
             message: Message::Archive(ArchiveMessage::Stored { .. }),
             ..
         } = input
+            && self.source.resume_search()
         {
-            self.resume_fetch();
+            self.wait = None;
         }
         let Some(archive) = self.source.get_archive_mut() else {
             return Vec::new();
@@ -241,9 +189,7 @@ impl Cursor {
     }
 
     pub fn stop_fetch(&mut self, pool: &mut Pool) {
-        if let Some(mut archive) = self.source.take_archive() {
-            archive.close(pool);
-        }
+        self.source.close(pool);
         self.wait = None;
     }
 
@@ -257,26 +203,9 @@ impl Cursor {
         let last_sequence = self.source.get_archive().map(Archive::last_sequence);
         self.stop_fetch(context.pool);
         if let Some((missing, last_sequence)) = timeline.get_first_missing().zip(last_sequence) {
-            self.start_fetch(context, missing.sequence..=last_sequence, timeline, control);
+            let sequences = missing.sequence..=last_sequence;
+            self.source = Source::start(context, sequences, timeline, (control, &self.catalog));
         }
-    }
-
-    fn start_fetch(
-        &mut self,
-        context: &mut Context,
-        sequences: RangeInclusive<u64>,
-        timeline: &Timeline,
-        control: &ChannelControl,
-    ) {
-        let renditions = timeline.renditions.get_saved_selection();
-        let known = (control, &self.catalog.merge_statements());
-        self.source = Source::Archive(Archive::start(
-            context.now,
-            sequences,
-            renditions,
-            known,
-            context.pool,
-        ));
     }
 
     fn create_entry(&self) -> Entry<'_> {
@@ -343,74 +272,21 @@ impl Cursor {
         let Some(missing) = timeline.get_first_missing().filter(|_| is_needed) else {
             return self.stop_fetch(context.pool);
         };
-        let last_sequence = self.get_saved_sequence(now, timeline, missing);
-        let tail = self
-            .find_tail(timeline)
-            .filter(|_| self.ending.state() == EndState::NotReached);
-        let catalog_end = self.catalog.find_end();
-        let sequences = missing.sequence..=last_sequence;
-        match &self.source {
-            _ if timeline.is_paused(now.instant) || context.pool.is_isolated(now.instant) => {}
-            Source::Feed
-                if sequences.is_empty() || !self.needs_archive(context, timeline, missing) => {}
-            Source::Feed => self.start_fetch(context, sequences, timeline, control),
-            Source::Exhausted(exhausted) => {
-                if tail.is_none()
-                    || exhausted.catalog_end != catalog_end
-                    || exhausted
-                        .retry_at
-                        .is_some_and(|due_at| now.instant >= due_at)
-                {
-                    self.resume_fetch();
-                    if let Some(archive) = self.source.get_archive_mut() {
-                        archive.repeat_search(now, sequences, context.pool);
-                    }
-                }
-            }
-            Source::Archive(archive) => {
-                let idle_duration = now.instant - archive.supplied_at();
-                let may_be_filled =
-                    |hole: Hole| hole.may_be_filled() || self.catalog.has_video_from(missing);
-                if missing.sequence > last_sequence.max(archive.last_sequence())
-                    && !timeline.has_backlog(now)
-                    && (timeline.is_rewinding() || idle_duration >= IDLE_TIMEOUT)
-                {
-                    self.stop_fetch(context.pool);
-                } else if let Some(may_be_filled) = tail.map(may_be_filled)
-                    && (!may_be_filled || idle_duration >= TAIL_TIMEOUT)
-                {
-                    self.suspend_fetch(context, timeline, may_be_filled);
-                }
-            }
+        let is_ending = self.ending.state() != EndState::NotReached;
+        let need = Need {
+            missing,
+            tail: self.find_tail(timeline).filter(|_| !is_ending),
+            is_ending,
+            timeline,
+            control,
+            catalog: &self.catalog,
+            flood: &self.flood,
+        };
+        let last_sequence = need.get_saved_sequence(now);
+        if self.source.update_state(context, &need) {
+            self.wait = None;
         }
         self.update_archive(context, timeline, missing, last_sequence);
-    }
-
-    /// Stops polling the holders. If the hole `may_be_filled` without a new header or record, they are asked again later.
-    fn suspend_fetch(&mut self, context: &mut Context, timeline: &Timeline, may_be_filled: bool) {
-        let (now, mut standby) = (context.now.instant, self.source.take_archive());
-        let mut retry_at = Some(now + LISTING_WATCH_DURATION * 3 / 4);
-        if let Some(mut archive) = standby.take_if(|_| !is_publisher_missing(now, timeline)) {
-            archive.close(context.pool);
-            retry_at = may_be_filled.then_some(now + TAIL_TIMEOUT);
-        }
-        let catalog_end = self.catalog.find_end();
-        self.source = Source::Exhausted(Box::new(Exhausted {
-            catalog_end,
-            retry_at,
-            standby,
-        }));
-    }
-
-    fn resume_fetch(&mut self) {
-        if let Source::Exhausted(_) = self.source {
-            (self.source, self.wait) = (
-                self.source
-                    .take_archive()
-                    .map_or(Source::Feed, Source::Archive),
-                None,
-            );
-        }
     }
 
     /// Exchanges records with the fetch, and moves its range.
@@ -473,50 +349,6 @@ impl Cursor {
         }
     }
 
-    /// Returns whether the live feed has had its time for `missing`, and the archive may hold it.
-    fn needs_archive(&self, context: &mut Context, timeline: &Timeline, missing: Position) -> bool {
-        let now = context.now;
-        // A relay that has just attached lacks the start of the broadcast.
-        let timeout = match (timeline.last_header(), context.pool.find_source()) {
-            (Some(_), _) => HOLE_TIMEOUT,
-            (None, Some(index)) => {
-                HOLE_TIMEOUT.min(HOLE_TIMEOUT / 8 + context.pool.links[index].round_trip() * 2)
-            }
-            (None, None) => HOLE_TIMEOUT / 8,
-        };
-        let stalled_duration = now.instant - timeline.released_at();
-        match timeline.find_awaited(now) {
-            _ if timeline.is_rewinding()
-                && (is_far_behind(timeline, now) || !is_running(timeline, now)) =>
-            {
-                true
-            }
-            // The records may show that nothing lies before that broadcast.
-            _ if let Some(first) = timeline.find_restart(now.instant) => {
-                !self.flood.is_reading_since(now.instant, first.seen_at)
-            }
-            Some(slot) => {
-                is_far_behind(timeline, now)
-                    || now.instant - slot.seen_at >= timeout
-                    || timeline.has_backlog(now) && stalled_duration >= timeout
-            }
-            None if timeline.find_running_head(now.instant).is_some() => false,
-            None if self.catalog.has_video_from(missing) => stalled_duration >= timeout,
-            None if stalled_duration < HOLE_TIMEOUT * 2 => false,
-            // An audience's handshakes must neither coincide nor delay the backlog.
-            None => {
-                self.has_missed_headers(timeline)
-                    || is_publisher_missing(now.instant, timeline)
-                        && context.pool.rng.u8(..STANDBY_SPREAD) == 0
-            }
-        }
-    }
-
-    /// Returns whether the playing broadcast may have continued during an outage of the viewer.
-    fn has_missed_headers(&self, timeline: &Timeline) -> bool {
-        self.flood.interrupted_at() >= Some(timeline.released_at()) && !timeline.has_reached_end()
-    }
-
     /// Returns whether the session may yet get video that follows its position and precedes the live feed.
     pub fn may_supply_video(&self, now: Now, timeline: &Timeline) -> bool {
         let Some(next) = timeline.next_position().filter(|_| timeline.is_lossless()) else {
@@ -529,32 +361,11 @@ impl Cursor {
                 || {
                     self.is_fetching()
                         || timeline.is_rewinding()
-                        || self.has_missed_headers(timeline)
+                        || self.flood.has_missed_headers(timeline)
                         || self.catalog.has_video_from(next)
                 },
                 Hole::may_be_filled,
             )
-    }
-
-    /// Returns the highest sequence that the archive should hold.
-    fn get_saved_sequence(&self, now: Now, timeline: &Timeline, missing: Position) -> u64 {
-        match timeline
-            .find_edge(now.instant)
-            .filter(|_| is_running(timeline, now))
-        {
-            Some(edge) => {
-                let is_complete = (now.instant - edge.seen_at).as_secs() >= SAVED_SEQUENCES;
-                (edge
-                    .position
-                    .sequence
-                    .saturating_sub(SAVED_SEQUENCES * u64::from(!is_complete)))
-                .max(edge.header.broadcast.first_sequence.saturating_sub(1))
-            }
-            None => (timeline.clock.get_unix_ms(now.instant) / 1000)
-                .saturating_sub(SAVED_SEQUENCES)
-                .max(self.catalog.find_last_sequence().unwrap_or(0))
-                .max(missing.sequence * u64::from(self.ending.state() != EndState::NotReached)),
-        }
     }
 
     /// Passes the time before a new broadcast, if neither the live feed nor the records show video in it. The records
@@ -720,7 +531,12 @@ impl Cursor {
         if hole.reason.is_uncertain() {
             self.ending.record_uncertain_gap();
         }
+        let is_after_end = timeline.last_header().is_some_and(|last| last.flags.is_end);
         let reason = match reaction.action {
+            // The branch that won has ended, so the output lacks nothing.
+            Action::Gap if hole.reason == MissingReason::Superseded && is_after_end => {
+                GapReason::Restart
+            }
             Action::Gap => wait::get_gap_reason(hole, &self.catalog),
             Action::Play | Action::Skip | Action::Exit => GapReason::Restart,
         };
@@ -753,14 +569,6 @@ impl Cursor {
                 .then_some(StallReason::Delayed),
         }
     }
-}
-
-/// Returns whether the playing broadcast has stopped without an end so recently that its publisher may be cut off.
-fn is_publisher_missing(now: Instant, timeline: &Timeline) -> bool {
-    timeline
-        .last_header()
-        .is_some_and(|last| !last.flags.is_end)
-        && now - timeline.released_at() < TAIL_TIMEOUT
 }
 
 /// Returns whether an unknown range or an end needs the registrars. A session that follows the live feed or a raid has

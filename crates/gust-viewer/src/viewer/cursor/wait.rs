@@ -105,8 +105,16 @@ pub fn compute_timeout(hole: Hole, circumstances: &Circumstances) -> Duration {
         MissingReason::Pending if is_replaced && is_settled => Duration::ZERO,
         MissingReason::Pending if is_replaced || is_publisher_gone => UPLOAD_TIMEOUT,
         MissingReason::Unreachable if !circumstances.has_silent_holder => UPLOAD_TIMEOUT,
-        MissingReason::Unclosed | MissingReason::BeyondHead if is_settled => Duration::ZERO,
-        MissingReason::Unclosed | MissingReason::BeyondHead => CLOSE_TIMEOUT,
+        // The record that closes a broadcast makes its revoked rest pending, until the vouches have arrived.
+        MissingReason::Revoked if !catalog.is_open_at(hole.start) => Duration::ZERO,
+        MissingReason::Unclosed | MissingReason::BeyondHead | MissingReason::Revoked
+            if is_settled =>
+        {
+            Duration::ZERO
+        }
+        MissingReason::Unclosed | MissingReason::BeyondHead | MissingReason::Revoked => {
+            CLOSE_TIMEOUT
+        }
         MissingReason::Unconfirmed if !is_published(hole, catalog) => ANSWER_TIMEOUT,
         _ => max_timeout,
     };
