@@ -70,3 +70,12 @@ power loss of all relays (2.69 and 3.76 against 2.74 and 3.85) is as before. Run
 
 A rewind waited up to 2.5 s for silent relays that might know of a revocation. No revocation affects a segment that the identity
 key has indexed, so those play at once, and an exported key's play as soon as a read quorum has answered.
+
+On 20 real relays (debug build, one busy host), with a random four paused, ten rewinds of two ended shows wrote every byte and exited 0.
+The first part took 0.9 to 1.1 s in nine and 2.1 s in one, and the exit 1.0 to 2.5 s. Most of the first second is the wait of 0.9 s for
+the control links' records, which every session has.
+
+## What it did not achieve
+
+The code is not smaller. The cursor and the timeline have about 3,700 lines, against 2,600 before. Reading records, the catalog and
+the check at the end are new work, and the rules for raids, keyframes and wrong clocks all remain.
