@@ -519,7 +519,10 @@ impl Cursor {
         self.wait = Some(Box::new(wait));
         let may_get_vouch = hole.reason == MissingReason::Revoked
             && (self.revoked_at).is_some_and(|instant| now - instant < VOUCH_TIMEOUT);
-        if hole.reason == MissingReason::Revoked && self.catalog.has_video(hole.start..hole.end) {
+        // The record of an open broadcast may count none of the video at which a rewind starts.
+        if hole.reason == MissingReason::Revoked
+            && (timeline.is_rewinding() || self.catalog.has_video(hole.start..hole.end))
+        {
             timeline.record_revoked_key();
         }
         if !wait.is_over(now, max_timeout) || may_get_vouch {
