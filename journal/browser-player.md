@@ -76,6 +76,30 @@ the session at the keyframe before its target, and again before an outage that c
 The verifier had grown to 919 KB. Stored with gzip it is 357 KB, and 327 KB at `opt-level = "z"`. The
 player decompresses it, because many static servers do not compress wasm.
 
+With records, the cursor and version 3 recordings it reached 1,277 KB, and the page's files together 530 KB against a limit of 500.
+
+| Option | Verifier | Added script | Decompression in Node, busy machine |
+|---|---|---|---|
+| zopfli | 476 KB | | 60 ms |
+| `wasm-opt -Oz` (Binaryen 134), then zopfli | 472 KB | | |
+| zstd -19, with fzstd | 426 KB | 8 KB | 80 to 125 ms |
+| xz, with xz-decompress | 389 KB | 20 KB | 130 ms |
+
+Real Chromium and five relays on three cores, seven alternating loads each, with the page's download throttled. Median and range of the time to the first picture:
+
+| Download | zopfli | xz |
+|---|---|---|
+| Unlimited | 508 ms (422 to 584) | 596 ms (475 to 674) |
+| 10 Mbit/s | 914 ms (823 to 951) | 882 ms (770 to 956) |
+| 2 Mbit/s | 2,820 ms (2,751 to 2,913) | 2,310 ms (2,265 to 2,713) |
+
+So xz costs about 70 ms of CPU, which a load from the cache pays too, and wins below about 20 Mbit/s.
+
+The guess that `wasm-opt` would give 10% was wrong: it removes 7% of the code and 1% of the download. We took xz, whose decoder is
+a stream and so runs during the download. `scripts/build-web` now fails above the limit. Not built: a second module for the
+file verifier, about 100 KB of code, since every embedding would have to copy a third file. The largest remaining items that a
+player does not need are the decoders of relay-only messages and the many instances of sorting and B-trees.
+
 ## Firefox
 
 - A picture that lasts an hour, which lets Chromium play audio under a still picture, froze Firefox for

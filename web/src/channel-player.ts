@@ -6,9 +6,10 @@ import {
   type SessionEvent,
   type SessionStatus,
   type SessionTarget,
+  type ShowSpan,
 } from "./session";
 import type { Player, PlayerState, PlayerStatus, Reason, Timeline } from "./status";
-import { describeGap } from "./texts";
+import { describeGap, describeMissingReplay } from "./texts";
 
 /** A position this close to the end of a live timeline means live. */
 const LIVE_MARGIN_SECONDS = 3;
@@ -27,6 +28,10 @@ interface Intent {
   /** The time that was sought, or undefined at the live edge. */
   target?: number;
   startMs: number;
+  /** The show whose replay has yet to give a fragment. */
+  awaitedShow?: ShowSpan;
+  /** A revocation restarted the replay. */
+  isAfterRevocation?: boolean;
 }
 
 /** Plays one share link in a video element: joins the verifying session to playback. */
@@ -39,6 +44,7 @@ export class ChannelPlayer implements Player {
   #notes: Pick<PlayerStatus, "gapCount" | "rejectedCount" | "proof" | "raidChannel"> = {};
   #unsupportedType: string | undefined;
   #displayedSeconds: number | undefined;
+  #displayedSequence: number | undefined;
   #pauseStartMs: number | undefined;
   #selectedRendition = "auto";
   /** The stream's qualities, or undefined until a part has named them. */
@@ -51,8 +57,8 @@ export class ChannelPlayer implements Player {
     this.#listener = listener;
     this.#session = new Session(target, (event) => this.#handleEvent(event));
     this.#playback = new Playback(video, {
-      handleDisplayed: (captureTimeMs) => {
-        this.#displayedSeconds = captureTimeMs / 1000;
+      handleDisplayed: (captureTimeMs, sequence) => {
+        [this.#displayedSeconds, this.#displayedSequence] = [captureTimeMs / 1000, sequence];
         this.#session.updateViewer((viewer) => viewer.handleDisplayed(captureTimeMs));
       },
       handleGap: ({ seconds, reason }) => this.#reportGap(seconds, reason),
@@ -70,7 +76,8 @@ export class ChannelPlayer implements Player {
     this.#trackPause();
     this.#applyBackPressure();
     this.#session.updateViewer();
-    const session = this.#session.getStatus();
+    let session = this.#session.getStatus();
+    if (this.#skipShowWithoutVideo(session)) session = this.#session.getStatus();
     const hasEnded = session.state === "ended";
     if (hasEnded) playback.endStream();
     if (!session.isSeeking || hasEnded) playback.updatePosition();
@@ -80,6 +87,9 @@ export class ChannelPlayer implements Player {
     if (isDenied && playback.hasMedia) playback.interruptMedia("unavailable");
     // The next broadcast starts live.
     if (state === "ended" && session.range?.hasEnded) this.#setIntent(undefined);
+    const show = this.#findShow(session);
+    // The profile belongs to the newest run, which may have begun before its record is known.
+    const title = show && this.#intent.target !== undefined ? show.title : session.title;
     return {
       ...this.#notes,
       state,
@@ -87,7 +97,7 @@ export class ChannelPlayer implements Player {
       warning: reason === "unsupported_codec" ? this.#unsupportedType : undefined,
       channel: session.channel,
       name: isDenied ? undefined : session.name,
-      title: isDenied ? undefined : session.title,
+      title: isDenied ? undefined : title,
       renditions: session.renditions.filter((name) => !this.#undecodableRenditions.includes(name)),
       rendition: playback.rendition,
       selectedRendition: this.#getAvailableSelection(),
@@ -98,6 +108,7 @@ export class ChannelPlayer implements Player {
       isRewound: this.#intent.target !== undefined && !session.range?.hasEnded,
       targetBufferSeconds: playback.targetBufferSeconds,
       timeline: this.#getTimeline(session),
+      shows: isDenied ? [] : session.shows,
     };
   }
 
@@ -111,21 +122,25 @@ export class ChannelPlayer implements Player {
     const timeline = this.#getTimeline(session);
     const isBackward = timeline !== undefined && seconds < timeline.current;
     const margin = isBackward || session.range?.hasEnded ? 0 : LIVE_MARGIN_SECONDS;
-    if (!timeline || seconds >= timeline.last - margin) return this.#watchChannel(session.channel);
+    const [oldest, newest] = [session.shows[0], session.shows.at(-1)];
+    if (!timeline || !oldest || !newest || seconds >= newest.last - margin)
+      return this.#watchChannel(session.channel);
     // At the live edge, the timeline is slightly ahead of the picture.
     const lead = Math.min(
       timeline.current - (this.#displayedSeconds ?? Infinity),
       LIVE_MARGIN_SECONDS,
     );
-    this.#startSeek(Math.floor(Math.max(seconds - Math.max(lead, 0), timeline.first)), isBackward);
+    // The records of earlier shows arrive after the first picture.
+    const first =
+      findShowAt(session.shows, seconds)?.first ??
+      Math.min(oldest.first, session.range?.first ?? Infinity);
+    const target = Math.floor(Math.max(seconds - Math.max(lead, 0), first));
+    this.#startSeek(target, isBackward ? first : undefined);
   }
 
   replay(): void {
-    const { range } = this.#session.getStatus();
-    if (!range) return;
-    this.#resetPlayback(range.broadcastStart);
-    this.#playback.setPaused(false);
-    this.#session.updateViewer((viewer) => viewer.replayShow());
+    const show = this.#session.getStatus().shows.at(-1);
+    if (show) this.#replayShow(show);
   }
 
   /** Selects a quality by name, or `auto`. */
@@ -171,19 +186,59 @@ export class ChannelPlayer implements Player {
     if (isReplay && this.#playback.isAdvancing) return ["rewind"];
     if (!isReplay && state === "live") return ["live"];
     const isRecent = performance.now() - this.#intent.startMs < SEEK_TIMEOUT_MS;
-    if (isReplay && isRecent && !this.#playback.hasPlayed) return ["starting"];
+    if (isReplay && isRecent && !this.#playback.hasPlayed)
+      return [this.#intent.isAfterRevocation ? "revoked" : "starting"];
     if ((state === "ended" && !isBehind) || (reason === "ended" && !isReplay)) return ["ended"];
     const isCause = reason !== undefined && !["paused", "ended", "revoked"].includes(reason);
     if (isCause) return ["stalled", reason as Reason];
     return [state === "starting" && !isReplay ? "starting" : "stalled"];
   }
 
-  #getTimeline({ range }: SessionStatus): Timeline | undefined {
-    if (!range) return undefined;
-    const { first, last } = range;
-    const isAtEdge = this.#intent.target === undefined && !this.#playback.isPaused;
-    const current = isAtEdge ? last : (this.#displayedSeconds ?? this.#intent.target ?? last);
+  /** Returns the show on display, or else the one that was sought, or the newest. */
+  #findShow({ shows }: SessionStatus): ShowSpan | undefined {
+    const sequence = this.#isAtEdge ? undefined : (this.#displayedSequence ?? this.#intent.target);
+    return findShowAt(shows, sequence ?? Infinity) ?? shows[0];
+  }
+
+  get #isAtEdge(): boolean {
+    return this.#intent.target === undefined && !this.#playback.isPaused;
+  }
+
+  #getTimeline(session: SessionStatus): Timeline | undefined {
+    const show = this.#findShow(session);
+    if (!show) return undefined;
+    const { first, last } = show;
+    const current = this.#isAtEdge ? last : (this.#displayedSeconds ?? this.#intent.target ?? last);
     return { first, last, current: Math.min(Math.max(current, first), last) };
+  }
+
+  #replayShow(show: ShowSpan): void {
+    this.#startSeek(show.first, undefined);
+    this.#intent.awaitedShow = show;
+    this.#playback.setPaused(false);
+  }
+
+  /** Moves a replay that found no video to the previous show, or to live. Returns whether it did. */
+  #skipShowWithoutVideo({
+    state,
+    reason,
+    passedSequence = 0,
+    shows,
+    channel,
+  }: SessionStatus): boolean {
+    const show = this.#intent.awaitedShow;
+    if (!show) return false;
+    const isAtTail = passedSequence === show.last && reason === "streamer_offline";
+    if (passedSequence <= show.last && !isAtTail && !["ended", "revoked"].includes(state))
+      return false;
+    const previous = findShowAt(shows, show.first - 1);
+    if (previous) {
+      this.#replayShow(previous);
+    } else {
+      this.#watchChannel(channel);
+      this.#listener.handleNotice(describeMissingReplay(shows.some(({ isRevoked }) => isRevoked)));
+    }
+    return true;
   }
 
   #setIntent(target: number | undefined): void {
@@ -197,24 +252,26 @@ export class ChannelPlayer implements Player {
     this.#session.updateViewer((viewer) => viewer.watchChannel(channel));
   }
 
-  #startSeek(seconds: number, isBackward: boolean): void {
+  /** In an outage, a seek moves to the video before it if that follows `lowerBound`. */
+  #startSeek(seconds: number, lowerBound: number | undefined): void {
     this.#resetPlayback(seconds);
-    this.#session.updateViewer((viewer) => viewer.seekTo(seconds, isBackward));
+    this.#session.updateViewer((viewer) => viewer.seekTo(seconds, lowerBound));
   }
 
   /** Downloads a replay again from the fragment on display. At the live edge it does nothing. */
   #restartReplay(): void {
     if (this.#intent.target === undefined) return;
+    if (this.#intent.awaitedShow) return this.#replayShow(this.#intent.awaitedShow);
     // A seek starts with the last fragment before its target.
     const seconds = this.#displayedSeconds ? this.#displayedSeconds + 0.001 : this.#intent.target;
     this.#setIntent(seconds);
     this.#playback.interruptMedia("unavailable");
-    this.#session.updateViewer((viewer) => viewer.seekTo(seconds, false));
+    this.#session.updateViewer((viewer) => viewer.seekTo(seconds));
   }
 
   #resetPlayback(target: number | undefined): void {
     this.#setIntent(target);
-    this.#displayedSeconds = this.#pauseStartMs = undefined;
+    this.#displayedSeconds = this.#displayedSequence = this.#pauseStartMs = undefined;
     this.#playback.resetPosition();
   }
 
@@ -267,7 +324,9 @@ export class ChannelPlayer implements Player {
         if (!event.reason) return this.#playback.discardMedia();
         this.#playback.interruptMedia(event.reason);
         // The verifier would continue after the read-ahead, for which the streamer may vouch.
-        return this.#restartReplay();
+        this.#restartReplay();
+        this.#intent.isAfterRevocation = event.reason === "revoked";
+        return;
       case "conflict":
         this.#notes.proof = new Blob([event.proof], { type: "application/octet-stream" });
         return;
@@ -286,7 +345,7 @@ export class ChannelPlayer implements Player {
 
   #handleFragment(fragment: Fragment): void {
     const { mimeType } = fragment;
-    this.#unsupportedType = undefined;
+    this.#unsupportedType = this.#intent.awaitedShow = undefined;
     if (MediaBuffer.isSupported(mimeType)) return this.#playback.pushFragment(fragment);
     if (!isVideoSupported(mimeType)) {
       this.#unsupportedType = mimeType;
@@ -307,6 +366,11 @@ export class ChannelPlayer implements Player {
     this.#notes.gapCount = (this.#notes.gapCount ?? 0) + 1;
     this.#listener.handleNotice(describeGap(seconds, reason));
   }
+}
+
+/** Returns the last of `shows` that starts at or before `seconds`. */
+function findShowAt(shows: ShowSpan[], seconds: number): ShowSpan | undefined {
+  return shows.findLast(({ first }) => first <= seconds);
 }
 
 /** Ignores the audio codec, which follows the first comma of `mimeType`. */

@@ -21,7 +21,7 @@ export class FilePlayer implements Player {
       channel: file.channel,
       title: `Recorded ${new Date(file.firstSequence * 1000).toLocaleString()}`,
       gapCount: file.gaps.length,
-      disclaimer: describeUncheckedClaims(file.isClip),
+      disclaimer: describeUncheckedClaims(file.isClip, file.isWholeShow),
     };
     if (file.mediaError) return;
     video.onended = () => {
@@ -63,6 +63,9 @@ export class FilePlayer implements Player {
   }
 
   setPaused(isPaused: boolean): void {
+    // The element would restart only its own section.
+    const isOver = this.#video.ended && this.#sectionIndex === this.#file.sections.length - 1;
+    if (isOver && !isPaused && this.#sectionIndex > 0) return this.replay();
     // If autoplay is blocked, the element stays paused.
     if (isPaused) this.#video.pause();
     else this.#video.play().catch(() => undefined);

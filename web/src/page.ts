@@ -3,7 +3,7 @@
 const player = document.querySelector("gust-player")!;
 const form = document.querySelector("form")!;
 const linkInput = form.querySelector<HTMLInputElement>("[name=link]")!;
-const fileInput = form.querySelector<HTMLInputElement>("[name=file]")!;
+const fileInput = document.querySelector<HTMLInputElement>("[name=file]")!;
 
 /** The form stays while there is no channel to wait for, so that a link can be corrected. */
 function renderPage(): void {
@@ -39,7 +39,10 @@ addEventListener("drop", (event) => {
   openFile(event.dataTransfer?.files[0]);
 });
 player.addEventListener("statechange", renderPage);
-player.addEventListener("raid", () => history.pushState(null, "", `#${player.currentSrc}`));
+player.addEventListener("raid", () => {
+  history.pushState(null, "", `#${player.currentSrc}`);
+  linkInput.value = player.currentSrc;
+});
 addEventListener("hashchange", openLink);
 openLink();
 renderPage();

@@ -33,7 +33,7 @@ type FragmentTimes = Omit<Fragment, "data" | "init"> & {
 
 export interface PlaybackListener {
   /** A frame with this capture time on the publisher's clock is on screen. */
-  handleDisplayed(captureTimeMs: number): void;
+  handleDisplayed(captureTimeMs: number, sequence: number): void;
   /** Playback passed a gap, or jumped over buffered media to return to the live edge. */
   handleGap(gap: Gap): void;
 }
@@ -409,6 +409,6 @@ export class Playback {
       times.shift();
     }
     // Only the capture time of a fragment's oldest frame is signed, so the lag is an upper bound.
-    if (times[0]) this.#listener.handleDisplayed(times[0].captureTimeMs);
+    if (times[0]) this.#listener.handleDisplayed(times[0].captureTimeMs, times[0].sequence);
   }
 }

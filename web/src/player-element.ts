@@ -15,7 +15,7 @@ const UPDATE_INTERVAL_MS = 40;
  * `statechange` and `raid` events.
  */
 export class GustPlayerElement extends HTMLElement {
-  static readonly observedAttributes = ["src", "only-relay"];
+  static readonly observedAttributes = ["src", "only-relay", "muted"];
 
   readonly #view = new View(this, {
     setPaused: (isPaused) => (isPaused ? this.pause() : this.play()),
@@ -26,6 +26,8 @@ export class GustPlayerElement extends HTMLElement {
     selectRendition: (name) => this.selectRendition(name),
   });
   #player: Player | undefined;
+  /** The file that replaces `src`. */
+  #file: Blob | undefined;
   #status: PlayerStatus = { state: "idle" };
   /** Cancels the loading, the timer and the listeners of the current player. */
   #lifetime = new AbortController();
@@ -85,15 +87,17 @@ export class GustPlayerElement extends HTMLElement {
     this.#control(() => this.#channelPlayer?.selectRendition(name));
   }
 
-  /** Starts `src` again. */
+  /** Starts `src`, or the opened file, again. */
   load(): void {
     const link = this.src;
-    if (link && this.isConnected) void this.#startPlayer(() => this.#loadChannel(link));
+    if (this.#file && this.isConnected) void this.openFile(this.#file);
+    else if (link && this.isConnected) void this.#startPlayer(() => this.#loadChannel(link));
     else this.#stopPlayer({ state: "idle" });
   }
 
   /** Verifies and plays a recording or an exported clip, until `src` is set. */
   openFile(file: Blob): Promise<void> {
+    this.#file = file;
     return this.#startPlayer(async (signal) => {
       const movie = await verifyInWorker(file, signal);
       return () => new FilePlayer(this.#view.video, movie, (text) => this.#view.showNotice(text));
@@ -114,7 +118,9 @@ export class GustPlayerElement extends HTMLElement {
     this.load();
   }
 
-  attributeChangedCallback(): void {
+  attributeChangedCallback(name: string, _previous: string | null, value: string | null): void {
+    if (name === "muted") return void (this.muted = value !== null);
+    if (name === "src") this.#file = undefined;
     this.load();
   }
 

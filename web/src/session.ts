@@ -1,9 +1,17 @@
+import { XzReadableStream } from "xz-decompress";
 import initializeWasm, * as wasm from "../generated/gust_wasm";
 import { BrowserViewer, type Output, type SessionStatus } from "../generated/gust_wasm";
 import { PlayerError, type Reason } from "./status";
 import { PAGE_KEY } from "./seeds";
 
-export type { FinalGap, Fragment, Gap, SessionStatus, VerifiedFile } from "../generated/gust_wasm";
+export type {
+  FinalGap,
+  Fragment,
+  Gap,
+  SessionStatus,
+  ShowSpan,
+  VerifiedFile,
+} from "../generated/gust_wasm";
 export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" }>;
 
 interface Connection {
@@ -33,11 +41,11 @@ export function loadVerifier(): Promise<unknown> {
   return wasmLoad;
 }
 
-/** The file is stored with gzip, so that it is small whatever the web server does. */
+/** The file is stored with xz, so that it is small whatever the web server does. */
 async function downloadVerifier(): Promise<unknown> {
   const response = await fetch(new URL("gust-player.wasm", import.meta.url));
   if (!response.ok) throw new Error(`gust-player.wasm has HTTP status ${response.status}`);
-  const module = response.body!.pipeThrough(new DecompressionStream("gzip"));
+  const module = new XzReadableStream(response.body!);
   const headers = { "Content-Type": "application/wasm" };
   return initializeWasm({ module_or_path: new Response(module, { headers }) });
 }

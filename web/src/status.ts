@@ -42,6 +42,13 @@ export interface Timeline {
   last: number;
 }
 
+/** A show whose video the relays retain, in Unix seconds. */
+export interface Show {
+  first: number;
+  last: number;
+  title?: string;
+}
+
 /** Everything that the user interface shows. */
 export interface PlayerStatus {
   state: PlayerState;
@@ -68,7 +75,10 @@ export interface PlayerStatus {
   /** Messages from relays that failed verification. */
   rejectedCount?: number;
   targetBufferSeconds?: number;
+  /** For a channel, that of the show on display. */
   timeline?: Timeline;
+  /** The channel's shows, oldest first. `seekTo` also takes their times. */
+  shows?: Show[];
   /** The names of the stream's qualities, highest first, if it has several. */
   renditions?: string[];
   /** The one that is playing. */
@@ -87,7 +97,7 @@ export interface Player {
   setPaused(isPaused: boolean): void;
   /** Moves to `seconds` on the timeline, or to its end. */
   seekTo(seconds?: number): void;
-  /** Plays the last show, or the file, from its start. */
+  /** Plays the last show that has video, or the file, from its start. */
   replay(): void;
   close(): void;
 }

@@ -1,6 +1,6 @@
 // The sentences of the user interface.
 
-import type { PlayerState, PlayerStatus, Reason } from "./status";
+import type { PlayerState, PlayerStatus, Reason, Show } from "./status";
 
 /** A label for the badge and, if the picture is covered, an explanation. */
 type Text = [label: string, detail?: string];
@@ -78,6 +78,9 @@ const GAP_TEXTS: Record<string, string> = {
   revoked: "because a key was revoked",
   compromised: "while the channel was compromised",
   suspended: "while the browser was suspended",
+  abandoned: "that the streamer could not upload",
+  expired: "that the relays no longer keep",
+  unknown: "of which no relay knows",
   undecodable: "that this browser could not decode",
 };
 
@@ -90,9 +93,24 @@ export function describeGap(seconds: number, reason: string): string {
   return `Gap: ${duration} s ${GAP_TEXTS[reason] ?? "missing"}`;
 }
 
-export function describeUncheckedClaims(isClip: boolean): string {
+export function describeMissingReplay(isRevoked: boolean): string {
+  const cause = isRevoked
+    ? "the streamer revoked the key of this video"
+    : "no saved show has video";
+  return `Nothing to replay: ${cause}`;
+}
+
+export function describeUncheckedClaims(isClip: boolean, isWholeShow: boolean): string {
   const claims = isClip ? "Later revocations and the C2PA credentials" : "Later revocations";
-  return `The streamer's signatures are valid. ${claims} are not checked; gust verify checks them.`;
+  const extent = isWholeShow
+    ? "It is the whole show."
+    : "It has no signed end, so it may be only part of a show.";
+  return `The streamer's signatures are valid. ${extent} ${claims} are not checked; gust verify checks them.`;
+}
+
+export function describeShow({ first, title }: Show): string {
+  const time = new Date(first * 1000).toLocaleTimeString([], { timeStyle: "short" });
+  return title ? `${time} ${title}` : time;
 }
 
 /** Labels the choice `name`. A switch away from `playingName` takes effect at a keyframe. */

@@ -2,7 +2,13 @@ import styles from "./player.css";
 import template from "./player.html";
 import { Sound } from "./sound";
 import type { PlayerStatus } from "./status";
-import { describeDelay, describeRendition, describeStatus, formatDuration } from "./texts";
+import {
+  describeDelay,
+  describeRendition,
+  describeShow,
+  describeStatus,
+  formatDuration,
+} from "./texts";
 
 const NOTICE_DURATION_MS = 5000;
 const SEEK_STEP_SECONDS = 10;
@@ -10,7 +16,9 @@ const SEEK_STEP_SECONDS = 10;
 const DELAY_REFRESH_INTERVAL_MS = 1000;
 /** Covers the time for which a frame ages until the next status. */
 const DELAY_MARGIN_MS = 50;
-/** In full screen, the bars hide after this long without input. */
+/** In a lower element with no room beside its picture, the controls lie over it. */
+const COMPACT_HEIGHT_PX = 320;
+/** In full screen and in a compact element, the controls hide after this long without input. */
 const INACTIVITY_TIMEOUT_MS = 3000;
 
 export interface ViewListener {
@@ -49,6 +57,12 @@ export class View {
     this.sound = new Sound(this.video);
     this.#slider = this.#getElement("timeline");
     this.#bindControls();
+    // A size container would need a height, which most pages leave to the picture.
+    new ResizeObserver(([entry]) => {
+      const { width, height } = entry!.contentRect;
+      const isLow = height < Math.min(COMPACT_HEIGHT_PX, (width * 9) / 16 + 1);
+      this.#getElement("frame").classList.toggle("compact", isLow);
+    }).observe(host);
   }
 
   renderStatus(status: PlayerStatus): void {
@@ -69,6 +83,7 @@ export class View {
     this.#renderOverlay(status);
     this.#renderControls(status);
     this.#renderTimeline(status);
+    this.#renderShows(status);
     this.#renderRenditions(status, previous);
     this.#setText("disclaimer", status.disclaimer ?? "");
     this.#renderDelay(status, previous);
@@ -122,6 +137,8 @@ export class View {
     volume.oninput = () => this.sound.setLevel(volume.valueAsNumber);
     const quality = this.#getElement<HTMLSelectElement>("quality");
     quality.onchange = () => listener.selectRendition(quality.value);
+    const shows = this.#getElement<HTMLSelectElement>("shows");
+    shows.onchange = () => listener.seekTo(Number(shows.value));
 
     const frame = this.#getElement("frame");
     // Space would press a clicked button again. A click from the keyboard has no click count.
@@ -136,7 +153,7 @@ export class View {
   #handleKey(event: KeyboardEvent): void {
     const target = event.target as HTMLElement;
     const isNative =
-      (target.id === "quality" && !/^[a-z]$/i.test(event.key)) ||
+      (target.localName === "select" && !/^[a-z]$/i.test(event.key)) ||
       (event.key === " " && target.localName === "button") ||
       (event.key.length > 1 && target.id === "volume");
     const handlers: Record<string, () => void> = {
@@ -222,6 +239,19 @@ export class View {
     const [position, duration] = [slider.valueAsNumber, last - first].map(formatDuration);
     this.#setText("time", timeline ? `${position} / ${duration}` : "");
     slider.ariaValueText = `${position} of ${duration}`;
+  }
+
+  /** Lists the newest first. An open menu stays open, since its options are changed in place. */
+  #renderShows({ shows = [], timeline }: PlayerStatus): void {
+    const menu = this.#getElement<HTMLSelectElement>("shows");
+    menu.hidden = shows.length < 2;
+    if (menu.length !== shows.length) menu.length = shows.length;
+    for (const [index, show] of shows.entries()) {
+      const option = menu.options[shows.length - 1 - index]!;
+      if (option.value !== String(show.first) || !option.text)
+        Object.assign(option, { value: show.first, text: describeShow(show) });
+      if (show.first === timeline?.first && !option.selected) option.selected = true;
+    }
   }
 
   #renderRenditions(

@@ -25,6 +25,20 @@ describeSuite("embedding", () => {
     assert.ok(sizes.every(([width]) => width! >= 320));
   });
 
+  testPlayer("starts muted by its attribute, and shows a picture at 320x180", async (fixture) => {
+    const { cluster, player } = fixture;
+    const { link } = await cluster.startBroadcast();
+    await openEmbed(
+      fixture,
+      `<gust-player muted src="${link}" style="width:320px;height:180px"></gust-player>`,
+    );
+    const isMuted = await player.page.evaluate(() => document.querySelector("gust-player")!.muted);
+    const { height } = (await player.page.locator("#stage").boundingBox())!;
+    assert.deepEqual([isMuted, height >= 120], [true, true], `the picture is ${height} px high`);
+    await player.waitForFrames();
+    await assertControlsFit(player.page);
+  });
+
   testPlayer("is controlled from a script, and idle without src", async (fixture) => {
     const { cluster, player } = fixture;
     const { link } = await cluster.startBroadcast();

@@ -217,6 +217,8 @@ describeSuite("faults", () => {
     await publisher.stop("SIGKILL");
     await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
     await assertRecovery(fixture, "compromised");
+    await player.page.setInputFiles("[name=file]", await (await download).path());
+    await player.page.getByText("it is a conflict proof").waitFor();
   });
 
   testPlayer(

@@ -96,6 +96,61 @@ describeSuite("files", () => {
     }
   });
 
+  testPlayer("restarts a file of several audio formats from its start", async (fixture) => {
+    const { player } = fixture;
+    const clips = ["-ac 2", "-ac 6"].map((options, index) => ({
+      clipId: index + 1,
+      seconds: 3,
+      options,
+    }));
+    await fetchShow(fixture, (await broadcastClips(fixture, clips)).link);
+    await openFile(fixture, "show.gust");
+    await player.waitForState("file");
+    const runScript = (script: string) =>
+      player.page.evaluate(`{ const player = document.querySelector("gust-player"); ${script}; }`);
+    await runScript("player.muted = true; player.play()");
+    await player.waitForFrames({ clipId: 2, state: "file" });
+    await waitUntil("the end", async () => (await player.readStatus()).isPaused);
+    await runScript("player.play()");
+    await player.waitForFrames({ clipId: 1, state: "file" });
+  });
+
+  testPlayer("keeps a file when the element is moved", async (fixture) => {
+    const { player } = fixture;
+    await fetchShow(fixture, (await broadcastClips(fixture, [{ seconds: 3 }])).link);
+    await openFile(fixture, "show.gust");
+    await player.waitForState("file");
+    await player.page.evaluate(() => document.body.append(document.querySelector("gust-player")!));
+    await player.waitForState("file", 10_000);
+  });
+
+  testPlayer("tells a whole show from a part and from a shortened one", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    const { link } = await broadcastClips(fixture, [{ seconds: 6 }]);
+    await openLink(link);
+    await player.waitForState("ended");
+    assert.ok(await player.page.getByText("Open a file").isVisible());
+    const { first } = (await player.readStatus()).timeline!;
+    await cluster.runCommand(`gust fetch ${link} --output whole.gust`);
+    await cluster.runCommand(
+      `gust fetch ${link} --from ${first} --to ${first + 3} --output part.gust`,
+    );
+    for (const [name, pattern] of [
+      ["whole.gust", /It is the whole show/],
+      ["part.gust", /no signed end/],
+    ] as const) {
+      await openFile(fixture, name);
+      await player.page.locator("#disclaimer").getByText(pattern).waitFor({ timeout: 10_000 });
+    }
+    const [whole, part] = await Promise.all(
+      ["whole.gust", "part.gust"].map((name) => readFile(path.join(cluster.directory, name))),
+    );
+    await writeFile(path.join(cluster.directory, "short.gust"), appendShowEnd(part!, whole!));
+    await openFile(fixture, "short.gust");
+    await player.waitForReason("invalid_file", "Not verified");
+    assert.match(await player.page.innerText("#overlay-cause"), /claims to be the whole show/);
+  });
+
   testPlayer("tells a recording that is not video from a forged one", async (fixture) => {
     const { cluster, player } = fixture;
     await cluster.generateIdentity();
@@ -174,15 +229,28 @@ async function revokeKeys({ cluster, player }: Fixture): Promise<void> {
   );
 }
 
+/** Lists the entries of `recording`, which docs/storage-formats.md specifies. */
+function listEntries(recording: Buffer) {
+  const entries = [];
+  for (let offset = 9; offset + 4 < recording.length;) {
+    const [start, length, tag] = [offset, recording.readUInt32LE(offset), recording[offset + 4]!];
+    entries.push({ tag, isPart: tag === 0, length, start, end: (offset += 4 + length) });
+  }
+  return entries;
+}
+
+/** Returns the parts of `part`, followed by the records and the claim that end `whole`. */
+function appendShowEnd(part: Buffer, whole: Buffer): Buffer {
+  const RECORD_TAG = 5;
+  const record = listEntries(whole).find(({ tag }) => tag === RECORD_TAG)!;
+  const end = listEntries(part).at(-1)!;
+  return Buffer.concat([part.subarray(0, end.start), whole.subarray(record.start)]);
+}
+
 /** Cuts `recording` inside its last segment with video, which then has no vouch. */
 function truncateInLastSegment(recording: Buffer): Buffer {
-  const entries = [];
-  // docs/storage-formats.md specifies the entries. Seals and vouches separate the segments.
-  for (let offset = 9; offset + 4 < recording.length;) {
-    const length = recording.readUInt32LE(offset);
-    entries.push({ isPart: recording[offset + 4] === 0, length, end: (offset += 4 + length) });
-  }
-  const innerPart = entries.findLast(
+  // Seals and vouches separate the segments.
+  const innerPart = listEntries(recording).findLast(
     ({ isPart, length }, index, all) =>
       isPart && length > MAX_EMPTY_PART_LENGTH && all[index - 1]?.isPart && all[index + 1]?.isPart,
   );

@@ -71,12 +71,14 @@ describeSuite("renditions", () => {
     for (const name of ["audio", "180p"]) {
       await player.page.click("#pause");
       const before = (await player.readStatus()).timeline!.current;
+      await player.page.focus("#quality");
       await player.page.selectOption("#quality", name);
       const { timeline, state } = await waitUntil(`quality ${name}`, async () => {
         const status = await player.readStatus();
         return status.rendition === name && status.hasMedia ? status : undefined;
       });
       assert.equal(state, "paused");
+      assert.equal(await player.page.locator("#quality:focus").count(), 1);
       assert.ok(Math.abs(timeline!.current - before) < 1, `${before} to ${timeline!.current}`);
       await player.page.click("#pause");
       await player.waitForState("rewind");

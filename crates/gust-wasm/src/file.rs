@@ -2,7 +2,7 @@
 
 use std::io::{BufReader, Cursor, Read};
 
-use gust_log::{ChannelId, Manifest};
+use gust_log::{ChannelId, Manifest, PROOF_FILE_MAGIC};
 use gust_media::clip::{Clip, ClipError, is_mp4, open_recording, verify_clip, write_clip};
 use gust_media::{Mp4Error, PlayedPart};
 use gust_viewer::GapReason;
@@ -16,6 +16,11 @@ use crate::record_store;
 /// Verifies `file` against the channel that it names, and the revocations that this browser knows.
 #[wasm_bindgen(js_name = verifyFile, unchecked_return_type = "VerifiedFile")]
 pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
+    if file.starts_with(PROOF_FILE_MAGIC) {
+        return Err(JsError::new(
+            "it is a conflict proof, which `gust verify` checks",
+        ));
+    }
     let is_clip = is_mp4(&file);
     let channel = read_claimed_channel(open_file(&file)?)?;
     let (mut contents, gaps) = read_gaps(open_file(&file)?, channel)?;
@@ -46,6 +51,7 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
             .sequences()
             .map_or(0, |sequences| *sequences.start()),
         is_clip,
+        is_whole_show: contents.find_whole_show().is_some(),
         gaps,
         media_error,
         movie: movie.into(),

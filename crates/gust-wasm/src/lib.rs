@@ -6,7 +6,7 @@ mod output;
 mod peer_cache;
 mod record_store;
 mod seek;
-mod show_search;
+mod shows;
 
 use std::collections::VecDeque;
 
@@ -23,9 +23,9 @@ use gust_wire::{
 use wasm_bindgen::prelude::*;
 
 use media::MediaStream;
-use output::{Output, Range, SessionStatus};
-use seek::{Seek, SeekStep};
-use show_search::{SearchStep, ShowSearch};
+use output::{Gap, Output, Range, SessionStatus};
+use seek::{MAX_DISTANCE_MS, Seek, SeekStep};
+use shows::ShowList;
 
 #[wasm_bindgen]
 extern "C" {
@@ -54,7 +54,13 @@ pub struct BrowserViewer {
     viewer: Viewer,
     media: MediaStream,
     seek: Option<Seek>,
-    show_search: Option<ShowSearch>,
+    /// The target of a seek that has given no fragment at or after it.
+    landing_ms: Option<u64>,
+    shows: ShowList,
+    /// The highest sequence that the session has played or skipped, and whether it had an end marker.
+    passed: Option<(u64, bool)>,
+    /// The viewer forgets the qualities too.
+    rendition_names: Vec<String>,
     /// The viewer forgets the range for a round trip at each seek.
     range: Option<Range>,
     /// The sequence of the last end marker up to which gaps have been reported.
@@ -112,7 +118,10 @@ impl BrowserViewer {
             viewer,
             media: MediaStream::new(),
             seek: None,
-            show_search: None,
+            landing_ms: None,
+            shows: ShowList::default(),
+            passed: None,
+            rendition_names: Vec::new(),
             range: None,
             reported_end_sequence: None,
             rendition: None,
@@ -129,29 +138,18 @@ impl BrowserViewer {
         let channel = channel.parse()?;
         if std::mem::replace(&mut self.link.channel, channel) != channel {
             (self.range, self.is_video, self.is_audio_removed) = (None, true, false);
+            (self.shows, self.rendition_names) = Default::default();
         }
-        (self.seek, self.show_search) = (None, None);
+        self.seek = None;
         Ok(self.restart_session(StartAt::Live)?)
     }
 
-    /// Plays from Unix time `seconds`. In an outage, it moves to the video before it if `is_backward`.
+    /// Plays from Unix time `seconds`. In an outage, it moves to the video before it if that follows `lower_bound`.
     #[wasm_bindgen(js_name = seekTo)]
-    pub fn seek_to(&mut self, seconds: f64, is_backward: bool) -> Result<(), JsError> {
-        self.show_search = None;
-        let lower_bound = self.range.filter(|_| is_backward).map(|range| range.first);
+    pub fn seek_to(&mut self, seconds: f64, lower_bound: Option<f64>) -> Result<(), JsError> {
+        let lower_bound = lower_bound.map(|seconds| seconds as u64);
         self.seek = Some(Seek::new((seconds * 1000.0).round() as u64, lower_bound));
         Ok(self.restart_session(StartAt::Sequence(seconds as u64))?)
-    }
-
-    /// Plays the newest show from its start.
-    #[wasm_bindgen(js_name = replayShow)]
-    pub fn replay_show(&mut self) -> Result<(), JsError> {
-        let Some(range) = self.range else {
-            return Ok(());
-        };
-        self.seek = None;
-        self.show_search = Some(ShowSearch::new(range.broadcast_start, range.first));
-        Ok(self.restart_session(StartAt::Sequence(range.broadcast_start))?)
     }
 
     /// Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
@@ -249,6 +247,7 @@ impl BrowserViewer {
         if let Some(Range { last, .. }) = self.range.filter(|range| range.has_ended)
             && self.reported_end_sequence.replace(last) != Some(last)
             && self.viewer.state() != ViewerState::Ended
+            && self.passed != Some((last, true))
         {
             self.media.handle_gap_until(GapReason::Unavailable, last);
         }
@@ -282,7 +281,7 @@ impl BrowserViewer {
         let range = self.viewer.available_range().map(|range| Range {
             first: range.first_sequence,
             last: range.last_sequence,
-            broadcast_start: range.broadcast_sequence.max(range.first_sequence),
+            broadcast_start: range.broadcast_sequence,
             has_ended: range.has_ended,
         });
         self.range = range.or(self.range);
@@ -295,14 +294,28 @@ impl BrowserViewer {
             ) if self.media.is_awaiting_keyframe() => Some(StallReason::AwaitingKeyframe),
             (_, reason) => reason,
         };
-        let renditions = self
-            .viewer
-            .manifest()
-            .into_iter()
-            .flat_map(|manifest| &manifest.renditions);
+        match self.viewer.manifest() {
+            Some(manifest) => {
+                let names = manifest
+                    .renditions
+                    .iter()
+                    .map(|rendition| rendition.name.clone());
+                self.rendition_names = names.collect();
+            }
+            None if self.passed.is_some() => self.rendition_names.clear(),
+            None => {}
+        }
+        // A replay that has played the channel's newest header, an end marker, needs no relay to confirm that.
+        let is_at_end = |range: Range| range.has_ended && self.passed == Some((range.last, true));
+        let state = match self.viewer.state() {
+            ViewerState::Rewind | ViewerState::Stalled if self.range.is_some_and(is_at_end) => {
+                ViewerState::Ended
+            }
+            state => state,
+        };
         let profile = self.viewer.profile();
         serde_wasm_bindgen::to_value(&SessionStatus {
-            state: self.viewer.state().as_str(),
+            state: state.as_str(),
             reason: if self.is_video {
                 reason.map(|reason| reason.as_str())
             } else {
@@ -313,7 +326,9 @@ impl BrowserViewer {
             title: profile.title().map(Into::into),
             lag_ms: self.viewer.lag_ms(read_clocks()),
             range: self.range,
-            renditions: renditions.map(|rendition| rendition.name.clone()).collect(),
+            shows: self.shows.list_spans(self.range, profile.title()),
+            passed_sequence: self.passed.map(|(sequence, _)| sequence),
+            renditions: self.rendition_names.clone(),
             is_seeking: self.seek.is_some(),
         })
     }
@@ -333,7 +348,16 @@ impl BrowserViewer {
             .retain(|output| !matches!(output, Output::Fragment { .. }));
         self.outputs.push_back(Output::Flush { reason: None });
         self.media = MediaStream::new();
-        start_session(&mut self.viewer, self.link.channel, start)
+        (self.landing_ms, self.passed) = (self.seek.as_ref().map(Seek::target_ms), None);
+        start_session(&mut self.viewer, self.link.channel, start)?;
+        self.update_shows();
+        Ok(())
+    }
+
+    fn update_shows(&mut self) {
+        if let Some(shows) = self.viewer.list_shows() {
+            self.shows = ShowList::new(shows);
+        }
     }
 
     fn convert_command(&mut self, command: Command) {
@@ -375,7 +399,11 @@ impl BrowserViewer {
     fn convert_event(&mut self, event: ViewerEvent) -> Result<(), Rejection> {
         match event {
             ViewerEvent::Play(play) => self.handle_play(&play)?,
-            ViewerEvent::Gap(gap) => self.media.handle_gap_until(gap.reason, gap.last.sequence),
+            ViewerEvent::Gap(gap) => {
+                self.passed = self.passed.max(Some((gap.last.sequence, false)));
+                self.media.handle_gap_until(gap.reason, gap.last.sequence)
+            }
+            ViewerEvent::Shows => self.update_shows(),
             ViewerEvent::Flush => {
                 self.media = MediaStream::new();
                 let reason = Some(match self.viewer.state() {
@@ -387,6 +415,7 @@ impl BrowserViewer {
             ViewerEvent::State(ViewerState::Compromised) => self.withdraw_raid(u64::MAX),
             ViewerEvent::Revocation(record) => {
                 self.withdraw_raid(record.version());
+                self.update_shows();
                 record_store::save_record(self.link.channel, &record)
             }
             ViewerEvent::Conflict(proof) => {
@@ -434,22 +463,12 @@ impl BrowserViewer {
                 types: types.collect(),
             });
         }
-        match (self.show_search.as_mut()).map(|search| search.handle_part(header)) {
-            Some(SearchStep::Skip) => return Ok(()),
-            Some(SearchStep::Restart(sequence)) => {
-                return self.restart_session(StartAt::Sequence(sequence));
-            }
-            Some(SearchStep::Found(sequence)) => {
-                self.show_search = None;
-                return self.restart_session(StartAt::Sequence(sequence));
-            }
-            Some(SearchStep::Done) | None => self.show_search = None,
-        }
+        self.passed = Some((header.position.sequence, header.flags.is_end));
         let has_media = !part.payload.is_empty();
         match self
             .seek
             .as_mut()
-            .map(|seek| seek.handle_part(header, has_media))
+            .map(|seek| seek.handle_part(header, has_media, &self.shows))
         {
             Some(SeekStep::Restart(sequence)) => {
                 return self.restart_session(StartAt::Sequence(sequence));
@@ -457,6 +476,7 @@ impl BrowserViewer {
             Some(SeekStep::Done) => self.seek = None,
             Some(SeekStep::Preroll) | None => {}
         }
+        let skip_reason = self.media.gap_reason();
         match self
             .media
             .push_part(part, header.capture_time_ms, self.is_audio_removed)
@@ -464,6 +484,15 @@ impl BrowserViewer {
             Ok(fragments) => {
                 for mut fragment in fragments {
                     fragment.is_preroll = self.seek.is_some();
+                    fragment.sequence = header.position.sequence;
+                    // No earlier fragment marks the start of a gap in which a seek lands.
+                    if let Some(target_ms) = self.landing_ms.take_if(|_| !fragment.is_preroll)
+                        && let Some(reason) = skip_reason
+                        && header.capture_time_ms > target_ms + MAX_DISTANCE_MS
+                    {
+                        let seconds = (header.capture_time_ms - target_ms) as f64 / 1000.0;
+                        fragment.gap.get_or_insert(Gap { seconds, reason });
+                    }
                     fragment.rendition = (play.rendition.as_ref())
                         .map(|played| played.get_description().name.clone());
                     self.is_video = true;

@@ -60,6 +60,11 @@ impl MediaStream {
         self.missing_until_ms = Some(last_sequence.saturating_add(1).saturating_mul(1000));
     }
 
+    /// Returns why parts are missing since the last fragment.
+    pub fn gap_reason(&self) -> Option<&'static str> {
+        self.gap_reason
+    }
+
     /// Returns what is missing after the last fragment, once. The next fragment's gap then excludes it.
     pub fn take_final_gap(&mut self) -> Option<FinalGap> {
         let end_capture_time_ms = self.missing_until_ms.take()?;
@@ -138,6 +143,7 @@ impl MediaStream {
                 display_seconds: display_start.unwrap_or(fragment.time.start).as_secs_f64(),
                 capture_time_ms: capture_time_ms as f64,
                 backlog_ms: self.head_capture_time_ms.saturating_sub(capture_time_ms),
+                sequence: 0,
                 is_preroll: false,
                 gap,
             });

@@ -69,6 +69,8 @@ pub struct Fragment {
     pub capture_time_ms: f64,
     /// Capture time from this fragment to the newest media that a verified header announces.
     pub backlog_ms: u64,
+    /// The sequence of its part, which tells its show.
+    pub sequence: u64,
     /// The fragment starts at or before the target of a seek.
     pub is_preroll: bool,
     /// What is missing before the fragment.
@@ -108,6 +110,10 @@ pub struct SessionStatus {
     /// The age of the frame on display.
     pub lag_ms: Option<u64>,
     pub range: Option<Range>,
+    /// The retained shows, oldest first.
+    pub shows: Vec<ShowSpan>,
+    /// The highest sequence that the session has played or skipped.
+    pub passed_sequence: Option<u64>,
     /// The names of the stream's qualities, highest first.
     pub renditions: Vec<String>,
     /// The target of a seek has not arrived.
@@ -125,6 +131,18 @@ pub struct Range {
     pub has_ended: bool,
 }
 
+/// The sequences of a show.
+#[derive(Debug, Clone, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct ShowSpan {
+    pub first: u64,
+    pub last: u64,
+    /// The title in its signed record.
+    pub title: Option<String>,
+    /// Only revoked keys signed its records. The streamer may have vouched for its video.
+    pub is_revoked: bool,
+}
+
 /// A recording or clip whose signatures are valid.
 #[derive(Debug, Serialize, Tsify)]
 #[serde(rename_all = "camelCase")]
@@ -133,6 +151,8 @@ pub struct VerifiedFile {
     pub first_sequence: u64,
     /// It is an exported clip, which may have C2PA credentials.
     pub is_clip: bool,
+    /// The streamer's closed records show that it has every segment of a show.
+    pub is_whole_show: bool,
     /// Each interruption, with its time in `movie` in seconds.
     pub gaps: Vec<(f64, Gap)>,
     /// Why the signed payload is not video, in which case `movie` is empty.

@@ -3,15 +3,17 @@
 
 use gust_log::SignedHeader;
 
+use crate::shows::ShowList;
+
 /// Media further than this from the target does not cover it.
-const MAX_DISTANCE_MS: u64 = 1500;
+pub const MAX_DISTANCE_MS: u64 = 1500;
 /// A backward seek into an outage lands this long before it.
 const OUTAGE_LEAD_MS: u64 = 10_000;
 /// Encoders send keyframes more often, so an older one precedes an outage.
 const MAX_KEYFRAME_AGE_MS: u64 = 60_000;
 /// The first step back in search of a keyframe, which is the usual interval between them.
 const KEYFRAME_STEP_MS: u64 = 2000;
-/// With a doubling step, this many restarts cross any outage within the retention.
+/// Most outages that one seek crosses.
 const MAX_RESTART_COUNT: u32 = 12;
 
 pub struct Seek {
@@ -47,8 +49,18 @@ impl Seek {
         }
     }
 
+    /// Returns the time that the seek now aims at.
+    pub fn target_ms(&self) -> u64 {
+        self.target_ms
+    }
+
     /// Takes the header of each part that the session plays.
-    pub fn handle_part(&mut self, header: &SignedHeader, has_media: bool) -> SeekStep {
+    pub fn handle_part(
+        &mut self,
+        header: &SignedHeader,
+        has_media: bool,
+        shows: &ShowList,
+    ) -> SeekStep {
         let keyframe_ms = header.keyframe.map(|position| position.sequence * 1000);
         if !std::mem::replace(&mut self.has_sought_keyframe, true)
             && let Some(keyframe_ms) =
@@ -83,26 +95,21 @@ impl Seek {
             return SeekStep::Done;
         }
         let previous_ms = header.previous.map(|link| link.position.sequence * 1000);
-        self.cross_outage(
-            self.media_time_ms
-                .or(previous_ms.filter(|&time_ms| time_ms < self.target_ms)),
-        )
+        let recorded_ms = (shows.find_previous_end(self.target_ms / 1000)).map(|end| end * 1000);
+        let linked_ms = previous_ms.filter(|&time_ms| time_ms < self.target_ms);
+        self.cross_outage(self.media_time_ms.or(linked_ms).or(recorded_ms))
     }
 
     /// `start_ms` is when the outage at the target began, if that is known.
     fn cross_outage(&mut self, start_ms: Option<u64>) -> SeekStep {
-        let Some(lower_bound_ms) = self.lower_bound_ms.filter(|&bound_ms| {
-            bound_ms < self.target_ms && self.restart_count < MAX_RESTART_COUNT
-        }) else {
+        let Some((start_ms, lower_bound_ms)) =
+            start_ms.zip(self.lower_bound_ms).filter(|&(_, bound_ms)| {
+                bound_ms < self.target_ms && self.restart_count < MAX_RESTART_COUNT
+            })
+        else {
             return SeekStep::Done;
         };
-        let target_ms = match start_ms {
-            Some(start_ms) => start_ms.saturating_sub(OUTAGE_LEAD_MS),
-            None => self
-                .target_ms
-                .saturating_sub(OUTAGE_LEAD_MS << self.restart_count),
-        };
-        let sequence = target_ms.max(lower_bound_ms) / 1000;
+        let sequence = start_ms.saturating_sub(OUTAGE_LEAD_MS).max(lower_bound_ms) / 1000;
         *self = Self {
             restart_count: self.restart_count + 1,
             ..Self::new(sequence * 1000, Some(lower_bound_ms / 1000))
