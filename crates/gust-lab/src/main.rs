@@ -15,6 +15,7 @@ use gust_lab::{bench, process, recheck};
 use tracing_subscriber::EnvFilter;
 
 /// The simulator frees most allocations on another thread than the one that made them.
+#[cfg(not(feature = "system-allocator"))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

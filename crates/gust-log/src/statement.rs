@@ -1,6 +1,6 @@
 //! What a streamer states about its published segments: where one ends, and which are its own.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -61,8 +61,8 @@ pub enum Statement {
 /// The verified statements of one channel.
 #[derive(Clone, Debug, Default)]
 pub struct StatementSet {
-    /// By first sequence and record hash.
-    statements: BTreeMap<(u64, Hash), Statement>,
+    /// Sorted by first sequence and record hash. A map of these keys would take five times the memory.
+    statements: VecDeque<Statement>,
 }
 
 impl Record for Seal {
@@ -294,39 +294,51 @@ impl StatementSet {
 
     /// Adds a statement that the caller has verified, and returns whether it is new.
     pub fn insert_verified(&mut self, statement: &Statement) -> bool {
-        self.statements
-            .insert(statement.key(), statement.clone())
-            .is_none()
+        let found = self.find_index(statement);
+        match found {
+            Ok(index) => self.statements[index] = statement.clone(),
+            Err(index) => {
+                if self.len() == self.statements.capacity() {
+                    self.statements.reserve_exact(self.len() / 8 + 1);
+                }
+                self.statements.insert(index, statement.clone());
+            }
+        }
+        found.is_err()
     }
 
     /// Adds the statements of `other`, a set of the same channel.
     pub fn merge(&mut self, other: &Self) {
-        self.statements.extend(other.statements.clone());
+        for statement in &other.statements {
+            self.insert_verified(statement);
+        }
     }
 
     /// Returns whether the set holds the content of `statement`.
     pub fn contains(&self, statement: &Statement) -> bool {
-        self.statements.contains_key(&statement.key())
+        self.find_index(statement).is_ok()
     }
 
     /// Removes the statements whose key is not valid on `network`.
     pub fn retain_network(&mut self, network: NetworkId) {
         self.statements
-            .retain(|_, statement| statement.delegation().check_network(network).is_ok());
+            .retain(|statement| statement.delegation().check_network(network).is_ok());
     }
 
     /// Removes `statement`.
     pub fn remove(&mut self, statement: &Statement) {
-        self.statements.remove(&statement.key());
+        if let Ok(index) = self.find_index(statement) {
+            self.statements.remove(index);
+        }
     }
 
     /// Removes the statements that name only sequences below `sequence`.
     pub fn remove_before(&mut self, sequence: u64) {
-        self.statements
-            .extract_if(..(sequence, Hash([0; 32])), |_, statement| {
-                *statement.sequences().end() < sequence
-            })
-            .for_each(drop);
+        let mut earlier = Vec::from_iter(self.statements.drain(..self.count_before(sequence)));
+        earlier.retain(|statement| *statement.sequences().end() >= sequence);
+        for statement in earlier.into_iter().rev() {
+            self.statements.push_front(statement);
+        }
     }
 
     /// Returns the number of statements.
@@ -344,9 +356,8 @@ impl StatementSet {
         let (first_sequence, last_sequence) = sequences.into_inner();
         let start = first_sequence.saturating_sub(MAX_VOUCH_LENGTH as u64 - 1);
         self.statements
-            .range((start, Hash([0; 32]))..)
-            .take_while(move |((sequence, _), _)| *sequence <= last_sequence)
-            .map(|(_, statement)| statement)
+            .range(self.count_before(start)..)
+            .take_while(move |statement| *statement.sequences().start() <= last_sequence)
             .filter(move |statement| *statement.sequences().end() >= first_sequence)
     }
 
@@ -376,6 +387,15 @@ impl StatementSet {
         self.iter_naming(last)
             .filter(|statement| statement.is_vouch() && !statement.is_void(floor))
             .max_by_key(|statement| statement.precedence())
+    }
+
+    fn find_index(&self, statement: &Statement) -> Result<usize, usize> {
+        (self.statements).binary_search_by_key(&statement.key(), Statement::key)
+    }
+
+    /// Returns the number of statements whose first sequence is below `sequence`.
+    fn count_before(&self, sequence: u64) -> usize {
+        (self.statements).partition_point(|statement| *statement.sequences().start() < sequence)
     }
 
     fn iter_naming(&self, last: Link) -> impl Iterator<Item = &Statement> {

@@ -4,19 +4,20 @@ use gust_check::{CrashMode, MILLISECOND, RelayIndex, Time};
 use gust_log::ControlRecord;
 use gust_swarm::archive::{DiskResponse, MemoryStore};
 use gust_swarm::broadcasts::BroadcastWrite;
-use gust_swarm::control::{MembershipMarker, RecordSet};
+use gust_swarm::control::MembershipMarker;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::Now;
 
 use super::World;
 use super::broadcast_log::BroadcastLog;
 use super::event::{EventKind, Scheduler};
+use super::record_log::RecordLog;
 
 /// The time from a request to the end of its group fsync or read, as on a network block device.
 const DISK_LATENCY: Time = 20 * MILLISECOND;
 
 pub(super) struct Disk {
-    records: RecordSet,
+    records: RecordLog,
     unsynced_batches: Vec<(u64, Vec<ControlRecord>)>,
     /// It is stored beside the key, and so outlasts the disk.
     marker: Option<MembershipMarker>,
@@ -36,9 +37,9 @@ impl Disk {
         let planned = &world.environment.plan.relays[relay as usize];
         Self {
             records: if planned.start_time == 0 {
-                world.initial_records.clone()
+                RecordLog::new(world.initial_records.clone())
             } else {
-                RecordSet::default()
+                RecordLog::default()
             },
             unsynced_batches: Vec::new(),
             marker: None,
@@ -58,7 +59,7 @@ impl Disk {
                 marker: self.marker,
                 ..settings
             },
-            self.records.clone(),
+            self.records.to_record_set(),
             self.segments.recover_index(),
             now,
         )
@@ -78,13 +79,13 @@ impl Disk {
         let unsynced_broadcasts = self.unsynced_broadcasts.take().unwrap_or_default();
         match mode {
             CrashMode::Kill => {
-                unsynced_records.for_each(|record| _ = self.records.insert_verified(record));
+                self.records.append_records(unsynced_records);
                 self.broadcasts.apply_write(unsynced_broadcasts);
                 self.segments.sync();
             }
             CrashMode::PowerLoss => self.segments.lose_power(),
             CrashMode::Destroy => {
-                self.records = RecordSet::default();
+                self.records = RecordLog::default();
                 self.broadcasts.clear();
                 self.segments = MemoryStore::new(0);
                 self.set_full(self.is_full);
@@ -95,10 +96,17 @@ impl Disk {
     }
 
     /// Returns the number of requests.
-    pub fn accept_requests(&mut self, scheduler: &mut Scheduler, relay: &mut Relay) -> usize {
+    pub fn accept_requests(
+        &mut self,
+        world: &World,
+        scheduler: &mut Scheduler,
+        relay: &mut Relay,
+    ) -> usize {
         let mut request_count = 0;
         while let Some(request) = relay.poll_disk_request() {
-            self.responses.extend(self.segments.submit(request));
+            let share_parts = |parts| world.segments.share_parts(parts);
+            self.responses
+                .extend(self.segments.submit_shared(request, share_parts));
             request_count += 1;
             self.schedule_completion(scheduler);
         }
@@ -131,8 +139,8 @@ impl Disk {
             relay.handle_broadcast_write(now, !self.is_full);
         }
         for (batch, records) in self.unsynced_batches.drain(..) {
-            for record in records.into_iter().filter(|_| !self.is_full) {
-                self.records.insert_verified(record);
+            if !self.is_full {
+                self.records.append_records(records);
             }
             relay.handle_persisted(now, batch, !self.is_full);
         }

@@ -405,7 +405,8 @@ impl Host {
     fn drain_actor(&mut self, context: &mut Context, earliest_timeout: Time) {
         self.transport.cpu.charge_computation(context.scheduler.now);
         if let (Some(Actor::Relay(actor)), Some(disk)) = (&mut self.actor, &mut self.disk) {
-            let request_count = disk.accept_requests(context.scheduler, (**actor).borrow_mut());
+            let request_count =
+                disk.accept_requests(context.world, context.scheduler, (**actor).borrow_mut());
             self.transport
                 .cpu
                 .charge_disk_requests(context.scheduler.now, request_count);

@@ -10,7 +10,9 @@ mod event;
 mod history_file;
 mod host;
 mod initial_records;
+mod record_log;
 mod shard;
+mod shared_segments;
 pub(crate) mod topology;
 mod trace;
 mod transport;
@@ -32,6 +34,7 @@ use self::broadcast_log::SharedRecords;
 use self::diagnosis::DiagnosisWriter;
 use self::event::{Event, EventKey, EventKind, HostControl};
 use self::shard::{Inbox, Shard};
+use self::shared_segments::SharedSegments;
 use self::topology::{HostId, Topology};
 pub use self::trace::TraceFilter;
 use crate::actors::Environment;
@@ -102,6 +105,7 @@ struct World {
     /// The roster on the disks of the relays that run from the start.
     initial_records: RecordSet,
     broadcast_records: SharedRecords,
+    segments: SharedSegments,
     trace_filters: Vec<TraceFilter>,
     is_diagnosed: bool,
     /// The `malicious` event that each malicious relay follows.
@@ -132,6 +136,7 @@ impl Simulation {
                 topology,
                 initial_records,
                 broadcast_records: SharedRecords::default(),
+                segments: SharedSegments::default(),
                 trace_filters: options.trace.clone(),
                 is_diagnosed: options.diagnose.is_some(),
                 attacks: FxHashMap::default(),
@@ -196,6 +201,9 @@ impl Simulation {
             shards.for_each(|(index, shard)| shard.run_window(world, inboxes, index, window));
             for (_, _, line) in self.collect_results(|results| &mut results.trace_lines) {
                 writeln!(trace_output, "{line}")?;
+            }
+            if now.rem_euclid(4 * SECOND) < window_length {
+                self.world.segments.clear();
             }
             if now.rem_euclid(SECOND) < window_length {
                 progress.set_position((now / SECOND).max(0) as u64);

@@ -1,6 +1,7 @@
 //! An in-memory store for tests and simulations. It shares payloads instead of copying them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use gust_log::{ChannelId, Part, Statement};
 use gust_wire::{SegmentId, Shard};
@@ -36,7 +37,7 @@ struct Record {
 enum Content {
     #[default]
     Evicted,
-    Segment(Box<[Part]>),
+    Segment(Arc<[Part]>),
     Statement(Statement),
     Shard(Box<Shard>),
 }
@@ -90,6 +91,15 @@ impl MemoryStore {
 
     /// Executes `request`. An accepted write is answered by the next [`Self::sync`].
     pub fn submit(&mut self, request: DiskRequest) -> Option<DiskResponse> {
+        self.submit_shared(request, Arc::from)
+    }
+
+    /// The same, where `share_parts` may replace a segment's parts by an equal list that other stores hold.
+    pub fn submit_shared(
+        &mut self,
+        request: DiskRequest,
+        share_parts: impl FnOnce(Vec<Part>) -> Arc<[Part]>,
+    ) -> Option<DiskResponse> {
         match request {
             DiskRequest::Write {
                 token,
@@ -99,7 +109,7 @@ impl MemoryStore {
             } => {
                 let record = Record {
                     length: parts.iter().map(measure_part).sum::<u64>() as u32,
-                    content: Content::Segment(parts.into()),
+                    content: Content::Segment(share_parts(parts)),
                     saved_at_seconds: options.saved_at_seconds,
                     is_evictable: options.class.is_evictable(),
                     clock_seconds,
