@@ -51,6 +51,17 @@ Real processes, 250 relays of a release build on 4 shared cores and tmpfs, run a
 A relay's own lease stays urgent. If it waited, a relay that lost its disk just after a renewal would find [its marked lease](membership-marker.md) nowhere.
 The periodic comparison went from 10 s to 5 minutes: with renewals on their way for longer, all 64 buckets differ at 6,000 relays, and each comparison lists the whole roster, 144 KB.
 
+Simulated, 6,000 idle relays over 60 s that include the opening of their links, for each relay:
+
+| Version | Messages a second | Of them, announcements | kbit/s sent | CPU, ms a second |
+|---|---|---|---|---|
+| Before, no churn | 87 | 46 | 60 | 5.9 |
+| After, no churn | 26 | 1.4 | 40 | 2.5 |
+| After, a tenth replaced in an hour | 30 | 2.4 | 42 | 2.7 |
+
+Relays that start together announce in waves 16 s apart, since a relay whose delay has passed forwards at once. With churn, the first version did not fit in 20 GB: each simulated
+relay copies the shared roster at its first change, and the copy's vectors doubled. They now grow by an eighth, and the run takes 16 GB.
+
 Digests remain at 16 a second. They are the 3 s failure detector on which a revocation's 10 s in a partition rest.
 
 ## Cached orders
