@@ -117,8 +117,6 @@ impl Class {
     pub const RARE: &[Self] = &[
         Self::LosingBranch,
         Self::HonestFork,
-        Self::FetchOmitsSavedVideo,
-        Self::FetchDeniesSavedVideo,
         Self::ViewerOmitsSavedVideo,
         Self::ViewerDeniesSavedVideo,
         Self::ViewerSkipsPendingVideo,

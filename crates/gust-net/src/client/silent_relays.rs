@@ -1,4 +1,4 @@
-//! Names the relays whose silence keeps a command from ruling out further video.
+//! Names the relays whose silence keeps a fetch from delivering or ruling out video.
 
 use gust_log::Advertisement;
 
@@ -16,7 +16,7 @@ pub fn append_silent_relays(message: &str, relays: &[Advertisement]) -> String {
         )
     });
     format!(
-        "{message}\nthese relays did not answer; try again once they are back, or have the network's authority run `gust network deny ID` for those that have left:{}",
+        "{message}\nthese holders did not answer; try again once they are back:{}",
         String::from_iter(lines)
     )
 }

@@ -1,8 +1,13 @@
 //! The recording format detects every change.
 
-use gust_log::fixtures::derive_key;
-use gust_log::{ChannelId, Part, Rejection};
-use gust_viewer::fetch::{RecordingError, RecordingReader, RecordingWriter};
+use gust_log::fixtures::{create_broadcast_record, create_session_key, create_stream, derive_key};
+use gust_log::{
+    BroadcastState, ChannelId, Hash, NetworkId, Part, Progress, Rejection, SaveState, SessionKey,
+    Statement, VerifiedBroadcastRecord,
+};
+use gust_viewer::fetch::{
+    RecordingContents, RecordingError, RecordingReader, RecordingWriter, append_statements,
+};
 
 use super::streams::{START, get_channel, sign_revocation, sign_stream};
 
@@ -86,5 +91,181 @@ fn rewritten_recordings_with_valid_signatures_are_rejected() {
             read_recording(&write_recording(&edited), get_channel()).is_err(),
             "{name}"
         );
+    }
+}
+
+/// Returns three segments with an end marker, and the identity key's record that closes them.
+fn sign_show() -> (Vec<Part>, VerifiedBroadcastRecord) {
+    let key = create_session_key(&derive_key("channel", 0), 1, START..=START + 2);
+    let mut parts = create_stream(&key, START..=START + 2, 0);
+    let mut last = parts[14].header.content().clone();
+    last.flags.is_end = true;
+    parts[14].header = key.sign_record(last);
+    let identity = SessionKey::from_identity(&derive_key("channel", 0));
+    (
+        parts,
+        sign_record(&identity, &[SaveState::Saved; 3], BroadcastState::Ended),
+    )
+}
+
+fn sign_record(
+    key: &SessionKey,
+    states: &[SaveState],
+    state: BroadcastState,
+) -> VerifiedBroadcastRecord {
+    let network = NetworkId([1; 32]);
+    let mut record = create_broadcast_record(key, network, START, states.len() as u64, state);
+    record.progress = Progress::default();
+    (0..)
+        .zip(states)
+        .for_each(|(offset, &state)| record.progress.raise_state(offset, state));
+    VerifiedBroadcastRecord::verify(key.sign_record(record), network).unwrap()
+}
+
+fn read_contents(bytes: &[u8]) -> Result<RecordingContents, RecordingError> {
+    let mut reader = RecordingReader::new(bytes, get_channel())?;
+    while reader.read_part()?.is_some() {}
+    Ok(reader.into_contents())
+}
+
+/// Returns the entries of a recording with their length prefixes, without the end entry.
+fn split_entries(bytes: &[u8]) -> Vec<&[u8]> {
+    let (mut rest, mut entries) = (&bytes[9..], Vec::new());
+    while let Some(prefix) = rest.first_chunk() {
+        let entry;
+        (entry, rest) = rest.split_at(4 + u32::from_le_bytes(*prefix) as usize);
+        entries.push(entry);
+    }
+    entries.pop();
+    entries
+}
+
+/// Returns a file of `version` with `parts`, then `entries`, and the digest that `docs/storage-formats.md` specifies.
+fn forge_recording(version: u8, parts: &[Part], entries: &[&[u8]]) -> Vec<u8> {
+    let hashes = (parts.iter().map(|part| part.header.hash()))
+        .chain(entries.iter().map(|entry| Hash::compute(entry)));
+    let initial = if version == 3 {
+        Hash::compute(&[3])
+    } else {
+        Hash::default()
+    };
+    let digest = hashes.fold(initial, |digest, hash| {
+        Hash::compute([digest.0, hash.0].as_flattened())
+    });
+    let written = write_recording(parts);
+    let part_entries = split_entries(&written)[..parts.len()].concat();
+    [
+        &b"GUSTRECD"[..],
+        &[version],
+        &part_entries,
+        &entries.concat(),
+        &[33, 0, 0, 0, 2],
+        &digest.0,
+    ]
+    .concat()
+}
+
+fn write_show(parts: &[Part], record: &VerifiedBroadcastRecord) -> Option<Vec<u8>> {
+    let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+    (parts.iter()).for_each(|part| writer.write_part(part).unwrap());
+    let is_whole = writer
+        .write_show_end(record.show, std::slice::from_ref(record))
+        .unwrap();
+    is_whole.then(|| writer.finish(Vec::new()).unwrap())
+}
+
+#[test]
+fn closed_record_exposes_a_shortened_show() {
+    let (parts, record) = sign_show();
+    let bytes = write_show(&parts, &record).unwrap();
+    assert_eq!(
+        read_contents(&bytes).unwrap().find_whole_show(),
+        Some(record.show)
+    );
+    let show_end = &split_entries(&bytes)[parts.len()..];
+    assert_eq!(forge_recording(3, &parts, show_end), bytes);
+    for shortened in [&parts[..10], &parts[..14], &parts[5..]] {
+        assert!(write_show(shortened, &record).is_none());
+        let result = read_contents(&forge_recording(3, shortened, show_end));
+        assert!(
+            matches!(result, Err(RecordingError::Shortened(..))),
+            "{result:?}"
+        );
+        let excerpt = read_contents(&forge_recording(3, shortened, &[])).unwrap();
+        assert_eq!(excerpt.find_whole_show(), None);
+    }
+    assert!(read_contents(&forge_recording(2, &parts, show_end)).is_err());
+}
+
+#[test]
+fn close_of_an_older_or_revoked_key_signs_no_end() {
+    let (parts, _) = sign_show();
+    let [older, own] = [0, 1].map(|serial| {
+        let key = create_session_key(&derive_key("channel", 0), serial, START..=START + 2);
+        sign_record(&key, &[SaveState::Saved; 2], BroadcastState::Aborted)
+    });
+    assert!(write_show(&parts[..10], &older).is_none());
+    let mut contents = read_contents(&write_show(&parts[..10], &own).unwrap()).unwrap();
+    assert!(contents.find_whole_show().is_some());
+    contents.floor = 2;
+    assert!(contents.find_whole_show().is_none());
+}
+
+#[test]
+fn only_a_segment_that_is_not_stated_as_saved_can_be_omitted() {
+    let ((parts, _), identity) = (
+        sign_show(),
+        SessionKey::from_identity(&derive_key("channel", 0)),
+    );
+    // Whether the recording has a pending omission and a signed end, if it is valid.
+    for (state, expected) in [
+        (SaveState::Abandoned, Some((false, true))),
+        (SaveState::Pending, Some((true, false))),
+        (SaveState::Saved, None),
+    ] {
+        let records = [sign_record(
+            &identity,
+            &[SaveState::Saved, state, SaveState::Saved],
+            BroadcastState::Ended,
+        )];
+        let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+        (parts[..5].iter()).for_each(|part| writer.write_part(part).unwrap());
+        writer.write_omission(&records).unwrap();
+        (parts[10..].iter()).for_each(|part| writer.write_part(part).unwrap());
+        writer.write_show_end(records[0].show, &records).unwrap();
+        let contents = read_contents(&writer.finish(Vec::new()).unwrap()).ok();
+        assert_eq!(
+            contents.map(|contents| (
+                contents.has_pending_omission,
+                contents.find_whole_show().is_some()
+            )),
+            expected
+        );
+    }
+}
+
+#[test]
+fn earlier_versions_and_their_unfinished_files_still_open() {
+    let (parts, _) = sign_show();
+    let unfinished = forge_recording(4, &parts, &[]);
+    for bytes in [
+        forge_recording(1, &parts, &[]),
+        forge_recording(2, &parts, &[]),
+        unfinished[..unfinished.len() - 37].to_vec(),
+        unfinished,
+    ] {
+        assert_eq!(read_recording(&bytes, get_channel()).unwrap().0, parts);
+        let mut vouched = Vec::new();
+        let key = SessionKey::from_identity(&derive_key("channel", 0));
+        let sign_vouch =
+            |_: &RecordingContents| Statement::sign_vouches(&key, &[parts[4].header.link()]);
+        append_statements(
+            std::io::Cursor::new(&bytes),
+            &mut vouched,
+            get_channel(),
+            sign_vouch,
+        )
+        .unwrap();
+        assert_eq!(read_contents(&vouched).unwrap().statements.len(), 1);
     }
 }

@@ -1,4 +1,4 @@
-//! The one table of what each output does about a sequence. `docs/storage.md` repeats it.
+//! The one table of what each output does about a sequence.
 
 /// Why a sequence has no segment that can be played.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -502,3 +502,41 @@ fn default_fetch_and_status_work_without_three_departed_relays() {
     assert!(fetch_payload(&cluster, "").0 == payload);
     assert!(fetch_payload(&cluster, "--from -10m").0 == payload);
 }
+
+#[test]
+fn show_is_fetched_by_its_id_with_a_signed_end() {
+    let cluster = Cluster::start(5, 5);
+    let shows = [2, 3].map(|seconds| Show::start(&cluster, "streamer", IDENTITY, seconds).finish());
+    let listing = assert_success(run_line(
+        &cluster,
+        &format!("shows {} {NETWORK} --json", cluster.channel),
+    ));
+    let listing: serde_json::Value = serde_json::from_str(&listing).unwrap();
+    let option = format!("--show {}", listing[1]["id"].as_str().unwrap());
+    assert!(fetch_payload(&cluster, &option).0 == shows[0].input);
+    assert!(verify_file(&cluster, "recording", "--complete") == shows[0].input);
+
+    let first = *shows[1].get_sequences("saved").start();
+    fetch_payload(&cluster, &format!("--from {first} --to {first}"));
+    let verify = format!("verify recording --channel {} --complete", cluster.channel);
+    assert_failure(run_line(&cluster, &verify), 3, "whole show");
+    let fetch = format!(
+        "fetch {} {NETWORK} --output recording --show",
+        cluster.channel
+    );
+    assert_failure(
+        run_line(&cluster, &format!("{fetch} 1-00000000")),
+        1,
+        "has no show",
+    );
+    assert_failure(
+        run_line(&cluster, &format!("{fetch} last")),
+        2,
+        "gust shows",
+    );
+
+    // One relay gives no read quorum, which only a final show that is named does not need.
+    let pinned = format!("--only-relay {}", cluster.relays[0].address);
+    assert!(fetch_payload(&cluster, &format!("{option} {pinned}")).0 == shows[0].input);
+    assert!(fetch_with_exit_code(&cluster, &pinned, 4).0 == shows[1].input);
+}
