@@ -167,3 +167,29 @@ fn file_names_an_abandoned_backlog_as_soon_as_the_restart_has_signed_that() {
     let outcome = channel.wait_for_exit(viewer, 5 * SECOND, 0);
     assert_eq!(list_losses(&outcome), ["abandoned"]);
 }
+
+#[test]
+fn rewind_plays_a_standby_that_directly_follows_the_late_upload_of_its_primary() {
+    let mut channel = Channel::start(0);
+    let start = StartAt::Sequence(channel.get_sequence());
+    let primary = channel.start_show();
+    channel.run_for_seconds(5);
+    channel.partition_hosts([primary]);
+    channel.run_for_seconds(40);
+    let standby = channel.start_show();
+    channel.wait_until(60 * SECOND, |network| {
+        !network.get_client(standby).list_parts().is_empty()
+    });
+    channel.run_for_seconds(5);
+    channel.heal_partitions();
+    channel.run_for_seconds(30);
+    channel.kill_publisher(primary);
+    channel.finish_show(standby, 1);
+    let viewer = channel.start_viewer(Playback::Lossless, start);
+    let outcome = channel.wait_for_exit(viewer, 5 * SECOND, 0);
+    let mut expected = channel.list_parts(&[primary]);
+    let successor = channel.list_parts(&[standby]);
+    expected.retain(|part| part.header.position < successor[0].header.position);
+    assert_parts(&outcome, &[expected, successor].concat());
+    assert_eq!(list_losses(&outcome), [""; 0]);
+}

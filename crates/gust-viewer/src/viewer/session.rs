@@ -365,6 +365,9 @@ impl Session {
         while !self.control().is_compromised() {
             let (timeline, control) = (&mut self.timeline, self.authenticator.control());
             if may_play {
+                if (timeline.last_header()).is_some_and(|last| self.cursor.is_closed_after(last)) {
+                    timeline.record_broadcast_end();
+                }
                 timeline.release_parts(now, context.events);
                 if self.cursor.pass_pause(context, timeline, control) {
                     continue;
@@ -402,6 +405,9 @@ impl Session {
             || timeline.enter_at_keyframe(&header)
         {
             return;
+        }
+        if header.is_broadcast_start() {
+            timeline.record_broadcast_end();
         }
         if control.is_revoked(header.serial().max(voucher_serial.unwrap_or(0))) {
             timeline.record_revoked_key();

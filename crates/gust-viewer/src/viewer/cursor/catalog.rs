@@ -308,6 +308,14 @@ impl Catalog {
             .find(|extent| extent.state == BroadcastState::Ended && extent.end == end)
     }
 
+    pub fn is_closed_after(&self, header: &VerifiedHeader) -> bool {
+        self.recorded.iter().any(|extent| {
+            (extent.id, extent.end) == (header.broadcast, header.next_position())
+                && extent.state != BroadcastState::Open
+                && extent.serial >= self.floor
+        })
+    }
+
     /// Returns whether the last record that begins by `position` is open, and its key is not revoked.
     pub fn is_open_at(&self, position: Position) -> bool {
         (self

@@ -76,6 +76,11 @@ impl Cursor {
             .filter(|shows| !shows.is_empty() || self.flood.answered_at().is_some())
     }
 
+    /// Returns whether an unrevoked record closes the broadcast of `header` after that part.
+    pub fn is_closed_after(&self, header: &VerifiedHeader) -> bool {
+        self.catalog.is_closed_after(header)
+    }
+
     pub fn is_fetching(&self) -> bool {
         self.source.get_archive().is_some()
     }

@@ -272,6 +272,11 @@ impl Timeline {
         self.start.record_raid(raid, is_late);
     }
 
+    /// See [`Playhead::record_broadcast_end`].
+    pub fn record_broadcast_end(&mut self) {
+        self.playhead.record_broadcast_end();
+    }
+
     pub fn record_revoked_key(&mut self) {
         self.playhead.record_revoked_key();
     }

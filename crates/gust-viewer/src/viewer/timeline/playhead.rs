@@ -23,6 +23,8 @@ pub struct Playhead {
     last_serial: Option<u64>,
     /// The position after the newest signed end that was passed, and the serial of its key.
     end: Option<(Position, u64)>,
+    /// A position at which records or the archive show that the broadcast of `last` has stopped.
+    broadcast_end: Option<Position>,
     /// A revoked key was playing or offered, and no other key has been live since.
     has_revoked_key: bool,
 }
@@ -48,6 +50,7 @@ impl Playhead {
             last_link: None,
             last_serial: None,
             end: None,
+            broadcast_end: None,
             has_revoked_key: false,
         }
     }
@@ -93,6 +96,12 @@ impl Playhead {
 
     pub fn record_revoked_key(&mut self) {
         self.has_revoked_key = true;
+    }
+
+    /// Lets a broadcast start at the next position without a link to the last part. A standby does not know the
+    /// segments that its primary uploads later.
+    pub fn record_broadcast_end(&mut self) {
+        self.broadcast_end = self.next;
     }
 
     pub fn record_live_state(&mut self) {
@@ -264,10 +273,12 @@ impl Playhead {
                 .is_some_and(|link| header.previous != Some(link) && !self.is_unlinked_show(header))
     }
 
-    /// Returns whether `header` starts a broadcast after the released end marker, and claims no rival of it.
+    /// Returns whether `header` starts a broadcast after the end of the playing one, and claims no rival of it.
     fn is_unlinked_show(&self, header: &PartHeader) -> bool {
-        (self.last.as_ref())
-            .is_some_and(|last| last.flags.is_end && starts_without_link(header, last.position))
+        (self.last.as_ref()).is_some_and(|last| {
+            (last.flags.is_end || self.broadcast_end == Some(header.position))
+                && starts_without_link(header, last.position)
+        })
     }
 }
 
