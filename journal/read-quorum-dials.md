@@ -35,6 +35,12 @@ is a queue that charges 900 bytes for a handshake and 90 for a frame (`rounds::a
 - **No wait after the quorum.** A read quorum and a registration may share only a liar, and the flood takes a second. The read waits for the requests that are not overdue, which
   costs a median latency for a silent relay where it cost half a second.
 
+## A short list from a relay that knows nothing
+
+Seed 301103 of the model confirmed an empty list of shows. A partition left a client with one colluder and one honest relay, both wiped. The honest one answered "unknown",
+but listed the two of them, and the colluder's confirmation was a read quorum of that list. Such a list now counts as against. Ignoring it would leave the colluder's list as the
+majority. A full list still counts, so that restarted bootstrap relays do not cost a large network its quorum.
+
 ## What remains
 
 - Eight introducers each send all records, since they are asked at once. A channel at the limit of 120 cannot be read at 30 kbit/s within the 30 s of a round.

@@ -129,3 +129,19 @@ fn one_pinned_relay_is_no_quorum_and_no_relay_is_an_error() {
     let listing = network.run_task(async move { query_shows(&config, get_channel()).await });
     assert!(matches!(listing, Err(ShowsError::Unreachable(_))));
 }
+
+#[test]
+fn a_colluder_is_no_quorum_by_the_list_of_a_relay_that_has_not_caught_up() {
+    let mut network = start_network(6);
+    let pair = [0, 1].map(|index| network.get_relay(index).advertisement().id());
+    (2..6).for_each(|index| network.kill_process(index));
+    for (index, refusal) in [(0, None), (1, Some(RegistrarRefusal::Unknown))] {
+        network.set_message_filter(index, move |_, message| {
+            if let Message::Broadcast(BroadcastMessage::Records { answer, .. }) = message {
+                (answer.registrars, answer.refusal) = (pair.to_vec(), refusal);
+            }
+            Some(Duration::ZERO)
+        });
+    }
+    assert!(list_shows(&mut network).confirmation.is_err());
+}

@@ -599,7 +599,15 @@ impl RegistrarRound {
         }
         if peer.is_introducer {
             answer.registrars.truncate(REGISTRAR_COUNT);
-            attempt.quorum.add_view(voter, &answer.registrars);
+            // A relay that lost its disk may know only the colluders around it, so its list counts as against.
+            peer.is_view_partial = answer.refusal == Some(RegistrarRefusal::Unknown)
+                && answer.registrars.len() < REGISTRAR_COUNT;
+            let counted = if peer.is_view_partial {
+                &[][..]
+            } else {
+                &answer.registrars
+            };
+            attempt.quorum.add_view(voter, counted);
             // Each round starts at another registrar, so that readers spread over all of them.
             peer.view = Vec::from_iter(BTreeSet::from_iter(answer.registrars));
             let offset = attempt.request_id as usize % peer.view.len().max(1);

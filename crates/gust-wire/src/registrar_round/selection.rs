@@ -22,6 +22,8 @@ pub(super) struct Peer {
     pub state: RequestState,
     /// The registrars that an introducer listed.
     pub view: Vec<RelayId>,
+    /// No quorum among `view` counts.
+    pub is_view_partial: bool,
     /// Of the request for the roster entries of `view`.
     pub lookup: RequestState,
 }
@@ -76,6 +78,7 @@ impl Peer {
             is_introducer,
             state: RequestState::Unsent,
             view: Vec::new(),
+            is_view_partial: false,
             lookup: RequestState::Unsent,
         }
     }
@@ -119,8 +122,9 @@ impl Selector<'_> {
     }
 
     fn select_introducer(&self, views: &[(usize, ViewProgress)]) -> Option<usize> {
-        let is_lost = |(_, view): &&(usize, ViewProgress)| {
-            view.expected_count + view.unsent_count + view.unknown_count < view.missing_count
+        let is_lost = |(index, view): &&(usize, ViewProgress)| {
+            self.peers[*index].is_view_partial
+                || view.expected_count + view.unsent_count + view.unknown_count < view.missing_count
         };
         let lost_count = views.iter().filter(is_lost).count();
         let max_missing_count = MAX_CONTACT_COUNT.saturating_sub(views.len());
