@@ -37,6 +37,8 @@ random 12 paused and then killed), the default fetch was right for 30 of 30 show
 | 300,463 | The previous show, with exit 0 | The show was chosen without a quorum, and a background retry that succeeded later cleared the error |
 | 300,619 | Exit 4 for an ended show | The closed record was lost with the publisher's power. An end marker now closes a broadcast |
 | 300,707 | "Revoked" for saved video | Its vouch lay beyond a partition. In an open broadcast of an unrevoked key, that is unknown |
+| 311,376 | Exit 0 without the last segment | An open show's range ended a second before the fetch, and that segment was saved within the second. Indexes now extend it |
+| 310,878 | A cut segment in place of the saved one | A restored backup signed an earlier end, and only colluders had the rest. The oracle counts it as `UnprotectedLoss` |
 
 A wrong guess in the oracle: it first counted "not found, the broadcast is not closed" as a denial, in 4% of the seeds.
 That is true of saved video beyond a partition, and comes with exit 4.

@@ -8,7 +8,7 @@ use gust_viewer::fetch::{MissingRange, MissingReason};
 
 use super::log::Segment;
 use super::read::{ReadCheck, UNCONFIRMED_EXIT_CODE};
-use crate::finding::{Class, Metric};
+use crate::finding::{Class, Limit, Metric};
 use crate::history::Request;
 use crate::scenario::{Phase, Role};
 
@@ -119,7 +119,15 @@ fn check_omissions(
             continue;
         }
         let sequence = segment.sequence;
-        let limit = check.find_omission_limit(segment, seen_runs, check.read.machine.started_ms);
+        // A restored backup signs an earlier end of the segment, whose rest only colluders have acknowledged.
+        let colluders = &check.log.history.relays.colluders;
+        let is_rest_lost = parts
+            .iter()
+            .any(|part| part.header.position.sequence == sequence)
+            && (segment.receipts.iter()).all(|(_, relay)| colluders.contains(relay));
+        let limit = (is_rest_lost.then_some(Limit::UnprotectedLoss)).or_else(|| {
+            check.find_omission_limit(segment, seen_runs, check.read.machine.started_ms)
+        });
         match find_omission(outcome, sequence) {
             Some(range) if is_denial(range.reason, outcome.exit_code) => check.report(
                 Class::FetchDeniesSavedVideo,

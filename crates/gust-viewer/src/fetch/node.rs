@@ -198,8 +198,8 @@ impl Fetcher {
         if let Some((show, sequences)) = (self.range.show())
             .and_then(|id| selector.find_show(id))
             .zip(self.sequences.clone())
-            && *sequences.end() + 1 < selector.unsaved_sequence
-            && let last_sequence = *selector.compute_range(show).end()
+            && let last_sequence =
+                (selector.unsaved_sequence).min(*selector.compute_range(show).end())
             && last_sequence > *sequences.end()
         {
             self.range.extend_to(now, &mut self.outbox, last_sequence);

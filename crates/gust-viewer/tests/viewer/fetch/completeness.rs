@@ -417,6 +417,20 @@ fn show_that_a_late_read_quorum_reveals_makes_a_fetch_outdated() {
 }
 
 #[test]
+fn open_show_includes_a_segment_that_was_saved_in_the_current_second() {
+    let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 3598, 3, true));
+    let mut relays = create_relays();
+    add_show(&mut relays, &key, &parts, Open, 0..5);
+    relays.iter_mut().for_each(|relay| relay.broadcasts.clear());
+    flood_record(
+        &mut relays,
+        &key,
+        create_record(&key, &parts[..2], Open, 0..5),
+    );
+    assert_output(&relays, LAST_SHOW, 0, &parts);
+}
+
+#[test]
 fn end_marker_closes_a_show_whose_last_record_is_lost() {
     let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 3, true));
     for floor in [0, 2] {
