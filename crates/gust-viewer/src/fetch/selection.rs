@@ -1,14 +1,15 @@
 //! Turns the bounds of a fetch into sequences, from the channel's records and the relays' time.
 
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use gust_log::{BroadcastId, BroadcastState, IDENTITY_SERIAL, Show};
+use gust_log::{BroadcastId, BroadcastState, IDENTITY_SERIAL, MergedBroadcast, Show};
 
 use super::types::Bound;
 
 /// The shows and the time from which a range is chosen.
 pub(super) struct Selector {
-    /// Newest first.
+    /// In the order of [`sort_shows`].
     pub shows: Vec<Show>,
     /// The lower and upper estimate of the sequence at the start of the fetch.
     pub start_sequences: (u64, u64),
@@ -16,14 +17,23 @@ pub(super) struct Selector {
     pub unsaved_sequence: u64,
 }
 
+/// Puts the show with the newest broadcast first. One that resumed after another show is newer than that.
+pub(super) fn sort_shows(mut shows: Vec<Show>) -> Vec<Show> {
+    shows.sort_by_key(|show| {
+        let unrevoked = (show.broadcasts().iter()).rfind(|broadcast| !broadcast.is_revoked);
+        Reverse(unrevoked.map_or(show.id(), MergedBroadcast::id))
+    });
+    shows
+}
+
 impl Selector {
     pub fn find_show(&self, id: BroadcastId) -> Option<&Show> {
         self.shows.iter().find(|show| show.id() == id)
     }
 
-    /// Returns the newest show that began before the show `id`.
+    /// Returns the show that follows `id` in the order of `shows`.
     pub fn find_previous_show(&self, id: BroadcastId) -> Option<&Show> {
-        self.shows.iter().find(|show| show.id() < id)
+        self.shows.iter().skip_while(|show| show.id() != id).nth(1)
     }
 
     /// Returns `None` if a bound names a show that has no record.

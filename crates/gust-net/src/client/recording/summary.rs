@@ -281,7 +281,17 @@ impl FetchSummary {
     /// Returns the lines that tell the user what the result lacks.
     pub fn list_notes(&self, control: &ChannelControl) -> Vec<String> {
         let omissions = self.list_omissions().into_iter();
-        let mut notes = Vec::from_iter(omissions.map(|range| format!("note: {range}")));
+        let is_show = matches!(self.bounds, Some([first @ (Bound::LastBroadcast | Bound::Show(_)), last]) if first == last);
+        let mut notes = Vec::from_iter(omissions.map(|range| match range.reason {
+            // Another show may have them.
+            MissingReason::NeverPublished if is_show => {
+                format!(
+                    "note: sequences {} to {} are a pause of this show",
+                    range.first_sequence, range.last_sequence
+                )
+            }
+            _ => format!("note: {range}"),
+        }));
         if self.has_omission(|reason| reason == MissingReason::Revoked) {
             notes.push(format!("note: {BRANCH_ADVICE}"));
         }

@@ -253,6 +253,7 @@ fn last_show_spans_its_broadcasts_and_omits_another_show_in_its_pause() {
         0..5,
     );
     assert_output(&relays, name_show(&parts), 0, &parts);
+    assert_output(&relays, LAST_SHOW, 0, &parts);
     let unknown = BroadcastId {
         first_sequence: FIRST,
         nonce: 7,
