@@ -102,6 +102,32 @@ fn rival_reaches_the_one_home_that_answers() {
 }
 
 #[test]
+fn witnesses_that_answer_no_query_do_not_hold_up_a_rival_in_the_same_offer() {
+    let mut network = LiveNetwork::new(RELAY_COUNT as u64);
+    let (mut encoder, rivals) = start_fork(&mut network);
+    let origin = find_origin(&network);
+    // An earlier offer reveals the contacts of `origin`.
+    network.run_for(Duration::from_secs(10));
+    take_contacts(&mut network);
+    show_header(&mut network, origin, &encoder.parts[1].header);
+    network.run_for(Duration::from_secs(3));
+    let contacts = take_contacts(&mut network);
+    let others =
+        (HOME_COUNT..RELAY_COUNT).filter(|rank| *rank != origin && !contacts.contains(rank));
+    network.withhold_answers(others.clone());
+    network.drop_offers(others);
+    let sequence = network.now().unix_ms / 1000;
+    for index in 0..50 {
+        let key = create_session_key(&derive_key("other", index), 1, sequence..=sequence);
+        let header = create_stream(&key, sequence..=sequence, 0).remove(0).header;
+        show_header(&mut network, origin, &header);
+    }
+    show_header(&mut network, origin, &rivals[0]);
+    network.stream_for(&mut encoder, 3);
+    assert_eq!(network.count_compromised(), RELAY_COUNT);
+}
+
+#[test]
 fn contacts_that_answer_no_offer_are_replaced_in_time() {
     let mut network = LiveNetwork::new(RELAY_COUNT as u64);
     let (mut encoder, rivals) = start_fork(&mut network);
@@ -243,10 +269,11 @@ fn forged_chain_at_the_homes_does_not_keep_a_tip_from_a_viewer() {
     for home in 0..HOME_COUNT {
         for (offset, part) in branch[index - 25..=index].iter().enumerate() {
             let mut header = part.header.clone();
-            if offset % 25 != 0 {
+            // Only the header that could prove the fork is forged, since a detected forgery has every later one verified.
+            header.verify(network.channel).unwrap();
+            if offset == 23 {
                 header.record = Signed::from_parts(header.content().clone(), [7; 64]);
             }
-            // A forgery that is detected ends its connection.
             let client = network.connect_client(home);
             network.send_message(client, LiveMessage::Header(header));
         }
