@@ -17,6 +17,8 @@ pub trait Node {
     fn handle_input(&mut self, now: Now, input: Input);
     /// Reports bytes that completed no message. Only a client's driver calls it, and it causes no command.
     fn handle_partial_frame(&mut self, _now: Now, _connection: ConnectionId, _byte_count: usize) {}
+    /// Reports that the host of a dial has accepted TCP, which a browser cannot observe. It causes no command.
+    fn handle_reachable(&mut self, _now: Now, _connection: ConnectionId) {}
     /// Reports the unverified records that came with a relay's refusal. [`CloseReason::Busy`] follows at once.
     fn handle_refusal_records(&mut self, _now: Now, _records: &[gust_log::ControlRecord]) {}
     /// Runs the timers that are due. Early calls are harmless. Afterwards the next timeout is

@@ -231,6 +231,13 @@ impl Node for ClientActor {
         }
     }
 
+    fn handle_reachable(&mut self, now: Now, connection: ConnectionId) {
+        let id = connection.0.checked_sub(self.connection_offset);
+        if let Some((node, id)) = self.role.get_node().zip(id) {
+            node.handle_reachable(now, ConnectionId(id));
+        }
+    }
+
     fn handle_refusal_records(&mut self, now: Now, records: &[gust_log::ControlRecord]) {
         if let Some(node) = self.role.get_node() {
             node.handle_refusal_records(now, records);

@@ -210,6 +210,9 @@ impl Host {
         }
         let mut earliest_timeout = time;
         match (kind, &mut self.actor) {
+            (EventKind::Transport(TransportEvent::Reachable(connection)), Some(actor)) => {
+                return actor.get_node().handle_reachable(now, connection);
+            }
             (EventKind::Transport(event), Some(_)) => {
                 return self.handle_transport_event(context, now, source, event);
             }

@@ -215,3 +215,31 @@ async fn connections_that_move_to_worker_threads_lose_nothing() {
     futures_util::future::join_all(clients.into_iter().map(finish)).await;
     tungstenite::client("ws://localhost/", silent_client).unwrap();
 }
+
+#[tokio::test]
+async fn full_relay_rations_handshakes_and_its_refusals_carry_revocations() {
+    let server = ProbeServer::start(ServerOptions::default());
+    let key = gust_log::fixtures::derive_key("identity", 0);
+    let (channel, floor) = (key.public_key().into(), 2);
+    let revocation = gust_log::Signed::sign(gust_log::Revocation { channel, floor }, &key);
+    let records = [gust_log::ControlRecord::Revocation(revocation)];
+    let sent = records.clone().into();
+    server
+        .update(|probe| (probe.client_rate, probe.refusal_records) = (Some(1), sent))
+        .await;
+    // The server reads the records before its next batch of input.
+    server.update(|_| ()).await;
+    let (started_at, mut admitted_count) = (std::time::Instant::now(), 0);
+    for _ in 0..30 {
+        let (mut client, _) = dial_contact(server.contact.clone());
+        step_until(&mut client, |probe| !probe.inputs.is_empty()).await;
+        match client.node().find_close_reason() {
+            Some(CloseReason::Busy { .. }) => assert_eq!(*client.node().refusal_records, records),
+            reason => admitted_count += u64::from(reason.is_none()),
+        }
+    }
+    assert!(
+        (1..=started_at.elapsed().as_secs() + 2).contains(&admitted_count),
+        "{admitted_count}"
+    );
+}

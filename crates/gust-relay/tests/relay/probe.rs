@@ -23,6 +23,9 @@ pub struct Probe {
     pub certified_relay: Option<RelayId>,
     pub protected_connection: Option<ConnectionId>,
     pub max_input_delay: Duration,
+    pub client_rate: Option<u64>,
+    /// What a server sends with its refusals, or what a client has received with one.
+    pub refusal_records: std::sync::Arc<[gust_log::ControlRecord]>,
 }
 
 impl Probe {
@@ -56,6 +59,10 @@ impl Node for Probe {
         }
     }
 
+    fn handle_refusal_records(&mut self, _: Now, records: &[gust_log::ControlRecord]) {
+        self.refusal_records = records.into();
+    }
+
     fn handle_timeout(&mut self, now: Now) {
         self.deadline.take_if(|deadline| *deadline <= now.instant);
     }
@@ -76,6 +83,14 @@ impl ServedNode for Probe {
 
     fn is_protected(&self, connection: ConnectionId) -> bool {
         self.protected_connection == Some(connection)
+    }
+
+    fn get_client_rate(&self) -> Option<u64> {
+        self.client_rate
+    }
+
+    fn get_refusal_records(&self) -> Option<&std::sync::Arc<[gust_log::ControlRecord]>> {
+        Some(&self.refusal_records)
     }
 
     fn handle_load(&mut self, _: Now, load: ServerLoad) {

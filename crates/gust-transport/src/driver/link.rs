@@ -63,6 +63,10 @@ impl Link {
         })
     }
 
+    pub fn is_dialling(&self) -> bool {
+        matches!(self.socket, Socket::Dialling(_))
+    }
+
     /// Returns whether the link was established, and so must linger to deliver its queue.
     pub fn begin_close(&mut self) -> bool {
         self.connection.begin_close();

@@ -182,7 +182,11 @@ impl<N: Node> Driver<N> {
                 continue;
             }
             let (connection, was_established) = (link.id, link.connection.is_established());
+            let was_dialling = link.is_dialling();
             link.error = link.read_messages(context, &mut messages).err();
+            if was_dialling && !link.is_dialling() {
+                self.node.handle_reachable(self.clock.now(), connection);
+            }
             let connected =
                 (!was_established && link.connection.is_established()).then(|| Input::Connected {
                     connection,

@@ -37,6 +37,8 @@ pub(super) struct Candidate {
     pub dial_count: u8,
     pub dialled_at: Instant,
     pub has_introduced: bool,
+    /// The introducers whose sample contains this relay.
+    pub vote_count: u8,
 }
 
 /// In order of preference among those of equal [`Trust`].
@@ -125,6 +127,7 @@ impl Candidates {
                 dial_count: 0,
                 dialled_at: Instant::default(),
                 has_introduced: false,
+                vote_count: 0,
             }),
         }
     }
@@ -137,6 +140,20 @@ impl Candidates {
             {
                 self.insert(contact, Origin::Relay, trust).unverified = Some(relay);
             }
+        }
+    }
+
+    /// Counts one introducer's vote for each of `relays`.
+    pub fn add_votes(&mut self, relays: &[Advertisement]) {
+        let contacts = relays
+            .iter()
+            .filter_map(|relay| Contact::from_advertisement(relay, self.transport));
+        let contacts: Vec<_> = contacts.take(gust_wire::LOOKUP_LENGTH).collect();
+        for entry in &mut self.entries {
+            let is_named = contacts
+                .iter()
+                .any(|contact| contact.address == entry.contact.address);
+            entry.vote_count = entry.vote_count.saturating_add(is_named.into());
         }
     }
 

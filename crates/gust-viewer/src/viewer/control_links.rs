@@ -32,7 +32,7 @@ const REDIAL_PERIOD: Duration = Duration::from_secs(4);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(1400);
 /// Mean interval between the first dials of each candidate while most relays are silent.
 const PROBE_INTERVAL: Duration = Duration::from_millis(125);
-/// Those dials exceed the retry budget. With a sixth of the relays reachable, 0.02% of the viewers find none.
+/// Only those that reach a host use the retry budget. With a sixth of the relays reachable, 0.02% of the viewers find none.
 const MAX_PROBE_COUNT: usize = 48;
 /// They are allowed again this long after the partition.
 const PROBE_RESET_DELAY: Duration = Duration::from_secs(30);
@@ -280,7 +280,6 @@ impl Pool {
         let trial_count = self.replace_blocking_links(now.instant);
         self.detect_partition(now.instant);
         while let Some(address) = self.select_untried(now.instant, target, trial_count) {
-            self.control_links.probe_count += usize::from(self.control_links.is_cut_off);
             self.dial_candidate(now, address);
         }
         self.redial_failed(now, target);
@@ -327,6 +326,17 @@ impl Pool {
             state.probe_count = 0;
             state.candidates.clear_failures();
         }
+        // Relays that resume together need their CPU time for other work than these handshakes.
+        while self.count_working(now, Trust::Bootstrap, false) >= target
+            && self.control_links.cut_off_at > Instant::default()
+            && let Some(index) = self.links.iter().position(|link| {
+                link.is_control()
+                    && !link.is_connected()
+                    && link.dialled_at() <= self.control_links.cut_off_at
+            })
+        {
+            self.close_link(now, index, Duration::ZERO);
+        }
     }
 
     /// Returns whether `entry` would be a better control link than some of those that work. A crowd must not
@@ -366,12 +376,17 @@ impl Pool {
                 && state.isolated_at < now
         };
         let may_dial = match state.is_cut_off {
-            true => state.probe_count < MAX_PROBE_COUNT && now >= state.next_dial_at,
+            true => {
+                state.probe_count < MAX_PROBE_COUNT
+                    && now >= state.next_dial_at
+                    && self.has_spare_probe(now)
+            }
             false if self.is_overloaded() => now >= state.next_dial_at,
             false => self.has_spare_retry(now) && self.has_spare_dial(now),
         };
         let untried = state.candidates.iter().filter(|entry| {
             may_dial
+                && self.has_join_dial(now)
                 && (entry.dial_count == 0 || is_back(entry))
                 && self.is_needed(now, entry, target + trial_count)
                 && self.count_links(|link| link.address == entry.address) == 0
@@ -440,11 +455,25 @@ impl Pool {
         if (entry.unverified.take()).is_some_and(|relay| !is_certified(now, &relay, &self.config)) {
             return state.candidates.retain(|entry| entry.address != address);
         }
+        let is_probe =
+            state.is_cut_off && entry.dial_count == 0 && state.probe_count < MAX_PROBE_COUNT;
+        state.probe_count += usize::from(is_probe);
         (entry.dial_count, entry.dialled_at) = (entry.dial_count.saturating_add(1), now.instant);
         state.next_dial_at = now.instant + delay;
         let (contact, trust) = (entry.contact.clone(), entry.trust);
         let has_served = state.sources.contains(&address);
-        let link = self.open_link(now.instant, contact, None);
+        let dialled_count = state
+            .candidates
+            .iter()
+            .filter(|entry| entry.dial_count > 0)
+            .count();
+        if !is_probe && dialled_count > usize::from(self.config.control_relay_count) {
+            self.charge_join_dial(now.instant);
+        }
+        let link = match is_probe {
+            true => self.open_probe(now.instant, contact),
+            false => self.open_link(now.instant, contact, None),
+        };
         (link.trust, link.has_served) = (trust, has_served);
     }
 
@@ -686,13 +715,12 @@ impl Pool {
     ) -> Result<(), Rejection> {
         let (link, state) = (&self.links[index], &mut *self.control_links);
         if matches!(query, RelayQuery::Sample { .. }) {
-            if let Some(introduction) = &mut state.introduction
-                && let Some(entry) = state.candidates.find_mut(link.address)
-            {
+            if let Some(introduction) = &mut state.introduction {
+                let sender = (&mut state.candidates, link.address);
                 let authorities = &self.config.authorities;
                 introduction.add_answer(
                     now,
-                    entry,
+                    sender,
                     (query, &relays),
                     authorities,
                     &mut self.rng,

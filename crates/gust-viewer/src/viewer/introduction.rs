@@ -14,6 +14,7 @@ use gust_wire::{
 };
 
 use super::candidates::{Candidate, Candidates, Origin};
+use super::link::AddressKey;
 use crate::ViewerConfig;
 
 /// Introducers that are dialled at once if a link has only a few. The others follow their first
@@ -139,20 +140,24 @@ impl Introduction {
         (notice.into_iter()).chain(is_asked.then(|| self.lookup.create_request()))
     }
 
-    /// Merges the answer of `candidate` to `query`, if it was awaited.
+    /// Merges the answer of the relay at `address` to `query`, if it was awaited.
     pub fn add_answer(
         &mut self,
         now: Now,
-        candidate: &mut Candidate,
+        (candidates, address): (&mut Candidates, AddressKey),
         (query, relays): (RelayQuery, &[Advertisement]),
         authorities: &[PublicKey],
         rng: &mut fastrand::Rng,
     ) -> Result<(), Rejection> {
-        if query != self.lookup.query() || self.create_requests(candidate).next().is_none() {
+        let is_awaited = |entry: &&mut Candidate| {
+            query == self.lookup.query() && self.create_requests(entry).next().is_some()
+        };
+        let Some(candidate) = candidates.find_mut(address).filter(is_awaited) else {
             return Ok(());
-        }
+        };
         self.lookup.add_relays(relays, authorities, now.unix_ms)?;
         candidate.has_introduced = true;
+        candidates.add_votes(relays);
         self.answer_count += 1;
         self.schedule_dial(now.instant, rng);
         // A slow answer shows that the introducers are overloaded.
@@ -183,8 +188,13 @@ impl Introduction {
             .take_if(|move_at| *move_at <= now || self.is_busy)?;
         self.has_moved = true;
         let answered = candidates.iter().filter(|entry| entry.has_introduced);
-        let cached = (answered.clone()).filter(|entry| entry.origin == Origin::Cache);
-        let mut contacts: Vec<_> = cached.map(|entry| entry.contact.clone()).collect();
+        // One colluder can fill the sample with lapsed relays, so a majority confirms a page's relay.
+        let kept = answered.clone().filter(|entry| {
+            entry.origin == Origin::Cache
+                || entry.origin == Origin::Page
+                    && usize::from(entry.vote_count) * 2 > self.answer_count
+        });
+        let mut contacts: Vec<_> = kept.map(|entry| entry.contact.clone()).collect();
         // A small roster may not fill the slots.
         let sample = self.to_sample();
         let length = (contacts.len() + sample.len()).max(self.required_count);

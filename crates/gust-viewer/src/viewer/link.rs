@@ -43,6 +43,8 @@ pub(super) struct Link {
     /// The link served an earlier session.
     pub has_switched: bool,
     pub trust: Trust,
+    /// The dial is free until it reaches a host.
+    pub is_probe: bool,
     /// The relay has delivered a part that was needed: in any session, and in the current one.
     pub has_served: bool,
     pub has_delivered: bool,
@@ -84,6 +86,7 @@ impl Link {
             origin,
             has_switched: false,
             trust: Trust::Substitute,
+            is_probe: false,
             has_served: false,
             has_delivered: false,
             next_clock_check_at: Instant::default(),

@@ -426,6 +426,12 @@ impl Node for Viewer {
         });
     }
 
+    fn handle_reachable(&mut self, now: Now, connection: gust_wire::ConnectionId) {
+        if let Some(index) = self.pool.find_index(connection) {
+            self.pool.charge_probe(now.instant, index);
+        }
+    }
+
     fn handle_refusal_records(&mut self, now: Now, records: &[ControlRecord]) {
         self.update_session(now, |session, context| {
             session.apply_unsolicited_records(context, records)

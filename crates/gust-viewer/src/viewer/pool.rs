@@ -18,6 +18,8 @@ const RETRY_BURST: u64 = 32;
 /// Dials of one rejoin. A handshake costs a relay far more than a message, so only a join may spend the
 /// whole burst on them.
 const DIAL_BURST: u64 = 13;
+/// Dials that probes leave.
+const PROBE_RESERVE: u64 = 7;
 /// Retries that a search leaves for hedges, challenges and known relays.
 const RETRY_RESERVE: u64 = 4;
 /// Delay before a relay whose connection failed is dialled again.
@@ -144,6 +146,7 @@ impl Pool {
     pub fn begin_session(&mut self, now: Instant) {
         self.joined_at = now + REPLY_TIMEOUT;
         self.budget = RetryBudget::new(RETRY_RATE, RETRY_BURST);
+        self.dial_budget = RetryBudget::new(RETRY_RATE, DIAL_BURST);
     }
 
     /// Charges one retry if the budget allows it, and returns whether it did.
@@ -248,6 +251,7 @@ impl Pool {
         self.handshake_duration = (now - self.links[index].dialled_at()).min(REPLY_TIMEOUT);
         self.busy_relays
             .retain(|busy| busy.0 != self.links[index].address);
+        self.charge_probe(now, index);
         self.links[index].handle_connected(now, peer);
         self.request_introduction(index);
     }
@@ -319,7 +323,43 @@ impl Pool {
         contact: Contact,
         origin: Option<ConnectionId>,
     ) -> &mut Link {
-        let address = AddressKey::new(&contact.address);
+        self.charge_dial(now);
+        self.push_link(now, contact, origin)
+    }
+
+    /// Dials a control link in a partition. A dial that reaches no host costs no relay anything.
+    pub fn open_probe(&mut self, now: Instant, contact: Contact) -> &mut Link {
+        let link = self.push_link(now, contact, None);
+        link.is_probe = true;
+        link
+    }
+
+    /// Charges the dial at `index`, which has reached its host, if it was a probe.
+    pub fn charge_probe(&mut self, now: Instant, index: usize) {
+        if std::mem::take(&mut self.links[index].is_probe) {
+            self.charge_dial(now);
+            self.charge_join_dial(now);
+        }
+    }
+
+    /// Charges a dial that replaces a control link, from which a join is not exempt.
+    pub fn charge_join_dial(&mut self, now: Instant) {
+        if self.is_joining(now) {
+            self.dial_budget.try_acquire(now);
+        }
+    }
+
+    /// Returns whether a join has a dial left for that.
+    pub fn has_join_dial(&self, now: Instant) -> bool {
+        self.dial_budget.has_capacity(now, 1)
+    }
+
+    /// Returns whether a probe would leave enough dials to find media.
+    pub fn has_spare_probe(&self, now: Instant) -> bool {
+        self.has_dials(now, PROBE_RESERVE + 1)
+    }
+
+    fn charge_dial(&mut self, now: Instant) {
         // Redials of dead relays must not take the reserve, with which the viewer insists on a live one.
         if self.is_joining(now) || self.has_spare_retry(now) {
             self.try_retry(now);
@@ -327,6 +367,15 @@ impl Pool {
         if !self.is_joining(now) {
             self.dial_budget.try_acquire(now);
         }
+    }
+
+    fn push_link(
+        &mut self,
+        now: Instant,
+        contact: Contact,
+        origin: Option<ConnectionId>,
+    ) -> &mut Link {
+        let address = AddressKey::new(&contact.address);
         let connection = self.outbox.connect(contact);
         let origin = origin.unwrap_or(connection);
         self.links.reserve_exact(1);

@@ -1,7 +1,7 @@
 //! A viewer without a peer cache, which leaves the relays of its link for a sample of its own.
 
 use gust_viewer::{ViewerConfig, ViewerEvent, ViewerState};
-use gust_wire::{KnownPeers, Message, SessionMessage};
+use gust_wire::{KnownPeers, Message, RelayQuery, SeedList, SessionMessage};
 
 use crate::delivery::assert_uninterrupted;
 use crate::harness::{BASE, Harness, create_key, create_revocation, get_identity};
@@ -222,4 +222,79 @@ fn a_viewer_whose_five_introducers_collude_asks_a_sixth() {
         harness.run_for(8000);
         assert_eq!(harness.viewer.state(), ViewerState::Live, "seed {seed}");
     }
+}
+
+/// Creates a viewer whose seed is an export of the first `listed_count` of 60 relays. Each answers its lookup truthfully.
+fn create_viewer_with_page(listed_count: usize, seed: u8) -> Harness {
+    let mut harness = Harness::new(60, |_| {});
+    let roster = Vec::from_iter(
+        harness
+            .relays
+            .iter()
+            .map(|relay| relay.advertisement.clone()),
+    );
+    let mut config = ViewerConfig::new(&gust_wire::Network {
+        authorities: [roster[0].certificate.authority].into(),
+        ..Default::default()
+    });
+    let (network, rng) = (config.network_id, &mut fastrand::Rng::with_seed(0));
+    let files = gust_wire::format_seed_files(network, &roster[..listed_count], rng);
+    config.known_peers.seeded = vec![SeedList::parse(network, config.transport, &files[0].1)];
+    harness.viewer = gust_viewer::Viewer::new(config, [seed; 32]);
+    for relay in &mut harness.relays {
+        relay.latency_ms = 20;
+        answer_lookups_from(relay, roster[..40].to_vec());
+    }
+    harness
+}
+
+fn answer_lookups_from(relay: &mut crate::relay::Relay, roster: Vec<gust_log::Advertisement>) {
+    relay.filter = Some(Box::new(move |mut message| {
+        if let Message::Session(SessionMessage::Relays {
+            query: RelayQuery::Sample { key, .. },
+            relays,
+            ..
+        }) = &mut message
+        {
+            *relays = roster.clone();
+            relays.sort_by_key(|relay| key.compute_rank(relay.certificate.rank_salt, 100));
+            relays.truncate(gust_wire::LOOKUP_LENGTH);
+        }
+        vec![(0, message)]
+    }));
+}
+
+#[test]
+fn a_viewer_keeps_the_relays_of_a_true_page_although_a_colluder_names_lapsed_ones() {
+    for seed in 0..10 {
+        let mut harness = create_viewer_with_page(40, seed);
+        harness.watch_for(10);
+        let lapsed = Vec::from_iter(
+            harness.relays[40..]
+                .iter()
+                .map(|relay| relay.advertisement.clone()),
+        );
+        harness.relays[40..]
+            .iter_mut()
+            .for_each(|relay| relay.is_frozen = true);
+        answer_lookups_from(&mut harness.relays[harness.dialled[0]], lapsed);
+        harness.run_for(30_000);
+        assert_uninterrupted(&harness);
+        assert_eq!(harness.dialled.len(), 5, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_viewer_leaves_the_relays_of_a_page_that_omits_most_of_the_roster() {
+    let mut unlisted_count = 0;
+    for seed in 0..10 {
+        let mut harness = create_viewer_with_page(5, seed);
+        harness.watch_for(10_000);
+        assert_uninterrupted(&harness);
+        unlisted_count += (5..40)
+            .filter(|&index| harness.find_connection(index).is_some())
+            .count();
+    }
+    // One listed relay is in the sample on average and may stay, so the mean is 40 with a deviation of 3.
+    assert!(unlisted_count >= 30, "{unlisted_count}");
 }

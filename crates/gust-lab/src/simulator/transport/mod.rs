@@ -51,6 +51,8 @@ pub(super) enum TransportEvent {
         token: u32,
         packet: Packet,
     },
+    /// The SYN-ACK of a dial arrives. The host handles it.
+    Reachable(ConnectionId),
     IngressReady,
     /// The processor is free for input that waits.
     Turn,
@@ -296,6 +298,7 @@ impl Transport {
                 let (connection, packet) = self.dequeue_packet(scheduler)?;
                 return self.receive_packet(scheduler, environment, connection, packet);
             }
+            TransportEvent::Reachable(_) => {}
             TransportEvent::Turn => self.begin_turn(scheduler, environment),
             TransportEvent::Overflowed(connection) => {
                 return Some(Input::Overflowed { connection });
@@ -531,6 +534,11 @@ fn send_open(
     let open = EventKind::Transport(TransportEvent::Open { connection, token });
     // SYN, SYN-ACK and ClientHello.
     scheduler.schedule_event(host, scheduler.now + 3 * paths[0].delay, open);
+    if !scheduler.topology.is_relay(scheduler.host) && !scheduler.topology.get_link(host).is_offline
+    {
+        let arrival_time = scheduler.now + 2 * paths[0].delay;
+        scheduler.schedule_transport(arrival_time, TransportEvent::Reachable(connection));
+    }
     true
 }
 
