@@ -1,5 +1,7 @@
 # First contact
 
+The viewer's rules described here were replaced: see [paged-seed-lists.md](paged-seed-lists.md) and [control-links.md](control-links.md).
+
 ## Problem
 
 Everyone with a link got the same five relays and kept them. The lab hid this by giving each viewer five of

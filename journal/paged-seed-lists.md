@@ -52,6 +52,6 @@ relays that collude at some time when they first played, and 1 had only such lin
 
 ## Open
 
-- A colluder can answer the lookup with lapsed relays, whose entries stay valid for a year. Those that rank first displace live ones from the sample. The viewer keeps its introducers,
-  so it hears no fewer honest relays, but it dials up to eight dead addresses, and a crowd stays on a DNS seed's relays. The lookup would have to keep every answer, and refill as dials fail.
+- A colluder can answer the lookup with lapsed relays, whose entries stay valid for a year, and displace live ones from the sample. A page's relay therefore stays if most answers name it.
+  A viewer without a page still dials up to eight dead addresses, and stays on its introducers. The lookup would have to keep every answer, and refill as dials fail.
 - Honest relays leave and colluders stay, so over hours a viewer's links drift toward colluders. After three turnovers 7% would have only those (calculated). Replacing the oldest link every few minutes would bound it.
