@@ -27,3 +27,11 @@ fn partition_leaves_no_viewer_without_an_honest_relay() {
         "{report}"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_crowd_overloads_a_dns_seed_of_five_relays() {
+    let text = read_scenario("resilience/cold-start");
+    let report = simulate_text(&text.replace("[network]", "[network]\nseed_count = 5"));
+    assert!(!is_violated(&report, Property::P8), "known issue: {report}");
+}
