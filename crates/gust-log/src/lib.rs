@@ -69,9 +69,7 @@ pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
     SoftwareVersion, is_valid_address,
 };
-pub use notice::{
-    BACKLOG_NOTICE_SECONDS, BacklogNotice, MAX_BACKLOG_RANGE_COUNT, RaidNotice, StorageReceipt,
-};
+pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};
 pub use placement::{
     HOME_COUNT, MAX_PAGE_BITS, MAX_RANK_WEIGHT_MBIT, MAX_SAMPLE_WEIGHT_MBIT, OrderBound, RankKey,

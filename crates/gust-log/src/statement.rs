@@ -120,7 +120,7 @@ impl Statement {
         }))
     }
 
-    /// Signs that relays may lack the segments before `sequence`, whose first part links to `previous_hash`.
+    /// As earlier releases did, signs that relays may lack the segments before `sequence`, whose first part links to `previous_hash`.
     /// It is encoded as a seal, which every version of the relay stores and lists. Returns `None` if `key`
     /// has expired at `sequence`.
     pub fn sign_resumption(key: &SessionKey, sequence: u64, previous_hash: Hash) -> Option<Self> {
@@ -275,6 +275,11 @@ impl Statement {
             }
             Self::Index(index) => index.get_hash(last.position.sequence) == Some(last.hash),
         }
+    }
+
+    /// Returns whether this is a seal or index by which a segment of the key with `serial` ends at `last`.
+    pub fn states_end(&self, last: Link, serial: u64) -> bool {
+        !matches!(self, Self::Vouch(_)) && self.serial() >= serial && self.names_segment(last)
     }
 
     fn key(&self) -> (u64, Hash) {

@@ -87,7 +87,6 @@ fn clear_listing(listing: &mut Listing) {
     listing.segments.clear();
     listing.coded_sequences.clear();
     listing.statements.clear();
-    listing.pointers.clear();
     listing.previous_sequence = None;
     listing.rebuilding_through_sequence = None;
     listing.is_truncated = false;

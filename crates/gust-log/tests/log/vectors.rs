@@ -127,7 +127,6 @@ fn build_vectors() -> Value {
             describe_record(&restrict_key(restrict_key(key.clone(), &identity, &NetworkId::from(authority.public_key())), &identity, &IdentityFreshness).delegation),
             describe_record(&ChannelGrant::sign(&authority, channel, sequence * 1000)),
             describe_record(&Signed::sign_with_fields(relay.content().clone(), AddedFields::default().with_field(&SoftwareVersion { numbers: [0, 5, 0] }), relay_key)),
-            describe_record(&key.sign_record(BacklogNotice { channel, delegation_hash, delegated_sequence: sequence, unix_seconds: sequence + 9, ranges: vec![(sequence, sequence + 2)] })),
             describe_record(&key.sign_record(BroadcastRecord { broadcast, show: broadcast, progress: progress.clone(), holders: vec![relay.id()], former_holders: vec![relays[1].1.id()], title: "Speedrun".into(), ..create_broadcast_record(&key, authority.public_key().into(), sequence, 4, BroadcastState::Ended) })),
             describe_record(&key.sign_record(SegmentIndex { broadcast, progress, ..create_segment_index(&key, sequence, vec![head.hash]) })),
         ],

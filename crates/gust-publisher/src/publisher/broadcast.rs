@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{BroadcastId, Link, LogWriter, PartDraft, Position};
+use gust_log::{BroadcastId, Link, LogWriter, PartDraft};
 use gust_wire::{Contact, Instant, Now};
 
 use super::claims::Claims;
@@ -102,7 +102,6 @@ impl Publisher {
                 first_sequence,
                 ..plan
             });
-            self.announce_backlog(now, true);
             self.append_part(now, draft);
         }
         self.handle_key_expiry(now);
@@ -130,8 +129,6 @@ impl Publisher {
     pub(super) fn sign_parts(&mut self, now: Instant) -> Result<(), PublishError> {
         while let Phase::Live(Broadcast { clock, writer }) = &self.phase {
             let (clock, position) = (*clock, writer.next_position());
-            let is_broadcast_start =
-                position == Position::new(writer.broadcast().first_sequence, 0);
             let part_limit = self.queue.compute_part_limit(self.segmenter.queued_bytes());
             let mut draft = match self.segmenter.poll_draft(now, clock, position, part_limit) {
                 Step::Sign(draft) => draft,
@@ -154,9 +151,6 @@ impl Publisher {
                 || self.segmenter.is_idle()
             {
                 self.report_input_age(clock.to_unix_ms(now).saturating_sub(draft.capture_time_ms));
-            }
-            if is_broadcast_start {
-                self.announce_backlog(now, true);
             }
             self.append_part(now, draft);
             self.spool

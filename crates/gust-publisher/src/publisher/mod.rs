@@ -1,6 +1,5 @@
 //! The publisher's state machine.
 
-mod backlog;
 mod broadcast;
 mod claims;
 mod confirmation;
@@ -38,7 +37,6 @@ use gust_wire::{
     SHARD_COUNT, SilentRelays, Transport, compute_min_shard_count,
 };
 
-use self::backlog::BacklogSender;
 use self::broadcast::Broadcast;
 use self::confirmation::HeldAcknowledgements;
 use self::homes::{Homes, LinkFailure};
@@ -126,7 +124,6 @@ pub struct Publisher {
     uses_wide_storage: bool,
     prober: Prober,
     profile: ProfileSender,
-    backlog: BacklogSender,
     registration: Registration,
     retries: RetryBudget,
     health: LocalHealth,
@@ -179,7 +176,6 @@ impl Publisher {
             control: ChannelControl::new(channel).with_network(network.id()),
             spreading: Spreading::new(statement_key.clone()),
             uses_wide_storage: config.uses_wide_storage,
-            backlog: BacklogSender::new(config.credentials.to_statement_key()),
             keys: KeyRing::new(
                 config.credentials,
                 network.id(),
@@ -358,7 +354,6 @@ impl Publisher {
             && self.registration.finish_show(now.instant, &mut self.output)
         {
             self.abandon_unspread();
-            self.announce_backlog(now.instant, false);
             self.stop_publishing(now.instant, result);
         }
         Ok(())
@@ -457,7 +452,6 @@ impl Publisher {
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool
             .handle_tick(now, is_in_handover, &mut self.homes, &mut self.output);
-        self.announce_backlog(now, false);
         self.start_offers(now);
         self.spread_blocks(now);
         self.spool

@@ -41,8 +41,6 @@ const MAX_BLOCK_AGE: Duration = Duration::from_secs(300);
 const MAX_SEGMENT_AGE: Duration = Duration::from_secs(7200).saturating_sub(MAX_BLOCK_AGE);
 /// Statements that wait for a block: those of four hours.
 const MAX_STATEMENT_COUNT: usize = 1024;
-/// The share of a block's statements that is for indexes. The rest is for seals and vouches.
-const MAX_BLOCK_INDEX_COUNT: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct Spreading {
@@ -53,8 +51,6 @@ pub(super) struct Spreading {
     reading: BTreeMap<u64, Option<Vec<Part>>>,
     /// The seals and vouches that no block has carried yet, newest first.
     statements: VecDeque<Statement>,
-    /// The same for indexes.
-    indexes: VecDeque<Statement>,
     blocks: Vec<PendingBlock>,
     /// The blocks that wait for a retry. [`MAX_SEGMENT_AGE`] limits their number.
     deferred: VecDeque<DeferredBlock>,
@@ -192,7 +188,6 @@ impl Spreading {
             waiting: BTreeMap::new(),
             reading: BTreeMap::new(),
             statements: VecDeque::new(),
-            indexes: VecDeque::new(),
             blocks: Vec::new(),
             deferred: VecDeque::new(),
             resuming: None,
@@ -405,21 +400,9 @@ impl Spreading {
             }
         }
         if !segments.is_empty() {
-            if self.key.delegation.is_for_statements() {
-                let last_parts = segments.iter().filter_map(|parts| parts.last());
-                let links: Vec<_> = last_parts.map(|part| part.header.link()).collect();
-                self.add_statements(Statement::sign_vouches(&self.key, &links).into_iter());
-            }
-            for index in index_log.sign_block_indexes(&sequences) {
-                self.indexes.push_front(index);
-            }
-            self.indexes.truncate(MAX_STATEMENT_COUNT);
-            let index_count = self.indexes.len().min(MAX_BLOCK_INDEX_COUNT);
-            let other_count =
-                (self.statements.len()).min(MAX_BLOCK_STATEMENT_COUNT - MAX_BLOCK_INDEX_COUNT);
-            let statements = (self.statements.drain(..other_count))
-                .chain(self.indexes.drain(..index_count))
-                .collect();
+            self.add_statements(index_log.sign_block_indexes(&sequences).into_iter());
+            let statement_count = self.statements.len().min(MAX_BLOCK_STATEMENT_COUNT);
+            let statements = self.statements.drain(..statement_count).collect();
             let blocks = Block::sign_blocks(&self.key, &segments, &holders, statements);
             let to_pending = |block| PendingBlock::new(now, block, holders.clone(), Vec::new());
             self.blocks.extend(blocks.into_iter().map(to_pending));

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use gust_log::Statement;
 use gust_log::fixtures::create_session_key;
 use gust_publisher::*;
 
@@ -66,9 +65,8 @@ fn an_older_key_leaves_an_open_segment_to_the_next_run_with_the_identity_key() {
             Some(Err(PublishError::NotSaved { segment_count: 1 }))
         );
     }
-    let is_seal =
-        |event: &PublisherEvent| matches!(event, PublisherEvent::Stated(Statement::Seal(_)));
-    assert!(!encoder.events.iter().any(is_seal));
+    let is_stated = |event: &PublisherEvent| matches!(event, PublisherEvent::Stated(statement) if statement.names_segment(last));
+    assert!(!encoder.events.iter().any(is_stated));
     encoder.config.credentials = Credentials::Identity(get_identity());
     encoder.restart_publisher();
     encoder.assert_lossless_finish();

@@ -349,7 +349,6 @@ impl TestNetwork {
                     statements: Vec::from_iter(relay.statements.iter_range(sequences).cloned()),
                     previous_sequence: Default::default(),
                     is_truncated: Default::default(),
-                    pointers: Default::default(),
                     retained_from_sequence: Default::default(),
                     is_synchronized: true,
                     rebuilding_through_sequence: Default::default(),
@@ -372,7 +371,9 @@ impl TestNetwork {
                 let sequence = part.header.position.sequence;
                 let (statements, last) = (&self.relays[index].statements, part.header.link());
                 let is_sealed = part.header.flags.is_last
-                    || statements.find_seal(last, part.header.serial()).is_some();
+                    || statements
+                        .find_signed_end(last, part.header.serial())
+                        .is_some();
                 if is_final
                     && self.control.is_revoked(part.header.serial())
                     && statements.find_vouch(last, self.control.floor()).is_none()

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gust_log::{Hash, Link, Part, Statement};
+use gust_log::{Hash, Link, Part, SaveState};
 use gust_publisher::*;
 use gust_wire::{ArchiveMessage, Message};
 
@@ -185,7 +185,7 @@ fn a_fragment_is_sealed_and_vouched_for_on_every_home_after_a_crash() {
         assert!(
             relay
                 .statements
-                .find_seal(head.link(), head.serial())
+                .find_signed_end(head.link(), head.serial())
                 .is_some()
         );
         for part in encoder
@@ -235,7 +235,7 @@ fn assert_torn_file_is_not_sealed(mut encoder: Encoder, part: Part) {
     encoder.restart_publisher();
     encoder.stream_for(8);
     let is_sealed = encoder.network.sent_messages.iter().any(|message| {
-        matches!(message, Message::Archive(ArchiveMessage::Statement(Statement::Seal(record))) if record.last == last)
+        matches!(message, Message::Archive(ArchiveMessage::Statement(statement)) if statement.states_end(last, 0))
     });
     assert!(!is_sealed);
     let is_saved = |event: &PublisherEvent| matches!(event, PublisherEvent::Saved { last: saved, .. } if *saved == last);
@@ -265,8 +265,21 @@ fn a_torn_spool_file_of_an_earlier_sequence_is_not_sealed() {
     assert_torn_file_is_not_sealed(encoder, part);
 }
 
+/// Returns the sequences that have `state` in the last registered record of the first broadcast.
+fn list_recorded(encoder: &Encoder, state: SaveState) -> Vec<u64> {
+    let id = encoder.parts[0].header.broadcast;
+    let record = encoder.events.iter().rev().find_map(|event| match event {
+        PublisherEvent::Registered(record) if record.broadcast == id => Some(record),
+        _ => None,
+    });
+    (record.unwrap().progress.iter_runs())
+        .filter(|(_, other)| *other == state)
+        .flat_map(|(offsets, _)| offsets.map(|offset| id.first_sequence + offset))
+        .collect()
+}
+
 #[test]
-fn next_run_signs_a_resumption_if_the_last_spool_files_are_unreadable() {
+fn next_run_records_the_unreadable_spool_files_as_abandoned() {
     for unreadable_count in [0, 6] {
         let mut encoder = Encoder::start();
         encoder.stream_for(4);
@@ -280,19 +293,14 @@ fn next_run_signs_a_resumption_if_the_last_spool_files_are_unreadable() {
                 .execute_request(DiskRequest::RemoveSegment(sequence));
         }
         let mut stored = encoder.disk.load_state();
-        stored.unreadable_sequences = lost.collect();
-        let part_count = encoder.parts.len();
+        stored.unreadable_sequences = lost.clone().collect();
         encoder.network.set_behaviour(0..20, Behaviour::Honest);
         encoder.restart_with_state(stored);
         encoder.stream_for(8);
-        let mut statements = gust_log::StatementSet::default();
-        for message in &encoder.network.sent_messages {
-            if let Message::Archive(ArchiveMessage::Statement(statement)) = message {
-                statements.insert_verified(statement);
-            }
-        }
-        let resumption = statements.find_resumption(&encoder.parts[part_count].header);
-        assert_eq!(resumption.is_some(), unreadable_count > 0);
+        assert_eq!(
+            list_recorded(&encoder, SaveState::Abandoned),
+            Vec::from_iter(lost)
+        );
     }
 }
 
@@ -533,7 +541,7 @@ fn segments_are_saved_although_the_first_ten_relays_are_full() {
 }
 
 #[test]
-fn relays_get_a_resumption_after_the_segments_that_a_full_spool_dropped() {
+fn the_record_names_the_segments_that_a_full_spool_dropped() {
     for has_restart in [false, true] {
         let mut encoder = Encoder::start_with(TestNetwork::new(8, 4), |config| {
             config.max_spool_bytes = 2_000_000
@@ -545,28 +553,22 @@ fn relays_get_a_resumption_after_the_segments_that_a_full_spool_dropped() {
             PublisherEvent::Abandoned { sequence, .. } => Some(*sequence),
             _ => None,
         });
-        let position = gust_log::Position::new(abandoned.max().unwrap() + 1, 0);
+        let abandoned = Vec::from_iter(abandoned);
         encoder.network.set_behaviour(0..8, Behaviour::Honest);
         if has_restart {
             encoder.restart_publisher();
         }
         encoder.run_for(Duration::from_secs(60));
-        let next = encoder
-            .parts
-            .iter()
-            .find(|part| part.header.position == position);
-        let holders = (encoder.network.relays.iter()).filter(|relay| {
-            relay
-                .statements
-                .find_resumption(&next.unwrap().header)
-                .is_some()
-        });
-        assert!(holders.count() >= 3);
+        let recorded = list_recorded(&encoder, SaveState::Abandoned);
+        assert!(
+            abandoned.len() > 20 && abandoned.iter().all(|sequence| recorded.contains(sequence)),
+            "{abandoned:?} {recorded:?}"
+        );
     }
 }
 
 #[test]
-fn restart_signs_a_resumption_after_a_hole_in_its_spool() {
+fn restart_leaves_nothing_pending_at_a_hole_in_its_spool() {
     let mut encoder = Encoder::start();
     encoder
         .network
@@ -581,9 +583,7 @@ fn restart_signs_a_resumption_after_a_hole_in_its_spool() {
     encoder.network.set_behaviour(0..20, Behaviour::Honest);
     encoder.restart_publisher();
     encoder.stream_for(20);
-    let holders = (encoder.network.relays.iter())
-        .filter(|relay| relay.statements.find_resumption(&first).is_some());
-    assert!(holders.count() >= 3);
+    assert_eq!(list_recorded(&encoder, SaveState::Pending), [0; 0]);
 }
 
 #[test]

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use gust_log::Position;
 use gust_publisher::*;
-use gust_wire::{ArchiveMessage, LiveMessage, Message};
+use gust_wire::{ArchiveMessage, Message};
 
 use crate::encoder::Encoder;
-use crate::network::{create_revocation, get_channel};
+use crate::network::create_revocation;
 use crate::relay::Behaviour;
 use crate::standby::run_primary;
 
@@ -101,61 +101,6 @@ fn assert_restart_reports_statements(
     assert!(expected.len() > 4 && expected.iter().all(|event| encoder.events.contains(event)));
 }
 
-/// Returns the ranges of each backlog notice in `messages`.
-fn list_backlog_notices(messages: &[Message]) -> Vec<&[(u64, u64)]> {
-    let notices = messages.iter().filter_map(|message| match message {
-        Message::Live(LiveMessage::Backlog(notice)) => Some(notice),
-        _ => None,
-    });
-    notices
-        .inspect(|notice| notice.verify(get_channel()).unwrap())
-        .map(|notice| &notice.ranges[..])
-        .collect()
-}
-
-#[test]
-fn backlog_is_announced_before_a_new_broadcast_and_only_until_it_is_uploaded() {
-    let mut encoder = Encoder::start();
-    encoder.stream_for(5);
-    assert!(list_backlog_notices(&encoder.network.sent_messages).is_empty());
-    encoder.network.set_behaviour(0..20, Behaviour::Silent);
-    encoder.stream_for(60);
-    encoder.network.set_behaviour(0..20, Behaviour::Honest);
-    encoder.network.sent_messages.clear();
-    encoder.restart_publisher();
-    encoder.stream_for(30);
-    let messages = std::mem::take(&mut encoder.network.sent_messages);
-    let is_part = |message: &Message| matches!(message, Message::Live(LiveMessage::Part(_)));
-    let notices = list_backlog_notices(&messages[..messages.iter().position(is_part).unwrap()]);
-    assert!(notices[0].iter().any(|(first, last)| last - first > 10));
-    encoder.stream_for(10);
-    assert!(list_backlog_notices(&encoder.network.sent_messages).is_empty());
-}
-
-#[test]
-fn last_backlog_notice_before_the_exit_is_empty() {
-    let mut encoder = Encoder::start();
-    encoder.stream_for(5);
-    encoder.network.set_behaviour(0..20, Behaviour::Silent);
-    encoder.stream_for(20);
-    encoder.network.set_behaviour(0..20, Behaviour::Honest);
-    encoder.restart_publisher();
-    encoder.stream_for(2);
-    assert_eq!(encoder.finish_stream(), Some(Ok(())));
-    let notices = list_backlog_notices(&encoder.network.sent_messages);
-    assert!(!notices[0].is_empty() && notices[notices.len() - 1].is_empty());
-}
-
-#[test]
-fn backlog_that_every_relay_refuses_is_not_announced() {
-    let mut encoder = Encoder::start();
-    encoder.network.set_behaviour(0..20, Behaviour::DiskFull);
-    encoder.stream_for(30);
-    encoder.network.sent_messages.clear();
-    encoder.stream_for(10);
-    assert!(list_backlog_notices(&encoder.network.sent_messages).is_empty());
-}
-
 #[test]
 fn the_vouch_of_a_revoked_torn_segment_is_reported() {
     let mut encoder = Encoder::start();
@@ -181,7 +126,7 @@ fn the_vouch_of_a_revoked_torn_segment_is_reported() {
 }
 
 #[test]
-fn backlog_is_announced_after_a_pause_although_no_broadcast_follows() {
+fn backlog_is_stated_as_pending_after_a_pause_although_no_broadcast_follows() {
     for has_ended in [false, true] {
         let mut encoder = Encoder::start();
         encoder.stream_for(3);
@@ -197,7 +142,10 @@ fn backlog_is_announced_after_a_pause_although_no_broadcast_follows() {
         encoder.network.sent_messages.clear();
         run_primary(&mut encoder, 5);
         assert_ne!(encoder.publisher.status().phase, PublisherPhase::Live);
-        let notices = list_backlog_notices(&encoder.network.sent_messages);
-        assert!(!notices.is_empty(), "has_ended {has_ended}");
+        let has_pending = |message: &Message| matches!(message, Message::Archive(ArchiveMessage::Statement(gust_log::Statement::Index(index))) if index.progress.has_pending());
+        assert!(
+            encoder.network.sent_messages.iter().any(has_pending),
+            "has_ended {has_ended}"
+        );
     }
 }

@@ -280,10 +280,9 @@ impl Catalog {
         self.disk.push(class, request, 0);
     }
 
-    /// Requests the expiry of old files, and returns whether that was due.
-    pub fn expire_files(&mut self, now: Now) -> bool {
-        let is_due = now.instant >= self.next_expiry_at;
-        if is_due {
+    /// Requests the expiry of old files, if that is due.
+    pub fn expire_files(&mut self, now: Now) {
+        if now.instant >= self.next_expiry_at {
             self.next_expiry_at = now.instant + self.settings.expiry_interval();
             let clock_seconds = self.read_retention_clock(now.instant);
             let lifetime = self
@@ -303,7 +302,6 @@ impl Catalog {
         if now.instant >= self.next_renewal_at {
             self.expire_statements(now);
         }
-        is_due
     }
 
     /// Returns whether repair should download segment `id`, as one of its five copies or a further one.
@@ -638,14 +636,16 @@ impl Catalog {
         else {
             return;
         };
-        if let Statement::Seal(seal) = &statement
-            && let Some(entry) =
-                self.index
-                    .find_entry(seal.channel, seal.last.position.sequence, seal.last.hash)
-            && self.has_full_retention(now, seal.channel, entry.id)
-        {
-            let origin = Origin::Upload { connection: sender };
-            self.report_stored(seal.channel, entry.id, vec![origin]);
+        // The upload of a segment without a last part may have overtaken the write of its end.
+        let channel = statement.channel();
+        let entries = self.index.get_range(channel, statement.sequences()).iter();
+        let ids = entries.map(|entry| entry.id).filter(|&id| {
+            !id.is_complete
+                && statement.states_end(id.link(), id.serial)
+                && self.has_full_retention(now, channel, id)
+        });
+        for id in Vec::from_iter(ids) {
+            self.report_stored(channel, id, vec![Origin::Upload { connection: sender }]);
         }
         self.events
             .push_back(CatalogEvent::StatementStored(statement, sender));
@@ -726,12 +726,11 @@ impl Catalog {
     }
 
     fn report_stored(&mut self, channel: ChannelId, id: SegmentId, origins: Vec<Origin>) {
-        let has_seal = || {
-            self.statements
-                .get(channel)
-                .is_some_and(|set| set.find_seal(id.link(), id.serial).is_some())
-        };
-        let is_sealed = id.is_complete || has_seal();
+        let is_sealed = id.is_complete
+            || (self
+                .statements
+                .iter_range(channel, id.sequence..=id.sequence, 0))
+            .any(|statement| statement.states_end(id.link(), id.serial));
         self.events.push_back(CatalogEvent::Stored {
             channel,
             id,
@@ -740,7 +739,7 @@ impl Catalog {
         });
     }
 
-    /// Returns whether `id` is complete, or has a seal that is stored or being written.
+    /// Returns whether `id` is complete, or has a seal or index that is stored or being written.
     pub fn has_signed_end(&self, channel: ChannelId, id: SegmentId) -> bool {
         let stored = self
             .statements
@@ -748,9 +747,7 @@ impl Catalog {
         id.is_complete
             || stored
                 .chain(self.statements.iter_pending())
-                .any(|statement| {
-                    matches!(statement, Statement::Seal(_)) && statement.names_segment(id.link())
-                })
+                .any(|statement| statement.states_end(id.link(), id.serial))
     }
 
     /// Returns the stored segments of one sequence, and those that are being written.

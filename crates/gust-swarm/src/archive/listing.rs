@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use gust_log::ChannelId;
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, LISTING_WATCH_DURATION, Listing, MAX_LISTING_LENGTH,
-    MAX_LISTING_POINTERS, MAX_LISTING_STATEMENT_BYTES, MIN_LISTING_PAGE_LENGTH, SegmentId,
+    MAX_LISTING_STATEMENT_BYTES, MIN_LISTING_PAGE_LENGTH, SegmentId,
 };
 
 use super::environment::Environment;
@@ -96,12 +96,6 @@ fn create_listing(
         previous_sequence: None,
         coded_sequences: Vec::new(),
         is_truncated: false,
-        pointers: environment.placement.find_holders(
-            now.instant,
-            control.records().roster(),
-            channel,
-            &sequences,
-        ),
         retained_from_sequence: catalog.compute_retained_from(now),
         is_synchronized: control.is_channel_synchronized(now, channel),
         rebuilding_through_sequence: status.find_last_incomplete(channel),
@@ -113,8 +107,6 @@ fn create_listing(
             (catalog.compute_retained_from(now)).saturating_sub(UNBLOCK_MARGIN_SECONDS),
         ),
     };
-    (listing.pointers).extend(control.records().list_former_holders(channel));
-    listing.pointers.truncate(MAX_LISTING_POINTERS);
     let is_blocked = listing.is_blocked;
     let (first_sequence, mut last_sequence) = sequences.into_inner();
     let entries = catalog.index().get_entries(channel);

@@ -355,9 +355,7 @@ impl Archive {
             if !environment.budgets.is_recovering(now) {
                 environment.catalog.scrub_segments(now);
             }
-            if environment.catalog.expire_files(environment.now) {
-                environment.placement.remove_expired(now);
-            }
+            environment.catalog.expire_files(environment.now);
         });
     }
 

@@ -15,7 +15,7 @@ use gust_wire::{
 
 use super::environment::{ArchiveEvent, Environment};
 
-/// The 20 ranks of a wide search, and the pointers of one listing.
+/// The 20 ranks of a wide search, and the holders of one record.
 const MAX_TUNNELS_PER_CLIENT: usize = 36;
 /// Each tunnel is an outbound connection. At most twice as many are opened in a second.
 const MAX_TUNNELS: usize = 256;

@@ -210,7 +210,7 @@ impl Repairs {
             .map(|(_, download)| download)
     }
 
-    /// Keeps `offer` as a pointer, and starts to download what the relay lacks.
+    /// Starts to download what the relay lacks of `offer`.
     pub fn handle_offer(
         &mut self,
         environment: &mut Environment,
@@ -231,11 +231,11 @@ impl Repairs {
             send_status(environment, connection, channel, ReplicaStatus::Refused);
             return Ok(());
         };
-        let sequences = blocks[0].first_sequence..=get_last_sequence(&blocks[blocks.len() - 1]);
-        let roster = environment.control.records().roster();
-        environment
-            .placement
-            .insert_pointer(now, roster, channel, source, sequences);
+        for job in &mut self.jobs {
+            if (job.source, job.channel) == (source, channel) {
+                job.record_offer(now);
+            }
+        }
         if !environment.is_storage_candidate(channel) {
             send_status(environment, connection, channel, ReplicaStatus::Refused);
             return Ok(());
@@ -462,9 +462,7 @@ impl Repairs {
         self.jobs.retain(|job| {
             job.listing
                 .is_none_or(|(_, deadline)| now < environment.budgets.extend_deadline(deadline))
-                && environment
-                    .placement
-                    .has_pointer(now, job.channel, job.source)
+                && job.is_offered(now)
                 && !environment.catalog.has_failed_write(now)
                 && (!job.is_supplementary() || environment.catalog.accepts_supplementary(now))
         });

@@ -34,6 +34,7 @@ pub(super) struct Job {
     pub segment_bytes: Option<u64>,
     is_supplementary: bool,
     created_at: Instant,
+    offered_at: Instant,
     /// Orders urgent work differently on each relay, so that they do not all lack the same segments.
     order_seed: u64,
     /// In ascending order.
@@ -94,11 +95,21 @@ impl Job {
             segment_bytes: None,
             is_supplementary: false,
             created_at: now,
+            offered_at: now,
             order_seed,
             blocks: Vec::new(),
             segments: Vec::new(),
             next_block_index: None,
         }
+    }
+
+    pub fn record_offer(&mut self, now: Instant) {
+        self.offered_at = now;
+    }
+
+    /// Returns whether the source has missed at most two rounds of offers.
+    pub fn is_offered(&self, now: Instant) -> bool {
+        now - self.offered_at < super::settings::ROUND_INTERVAL * 7 / 2
     }
 
     pub fn is_supplementary(&self) -> bool {

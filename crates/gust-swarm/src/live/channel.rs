@@ -135,9 +135,6 @@ impl Channel {
             if let Some(notice) = scope.find_past_raid().cloned() {
                 scope.send_control(connection, LiveMessage::PastRaid(notice));
             }
-            if let Some(feed) = self.feed() {
-                feed.repeat_backlog(scope, connection);
-            }
             scope.subscribers.insert(
                 now,
                 connection,

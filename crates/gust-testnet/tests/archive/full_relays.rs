@@ -96,7 +96,7 @@ fn full_relay_does_not_claim_to_be_rebuilding() {
 }
 
 #[test]
-fn full_relays_do_not_displace_the_pointers_to_holders_beyond_the_searched_ranks() {
+fn full_relays_do_not_hide_the_holders_beyond_the_searched_ranks() {
     let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
     let (order, sequences) = (network.get_order(), START - 4..=START);
     let parts = sign_stream(1, sequences.clone(), 0);

@@ -220,7 +220,7 @@ fn corrupt_record_is_fetched_elsewhere_and_repaired() {
 }
 
 #[test]
-fn pointers_keep_data_findable_when_full_relays_take_every_searched_rank() {
+fn data_stays_findable_when_full_relays_take_every_searched_rank() {
     let (mut network, _, parts) = start_with_stream(2, 2);
     while network.get_order().iter().take(20).any(|&index| index < 2) {
         network.add_relays(network.count_relays().min(20), 0);

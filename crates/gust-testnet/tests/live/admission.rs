@@ -457,34 +457,3 @@ fn relay_whose_certificate_expires_refers_its_viewers() {
     let reason = network.get_referral(viewer).map(|(reason, _)| reason);
     assert_eq!(reason, Some(ReferralReason::Unsynchronized));
 }
-
-#[test]
-fn backlog_notice_reaches_each_subscriber_once_until_it_expires() {
-    let mut network = LiveNetwork::new(12);
-    let mut encoder = network.add_encoder(0..5, 0);
-    let connected = network.add_viewer(11);
-    network.stream_for(&mut encoder, 5);
-    for unix_seconds in [FIRST_SEQUENCE + 5, FIRST_SEQUENCE + 4, FIRST_SEQUENCE + 500] {
-        let notice = encoder.key.sign_record(gust_log::BacklogNotice {
-            channel: network.channel,
-            delegation_hash: encoder.key.delegation.hash(),
-            delegated_sequence: FIRST_SEQUENCE,
-            unix_seconds,
-            ranges: vec![(FIRST_SEQUENCE, FIRST_SEQUENCE)],
-        });
-        for &link in &encoder.links {
-            network.send_message(link, LiveMessage::Backlog(notice.clone()));
-        }
-    }
-    network.stream_for(&mut encoder, 2);
-    let joined = network.add_viewer(10);
-    network.stream_for(&mut encoder, 12);
-    let late = network.add_viewer(11);
-    network.stream_for(&mut encoder, 2);
-    let count_notices = |viewer| {
-        (network.get_live_messages(viewer))
-            .filter(|message| matches!(message, LiveMessage::Backlog(_)))
-            .count()
-    };
-    assert_eq!([connected, joined, late].map(count_notices), [1, 1, 0]);
-}

@@ -232,7 +232,6 @@ impl Relay {
                     previous_sequence: None,
                     coded_sequences: Vec::new(),
                     is_truncated: false,
-                    pointers: Vec::new(),
                     retained_from_sequence: 0,
                     rebuilding_through_sequence: None,
                     save_ages_seconds: Vec::new(),

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{
-    Advertisement, ChannelId, Hash, Part, RelayId, RenditionSet, Signed, Statement, StorageReceipt,
-};
+use gust_log::{ChannelId, Hash, Part, RelayId, RenditionSet, Signed, Statement, StorageReceipt};
 use serde::{Deserialize, Serialize};
 
 use crate::SegmentId;
@@ -13,8 +11,6 @@ use crate::SegmentId;
 pub const MAX_LISTING_LENGTH: usize = 1024;
 /// Fewest sequences in a truncated [`Listing`]. One key's indexes about that many always fit.
 pub const MIN_LISTING_PAGE_LENGTH: usize = 128;
-/// Most pointers in one [`Listing`].
-pub const MAX_LISTING_POINTERS: usize = 16;
 /// Most bytes of statements in a [`Listing`] of [`MAX_LISTING_LENGTH`] segments.
 pub const MAX_LISTING_STATEMENT_BYTES: usize = 160 * 1024;
 /// How long after a `List` a relay announces further segments by `Stored`.
@@ -77,7 +73,7 @@ define_messages! {
         /// The pending requests for `relay` will not be answered.
         ProxyFailed { relay: RelayId } = 13,
         /// Asks the relay to store a seal, vouch or index. A segment without a last part gets no receipt
-        /// without its seal, and `Store` is refused for a revoked key's segment without a vouch.
+        /// without a seal or index, and `Store` is refused for a revoked key's segment without a vouch or index.
         Statement(Statement) = 15,
         /// The statement with the record hash `hash` is durable. A refusal has no answer.
         StatementStored { channel: ChannelId, hash: Hash } = 16,
@@ -112,9 +108,6 @@ pub struct Listing {
     pub previous_sequence: Option<u64>,
     /// The range holds more segments, all with higher sequences than those listed. They or their statements do not fit.
     pub is_truncated: bool,
-    /// Other relays that recently announced segments in the range, and then the first ranks under a
-    /// replaced authority that have yet to join the new one.
-    pub pointers: Vec<Advertisement>,
     /// By the relay's wall clock, lower sequences are past retention.
     pub retained_from_sequence: u64,
     /// If false, the absence of a segment means nothing.
@@ -139,7 +132,7 @@ impl Listing {
     }
 }
 
-/// A holder's inventory of one channel. The receiver also keeps it as a pointer to the holder.
+/// A holder's inventory of one channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     pub channel: ChannelId,

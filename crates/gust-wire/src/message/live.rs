@@ -1,8 +1,8 @@
 //! Live delivery between relays, and from relays to viewers.
 
 use gust_log::{
-    Advertisement, BacklogNotice, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep,
-    Payload, Position, RaidNotice, RenditionSet, SignedHeader,
+    Advertisement, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep, Payload,
+    Position, RaidNotice, RenditionSet, SignedHeader,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,8 +89,6 @@ define_messages! {
         ThinHeaders(ChannelId) = 31,
         /// Ends `ThinHeaders`. The relay announces its newest part at once, if that is above `head`.
         ResumeHeaders { channel: ChannelId, head: Position } = 32,
-        /// From a publisher to its homes, and from there to every subscriber, also one that joins while it counts.
-        Backlog(Delegated<BacklogNotice>) = 33,
         /// The newest raid notice, however old. It precedes `Subscribed`, and concerns only a viewer that was
         /// watching when it was signed.
         PastRaid(Delegated<RaidNotice>) = 34,
@@ -206,7 +204,6 @@ impl LiveMessage {
             | Self::Compare(header) => header.channel,
             Self::Freshness { statement, .. } => statement.channel,
             Self::Raid(notice) | Self::PastRaid(notice) => notice.channel,
-            Self::Backlog(notice) => notice.channel,
         }
     }
 }

@@ -92,6 +92,11 @@ impl IndexLog {
         !self.is_key_expired && self.key.delegation.serial >= self.floor
     }
 
+    /// Returns whether relays accept the end of `content` with this key's index.
+    pub fn can_state_end(&self, content: &SpooledSegment) -> bool {
+        content.has_last_part || content.key_serial <= self.key.delegation.serial
+    }
+
     /// Notes that this run signs no more parts.
     pub fn end_broadcast(&mut self) {
         self.running_broadcast = None;

@@ -5,10 +5,10 @@ mod indexes;
 mod offers;
 mod recovery;
 mod segment;
-mod statements;
+mod vouches;
 mod withheld;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -24,7 +24,7 @@ pub(super) use self::indexes::IndexLog;
 use self::offers::Offers;
 use self::recovery::Loss;
 use self::segment::Segment;
-use self::statements::StatementQueue;
+use self::vouches::VouchQueue;
 use super::homes::{Home, Homes};
 use super::output::Output;
 use super::replication::CopyBudget;
@@ -48,9 +48,6 @@ const MAX_OFFER_DELAY: Duration = Duration::from_secs(10);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this many failed reads in a row a stopping publisher leaves the file to the next run.
 const MAX_READ_FAILURE_COUNT: u32 = 10;
-/// A segment or vouch is announced as a backlog until this many relays hold it, since one may withhold it.
-/// Waiting for three domains would hold viewers up for as long as one is down.
-const AVAILABLE_COPY_COUNT: usize = 2;
 /// Indexes that an exit sends at once, which a relay's request budget admits.
 const MAX_FLUSHED_INDEX_COUNT: usize = 64;
 
@@ -67,15 +64,11 @@ pub(super) struct Spool {
     lost: BTreeMap<u64, Loss>,
     /// Present until its findings are taken.
     holder_check: Option<HolderCheck>,
-    /// The segments whose predecessor relays may never hold. Their uploads carry a resumption.
-    resumed_sequences: BTreeSet<u64>,
-    /// The last spool file of the previous run is unreadable, so the next signed part needs a resumption.
-    has_lost_tail: bool,
     /// The lengths of the saved segments whose files are kept until they are spread.
     retained: BTreeMap<u64, u64>,
     retained_bytes: u64,
     offers: Offers,
-    statements: StatementQueue,
+    vouches: VouchQueue,
     indexes: IndexLog,
     byte_count: u64,
     max_bytes: u64,
@@ -107,12 +100,10 @@ impl Spool {
             unchecked: Vec::new(),
             lost: BTreeMap::new(),
             holder_check: None,
-            resumed_sequences: BTreeSet::new(),
-            has_lost_tail: false,
             retained: BTreeMap::new(),
             retained_bytes: 0,
             offers: Offers::new(rng),
-            statements: StatementQueue::new(&config.credentials, &stored.journal),
+            vouches: VouchQueue::new(&config.credentials, &stored.journal),
             indexes: IndexLog::new(config, stored),
             byte_count: 0,
             max_bytes: config.max_spool_bytes,
@@ -148,7 +139,7 @@ impl Spool {
 
     /// Returns whether relays have acknowledged every segment and statement.
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty() && !self.is_checking() && self.statements.is_stored()
+        self.segments.is_empty() && !self.is_checking() && self.vouches.is_stored()
     }
 
     pub fn last_receipt_at(&self) -> Instant {
@@ -202,45 +193,8 @@ impl Spool {
                 })
     }
 
-    /// Returns the inclusive ranges whose segments or vouches viewers cannot get yet, and should wait for.
-    /// From `first_sequence` on, in the current broadcast, they wait for seconds without being told.
-    pub fn list_backlog(
-        &self,
-        now: Instant,
-        first_sequence: u64,
-        homes: &Homes,
-    ) -> Vec<(u64, u64)> {
-        if self.refusal_count >= MAX_REFUSAL_COUNT {
-            return Vec::new();
-        }
-        let copy_count = homes
-            .iter_responsive(now)
-            .take(AVAILABLE_COPY_COUNT)
-            .count();
-        let segments = self.iter_unsaved().filter(|(sequence, segment)| {
-            segment.receipts.len() < copy_count
-                && !segment.is_torn
-                && segment.read_failure_count < MAX_READ_FAILURE_COUNT
-                && (*sequence < first_sequence || segment.is_overdue_by(now, RECEIPT_TIMEOUT))
-        });
-        let unchecked = (self.unchecked.iter()).map(|content| content.last.position.sequence);
-        (segments.map(|(sequence, _)| sequence).chain(unchecked))
-            .map(|sequence| (sequence, sequence))
-            .chain(self.statements.iter_backlog(self.floor, copy_count))
-            .collect()
-    }
-
     pub fn add_part(&mut self, now: Instant, part: &Part, is_withheld: bool, output: &mut Output) {
         output.request_disk(DiskRequest::AppendPart(part.clone()));
-        if std::mem::take(&mut self.has_lost_tail)
-            && let Some(previous) = part.header.previous
-        {
-            (self.statements).queue_resumption(
-                part.header.position.sequence,
-                previous.hash,
-                output,
-            );
-        }
         self.indexes.add_header(&part.header);
         let content = SpooledSegment::from_part(part);
         self.byte_count += content.byte_count;
@@ -267,7 +221,7 @@ impl Spool {
         {
             segment.due_at = Some(now + RECEIPT_TIMEOUT);
             if !segment.is_withheld {
-                self.statements.add_segment(&segment.content, output);
+                self.vouches.add_segment(&segment.content, output);
                 self.indexes.add_segment(&segment.content);
             }
         }
@@ -281,8 +235,7 @@ impl Spool {
         domain_count: usize,
         output: &mut Output,
     ) {
-        self.statements
-            .handle_stored(home, hash, domain_count, output);
+        self.vouches.handle_stored(home, hash, domain_count, output);
         for segment in self.segments.values_mut() {
             if segment.index.as_ref().map(Statement::hash) == Some(hash)
                 && !segment.index_holders.contains(&home.connection)
@@ -486,21 +439,7 @@ impl Spool {
         if parts.last().map(|part| part.header.link()) != Some(last) {
             return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
         }
-        let mut statements =
-            (self.statements).sign_preamble(&segment.content, segment.is_torn, self.floor);
-        // No other statement names a torn segment, which is uploaded only once.
-        if segment.is_torn {
-            for statement in &statements {
-                output.emit_event(PublisherEvent::Stated(statement.clone()));
-            }
-        }
-        if let Some(previous) = parts[0].header.previous
-            && self.resumed_sequences.contains(&sequence)
-            && let Some(resumption) = self.statements.sign_resumption(sequence, previous.hash)
-        {
-            output.emit_event(PublisherEvent::Stated(resumption.clone()));
-            statements.push(resumption);
-        }
+        let vouch = (self.vouches).sign_upload_vouch(segment, self.floor, output);
         for connection in self.offers.take_recipients(sequence) {
             // Its acknowledgement then precedes the receipt.
             let index = segment.find_missing_index(connection, &mut self.indexes, output);
@@ -513,10 +452,7 @@ impl Spool {
                     part: part.clone(),
                     is_final: part.header.position == last.position,
                 });
-            for message in statements
-                .iter()
-                .cloned()
-                .chain(index)
+            for message in (vouch.clone().into_iter().chain(index))
                 .map(ArchiveMessage::Statement)
                 .chain(stores)
             {
@@ -537,7 +473,7 @@ impl Spool {
         if newest.is_some_and(|segment| segment.is_revoked(floor)) {
             self.close_segment(now, output);
         }
-        self.statements.request_vouch();
+        self.vouches.request_vouch();
     }
 
     /// Makes the receipts older by `duration`, which the monotonic clock has not counted.
@@ -604,8 +540,7 @@ impl Spool {
         homes: &mut Homes,
         output: &mut Output,
     ) {
-        self.statements
-            .send_statements(now, self.floor, homes, output);
+        self.vouches.send_statements(now, self.floor, homes, output);
         self.send_indexes(now, 1, homes, output);
         // While every home refuses, live segments show at no cost whether a new one stores.
         for home in homes.iter_accepted_holders_mut() {
@@ -759,12 +694,6 @@ impl Spool {
             .get(&sequence)
             .filter(|segment| !segment.is_saved && !segment.is_torn)
         {
-            if segment.receipts.is_empty() && segment.content.has_last_part {
-                self.statements.add_resumption(segment.content.last, output);
-            }
-            let next = self.segments.range(sequence + 1..).next();
-            self.resumed_sequences
-                .insert(next.map_or(sequence + 1, |(&next, _)| next));
             self.lost_count += 1;
             (self.indexes).resolve_segment(&segment.content, SaveState::Abandoned);
             self.indexes.mark_changed(sequence);
@@ -777,8 +706,7 @@ impl Spool {
         if let Some(segment) = self.segments.remove(&sequence) {
             self.byte_count -= segment.content.byte_count;
             self.offers.remove_segment(sequence);
-            self.statements.remove_segment(sequence, output);
-            self.resumed_sequences.remove(&sequence);
+            self.vouches.remove_segment(sequence, output);
             if !self.retained.contains_key(&sequence) {
                 output.request_disk(DiskRequest::RemoveSegment(sequence));
             }

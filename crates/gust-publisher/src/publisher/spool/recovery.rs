@@ -20,8 +20,6 @@ use crate::{
 
 /// Segments requested for one listing. A power loss takes about three seconds of the spool.
 const MAX_REQUESTED_COUNT: usize = 4;
-/// The least `--spool-mib` that an earlier run can have had.
-const SMALLEST_SPOOL_BYTES: u64 = 16 << 20;
 
 /// What remains of a segment whose file is missing or torn.
 #[derive(Debug, Default)]
@@ -44,24 +42,6 @@ impl Spool {
         }
         let mut contents = stored.segments.clone();
         contents.sort_by_key(|content| content.last.position);
-        self.has_lost_tail = stored.unreadable_sequences.iter().max().copied()
-            > contents
-                .last()
-                .map(|content| content.last.position.sequence);
-        // A spool that was full may have dropped its oldest segments. Those that left from between
-        // two others were lost, or were saved and may have expired since.
-        let byte_count: u64 = contents.iter().map(|content| content.byte_count).sum();
-        let has_lost_start =
-            !self.lost.is_empty() || byte_count > self.max_bytes.min(SMALLEST_SPOOL_BYTES) / 2;
-        let mut previous_sequence = None;
-        self.resumed_sequences = (contents
-            .iter()
-            .map(|content| content.last.position.sequence))
-        .filter(|&sequence| {
-            (previous_sequence.replace(sequence))
-                .map_or(has_lost_start, |previous| previous + 1 < sequence)
-        })
-        .collect();
         for content in contents {
             let sequence = content.last.position.sequence;
             if is_torn(&content, stored) {
@@ -170,7 +150,6 @@ impl Spool {
                 output.request_disk(DiskRequest::AppendPart(part.clone()));
             }
             self.lost.remove(&position.sequence);
-            self.statements.add_seal(&content, output);
             self.insert_recovered(now, content, false, output);
         }
         Ok(())
@@ -206,8 +185,8 @@ impl Spool {
                 self.indexes.merge_progress(broadcast, progress);
             }
             for content in std::mem::take(&mut self.unchecked) {
-                self.statements.add_segment(&content, output);
-                self.statements.request_vouch();
+                self.vouches.add_segment(&content, output);
+                self.vouches.request_vouch();
                 self.insert_recovered(now, content, false, output);
             }
             self.resolve_lost(now, &mut check, output);
@@ -228,8 +207,6 @@ impl Spool {
             }
             if let Some(content) = loss.prefix {
                 self.indexes.resolve_segment(&content, SaveState::Abandoned);
-                let next = self.segments.range(sequence + 1..).next();
-                (self.resumed_sequences).insert(next.map_or(sequence + 1, |(&next, _)| next));
                 self.insert_segment(Segment {
                     is_torn: true,
                     ..Segment::new(content, None, Some(now))
@@ -249,7 +226,7 @@ impl Spool {
         is_withheld: bool,
         output: &mut Output,
     ) {
-        if !self.statements.can_seal(&content) {
+        if !self.indexes.can_state_end(&content) {
             self.lost_count += 1;
             let sequence = content.last.position.sequence;
             return output.emit_warning(PublisherWarning::NeedsNewerKey { sequence });

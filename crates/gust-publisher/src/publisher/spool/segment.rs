@@ -25,7 +25,7 @@ pub(super) struct Segment {
     pub opened_at: Option<Instant>,
     /// When its receipts are overdue, or `None` while parts are added.
     pub due_at: Option<Instant>,
-    /// Its file has lost parts, so it cannot be sealed and gets no receipt.
+    /// Its file has lost parts, so it gets no index and no receipt.
     pub is_torn: bool,
     /// It was signed while the publisher was cut off, so nothing may be sent or stated about it yet.
     pub is_withheld: bool,

@@ -30,7 +30,7 @@ impl Spool {
     pub fn release_withheld(&mut self, output: &mut Output) {
         for (&sequence, segment) in &mut self.segments {
             if std::mem::take(&mut segment.is_withheld) && segment.due_at.is_some() {
-                self.statements.add_segment(&segment.content, output);
+                self.vouches.add_segment(&segment.content, output);
                 self.indexes.add_segment(&segment.content);
                 if segment.is_overdue {
                     self.indexes.mark_changed(sequence);

@@ -1,6 +1,5 @@
 //! A channel that this relay carries: it verifies each header and part, holds it, and forwards it at once.
 
-mod backlog;
 mod challenges;
 mod fanout;
 mod fetcher;
@@ -30,7 +29,6 @@ use super::scope::Scope;
 use super::subscribers::{Group, Peer, Role};
 use crate::Budgets;
 use crate::links::Links;
-use backlog::Backlog;
 use challenges::Challenges;
 use fanout::Fanout;
 use fetcher::{EXCHANGE_TIMEOUT, Fetcher, LINGER_DURATION, Sources};
@@ -75,7 +73,6 @@ pub(super) struct Feed {
     fanout: Fanout,
     fetcher: Fetcher,
     raids: Raids,
-    backlog: Backlog,
     /// A subscriber has been told [`Head::Unknown`], and nothing since.
     has_uninformed_subscriber: bool,
     /// The revocation floor that the state above reflects.
@@ -103,7 +100,6 @@ impl Feed {
             fanout: Fanout::default(),
             fetcher: Fetcher::default(),
             raids: Raids::default(),
-            backlog: Backlog::default(),
             has_uninformed_subscriber: false,
             floor,
             push_start: Position::default(),
@@ -394,9 +390,6 @@ impl Feed {
                 oldest: Some(oldest),
                 ..
             } if oldest > position => self.upstreams.record_unavailable(sender, oldest),
-            LiveMessage::Backlog(notice) if is_supplier => {
-                self.backlog.forward_notice(scope, notice)?
-            }
             LiveMessage::PastRaid(notice) if is_supplier => {
                 self.raids.forward_past_notice(scope, notice)?
             }
@@ -678,13 +671,6 @@ impl Feed {
     ) -> Result<bool, Rejection> {
         self.raids
             .forward_notice(scope, notice, self.window.head().map(|head| head.position))
-    }
-
-    /// Sends the current backlog notice to a new subscriber.
-    pub fn repeat_backlog(&self, scope: &mut Scope, connection: ConnectionId) {
-        if let Some(notice) = self.backlog.find_notice(scope) {
-            scope.send_control(connection, LiveMessage::Backlog(notice.clone()));
-        }
     }
 
     /// Sends the newest raid notice again to a subscriber that continues at `position`, or else at the head,

@@ -437,7 +437,6 @@ impl Holder {
         self.round_trip = self
             .round_trip
             .min(now - self.queried_at.max(self.connected_at));
-        listing.pointers.clear();
         self.is_blocking = listing.is_blocked;
         self.was_synchronized |= listing.is_synchronized;
         self.listing = Some(listing);

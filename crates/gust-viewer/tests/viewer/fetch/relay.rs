@@ -200,7 +200,6 @@ impl ModelRelay {
                         .rfind(|&sequence| sequence < first_sequence),
                     coded_sequences: Vec::new(),
                     is_truncated: false,
-                    pointers: Vec::new(),
                     retained_from_sequence: self.retained_from_sequence,
                     rebuilding_through_sequence: self.rebuilding_through_sequence,
                     save_ages_seconds: Vec::new(),

@@ -101,8 +101,6 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
             }
             // This recording has the pending and abandoned segments, so their states do not concern it.
             PublisherEvent::Stated(statement) if statement.last_hashes().is_empty() => {}
-            PublisherEvent::Stated(statement)
-                if statement.is_resumption_at(*statement.sequences().start()) => {}
             PublisherEvent::Stated(statement) => writer.write_statements(&[statement])?,
             PublisherEvent::Recorded(record) => {
                 records.insert(

@@ -1,15 +1,13 @@
-//! Seals and vouches: signing them from the publisher's own record, and storing them on the homes.
-//!
-//! This queue stores the statements that no receipt
-//! covers: seals, and vouches for an earlier run or a revoked key.
+//! The journal of signed segments, and the vouches for those that an older key signed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Hash, Link, SAVED_DOMAIN_COUNT, SessionKey, Statement, count_domains};
+use gust_log::{Hash, SAVED_DOMAIN_COUNT, SessionKey, Statement, count_domains};
 use gust_wire::{ArchiveMessage, ConnectionId, Instant};
 
+use super::Segment;
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
 use crate::{
@@ -20,13 +18,11 @@ use crate::{
 const WINDOW_LENGTH: usize = 16;
 /// A statement that a home has not acknowledged is sent again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(16);
-/// Viewers are not told to wait for a vouch that five homes have each left unanswered three times.
-const MAX_TIMEOUT_COUNT: usize = 15;
 /// More than the vouches of a whole journal. Older ones are dropped, and `gust key vouch` can repeat them.
 const MAX_PENDING_COUNT: usize = 5400;
 
 #[derive(Debug)]
-pub(super) struct StatementQueue {
+pub(super) struct VouchQueue {
     key: SessionKey,
     has_identity: bool,
     /// Segments that `key` may come to vouch for, in ascending order.
@@ -45,11 +41,9 @@ struct Pending {
     requests: Vec<(ConnectionId, Option<Instant>)>,
     domains: Vec<Arc<str>>,
     is_stored: bool,
-    /// Requests that a home has left unanswered, which is how it refuses a statement.
-    timeout_count: usize,
 }
 
-impl StatementQueue {
+impl VouchQueue {
     pub fn new(credentials: &Credentials, journal: &Journal) -> Self {
         let key = credentials.to_statement_key();
         let mut unvouched = journal.get_unvouched().to_vec();
@@ -69,37 +63,7 @@ impl StatementQueue {
         self.pending.is_empty() && !self.is_vouch_requested
     }
 
-    /// Returns the inclusive ranges of the due vouches that fewer than `copy_count` relays hold, unless
-    /// the homes keep refusing them.
-    pub fn iter_backlog(&self, floor: u64, copy_count: usize) -> impl Iterator<Item = (u64, u64)> {
-        let is_refused = |pending: &Pending| pending.timeout_count >= MAX_TIMEOUT_COUNT;
-        let unstored = self.pending.iter().filter(|pending| !pending.is_stored);
-        let is_blocked = unstored.clone().take(WINDOW_LENGTH).all(is_refused);
-        let signed = unstored
-            .filter(move |pending| {
-                !is_blocked
-                    && !is_refused(pending)
-                    && pending.domains.len() < copy_count
-                    && matches!(pending.statement, Statement::Vouch(_))
-            })
-            .map(|pending| pending.statement.sequences().into_inner());
-        (self.unvouched.iter())
-            .filter(move |segment| self.is_vouch_requested && segment.key_serial < floor)
-            .map(|segment| {
-                (
-                    segment.last.position.sequence,
-                    segment.last.position.sequence,
-                )
-            })
-            .chain(signed)
-    }
-
-    /// Returns whether relays accept the end of `content` with this key's statements.
-    pub fn can_seal(&self, content: &SpooledSegment) -> bool {
-        content.has_last_part || content.key_serial <= self.key.delegation.serial
-    }
-
-    /// Records a whole segment that this publisher signed, and seals it if it lacks a last part.
+    /// Records a whole segment that this publisher signed.
     pub fn add_segment(&mut self, content: &SpooledSegment, output: &mut Output) {
         let segment = SignedSegment {
             last: content.last,
@@ -108,37 +72,8 @@ impl StatementQueue {
             has_identity: self.has_identity,
         };
         output.request_disk(DiskRequest::AppendJournal(JournalEntry::Signed(segment)));
-        self.add_seal(content, output);
         if segment.key_serial < self.key.delegation.serial {
             self.unvouched.push(segment);
-        }
-    }
-
-    /// Seals a whole segment if it lacks a last part.
-    pub fn add_seal(&mut self, content: &SpooledSegment, output: &mut Output) {
-        if !content.has_last_part && self.can_seal(content) {
-            self.push_statement(Statement::sign_seal(&self.key, content.last), output);
-        }
-    }
-
-    /// See [`Statement::sign_resumption`].
-    pub fn sign_resumption(&self, sequence: u64, previous_hash: Hash) -> Option<Statement> {
-        Statement::sign_resumption(&self.key, sequence, previous_hash)
-    }
-
-    /// Queues a resumption after the abandoned segment that ends at `last`, in place of one at that segment.
-    pub fn add_resumption(&mut self, last: Link, output: &mut Output) {
-        let sequence = last.position.sequence;
-        self.pending
-            .retain(|pending| !pending.statement.is_resumption_at(sequence));
-        self.queue_resumption(sequence + 1, last.hash, output);
-    }
-
-    /// Queues a resumption at `sequence`, whose first part links to `previous_hash`.
-    pub fn queue_resumption(&mut self, sequence: u64, previous_hash: Hash, output: &mut Output) {
-        if let Some(statement) = self.sign_resumption(sequence, previous_hash) {
-            output.emit_event(PublisherEvent::Stated(statement.clone()));
-            self.queue_statement(statement);
         }
     }
 
@@ -158,19 +93,24 @@ impl StatementQueue {
         }
     }
 
-    /// Returns what must precede the upload of a segment to a relay that may lack it.
-    pub fn sign_preamble(
+    /// Returns the vouch that precedes the upload of a revoked key's `segment`, unless the identity key's index does.
+    pub fn sign_upload_vouch(
         &self,
-        content: &SpooledSegment,
-        is_torn: bool,
+        segment: &Segment,
         floor: u64,
-    ) -> Vec<Statement> {
-        let seal = (!content.has_last_part && !is_torn)
-            .then(|| Statement::sign_seal(&self.key, content.last));
-        let needs_vouch = content.key_serial < floor && (is_torn || !self.has_identity);
-        let vouches =
-            Statement::sign_vouches(&self.key, needs_vouch.then_some(content.last).as_slice());
-        seal.into_iter().chain(vouches).collect()
+        output: &mut Output,
+    ) -> Option<Statement> {
+        let is_needed = segment.is_revoked(floor) && (segment.is_torn || !self.has_identity);
+        let vouch = Statement::sign_vouches(
+            &self.key,
+            is_needed.then_some(segment.content.last).as_slice(),
+        )
+        .pop()?;
+        // No other statement names a torn segment, which is uploaded only once.
+        if segment.is_torn {
+            output.emit_event(PublisherEvent::Stated(vouch.clone()));
+        }
+        Some(vouch)
     }
 
     /// Signs the vouches that are due, and sends the oldest statements to the homes that lack them.
@@ -193,7 +133,6 @@ impl StatementQueue {
         for pending in unstored.take(WINDOW_LENGTH) {
             pending.requests.retain(|(connection, sent_at)| {
                 let is_expired = sent_at.is_some_and(|sent_at| now >= sent_at + RETRY_INTERVAL);
-                pending.timeout_count += usize::from(is_expired);
                 homes.get_holder(*connection).is_some() && !is_expired
             });
             for Home { connection, .. } in homes.iter_holders(now) {
@@ -267,10 +206,6 @@ impl StatementQueue {
         }
         output.statements.push(statement.clone());
         output.emit_event(PublisherEvent::Stated(statement.clone()));
-        self.queue_statement(statement);
-    }
-
-    fn queue_statement(&mut self, statement: Statement) {
         if self.pending.len() >= MAX_PENDING_COUNT {
             self.pending.pop_front();
         }
@@ -279,7 +214,6 @@ impl StatementQueue {
             requests: Vec::new(),
             domains: Vec::new(),
             is_stored: false,
-            timeout_count: 0,
         });
     }
 }
