@@ -25,6 +25,10 @@ A restart reported every unreadable file as abandoned, although saved segments s
 `FalseAbandonment` was a frequent class of the model test, and occurred on 2 of 400 seeds afterwards. One was the last save, whose holders were beyond a partition. So a segment
 whose hash is stated is now downloaded and saved again.
 
+The close waited for a read quorum and for the run's own start. On 2 of 600 seeds a second crash came first, and the broadcast stayed open for good, since the mark had moved on.
+The quorum's records count too few segments to expose a backup, which only the holders' indexes do, so the close now waits for neither, and the publisher's read round is gone.
+A crash loop can still outrun the holders' answers, so a new broadcast first counts the earlier one up to its mark, which any later run can then close.
+
 A wrong guess: parts that were sent but not spooled could be taken back from relays, since the session keys of a run with the identity key are never written. The lab's thief has such a key,
 continued the broadcast, and the restart's index vouched for its parts: 3 violations of P1 in the random fault scenarios. Only a hash from the journal or an own index is safe.
 A segment that a kill cut between its upload and its write is therefore reported as abandoned.

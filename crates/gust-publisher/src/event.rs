@@ -190,7 +190,7 @@ pub enum PublishError {
     )]
     ChannelRetired,
     #[error(
-        "{segment_count} segments are not saved: relays in fewer than 3 failure domains have acknowledged them"
+        "{segment_count} segments are not saved: relays in fewer than 3 failure domains have acknowledged them, or they were abandoned as reported"
     )]
     NotSaved { segment_count: usize },
 }

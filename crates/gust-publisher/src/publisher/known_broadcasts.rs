@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use gust_log::{
-    BroadcastId, BroadcastState, ChannelId, Hash, MAX_CHANNEL_RECORD_COUNT, NetworkId, Rejection,
-    SignedBroadcastRecord, SignedHeader, VerifiedBroadcastRecord,
+    BroadcastId, BroadcastSet, BroadcastState, ChannelId, Hash, MAX_CHANNEL_RECORD_COUNT,
+    NetworkId, Rejection, SignedBroadcastRecord, SignedHeader, VerifiedBroadcastRecord,
 };
 use gust_wire::{RecordId, RecordRequest};
 
@@ -78,6 +78,15 @@ impl KnownBroadcasts {
     /// Returns the records that `floor` does not revoke, by ascending broadcast.
     pub fn iter_records(&self, floor: u64) -> impl Iterator<Item = &VerifiedBroadcastRecord> {
         (self.records.values()).filter(move |record| record.serial() >= floor)
+    }
+
+    pub fn to_set(&self) -> BroadcastSet {
+        let mut set = BroadcastSet::new(self.channel);
+        for record in self.records.values() {
+            // Its channel was checked.
+            let _ = set.insert_record(record.clone());
+        }
+        set
     }
 
     /// Returns the broadcasts of which an unrevoked key has signed a record or a header.

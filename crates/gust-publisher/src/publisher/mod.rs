@@ -368,7 +368,7 @@ impl Publisher {
     }
 
     fn write_state(&mut self) {
-        self.state.unsettled_broadcasts = self.registration.list_unsettled();
+        self.state.unsettled_broadcasts = self.registration.take_unsettled();
         (self.output).request_disk(DiskRequest::WriteState(self.state.clone()));
     }
 
@@ -443,11 +443,17 @@ impl Publisher {
             let records = self.known_broadcasts.iter_records(self.control.floor());
             (self.spool).check_recovered(now, records, &self.homes, &mut self.output);
         }
-        // Until the start, a head may yet show that a copy of the state directory is running.
-        if !matches!(self.phase, Phase::Starting(_))
+        // A copy of the state directory that is still running shows a head above the mark within seconds.
+        let mark = self
+            .state
+            .high_water_sequence
+            .saturating_add(startup::MAX_SEQUENCE_LAG);
+        if (!matches!(self.phase, Phase::Starting(_))
+            || (self.find_clock()).is_some_and(|clock| clock.to_sequence(now) > mark))
             && let Some(findings) = self.spool.take_findings()
         {
-            self.registration.set_findings(findings);
+            let (records, floor) = (self.known_broadcasts.to_set(), self.control.floor());
+            (self.registration).merge_recovered(now, &findings, &records, floor);
         }
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    Advertisement, BroadcastId, BroadcastRecord, ChannelId, Hash, SaveState, SignedBroadcastRecord,
-    SignedHeader,
+    Advertisement, BroadcastId, BroadcastRecord, BroadcastSet, ChannelId, Hash, SaveState,
+    SignedBroadcastRecord, SignedHeader,
 };
 use gust_wire::{
     Backoff, ConnectionId, Contact, Input, Instant, MAX_REGISTERED_RECORD_COUNT, Network,
@@ -38,7 +38,7 @@ pub(super) struct Registration {
     log: ShowLog,
     /// The clock of the newest broadcast, or the relays' time. Nothing is stated without one.
     clock: Option<BroadcastClock>,
-    /// The round in progress, and the records that it registers. Without any, it reads.
+    /// The round in progress, and the records that it registers.
     round: Option<(RegistrarRound, Vec<SignedBroadcastRecord>)>,
     /// When the latest version was signed.
     signed_at: Instant,
@@ -95,9 +95,9 @@ impl Registration {
         self.log.is_stored(&state.unsettled_broadcasts)
     }
 
-    /// See [`ShowLog::list_unsettled`].
-    pub fn list_unsettled(&self) -> Vec<BroadcastRecord> {
-        self.log.list_unsettled()
+    /// See [`ShowLog::take_unsettled`].
+    pub fn take_unsettled(&mut self) -> Vec<BroadcastRecord> {
+        self.log.take_unsettled()
     }
 
     pub fn set_clock(&mut self, clock: BroadcastClock) {
@@ -113,10 +113,15 @@ impl Registration {
         self.log.abort_show(now, successor);
     }
 
-    /// See [`ShowLog::set_findings`].
-    pub fn set_findings(&mut self, findings: Findings) {
-        self.log.set_findings(findings);
-        self.next_round_at = Instant::default();
+    /// See [`ShowLog::merge_recovered`].
+    pub fn merge_recovered(
+        &mut self,
+        now: Instant,
+        findings: &Findings,
+        records: &BroadcastSet,
+        floor: u64,
+    ) {
+        self.log.merge_recovered(now, findings, records, floor);
     }
 
     /// Returns whether `home` keeps a record of `broadcast` that names it. If not, it is sent one.
@@ -178,7 +183,7 @@ impl Registration {
             return;
         }
         let records = self.log.list_unregistered();
-        if records.is_empty() && !self.log.has_recovered() {
+        if records.is_empty() {
             return;
         }
         // In an outage, more dials would only delay those of the homes.
@@ -192,12 +197,10 @@ impl Registration {
         let introducers = holders
             .map(|relay| Contact::from_relay(relay))
             .chain(bootstrap);
-        let mut round = RegistrarRound::new(now, self.channel, &self.network, introducers)
+        let round = RegistrarRound::new(now, self.channel, &self.network, introducers)
             .with_known_relays(known_relays.to_vec())
-            .with_pacing();
-        if !records.is_empty() {
-            round = round.with_registration(records.clone());
-        }
+            .with_pacing()
+            .with_registration(records.clone());
         self.round = Some((round, records));
         self.complete_round(now, output);
     }
@@ -206,7 +209,7 @@ impl Registration {
     pub fn finish_show(&mut self, now: Instant, output: &mut Output) -> bool {
         if self.exit_deadline.is_none() {
             // The last record has usually been under way while the last copies were made.
-            let started_at = if self.log.stop_show(now) || self.log.has_recovered() {
+            let started_at = if self.log.stop_show(now) {
                 now
             } else {
                 self.signed_at
@@ -220,8 +223,7 @@ impl Registration {
             self.next_round_at = now;
         }
         let is_retry_pending = self.round.is_none() && now < self.next_round_at;
-        let is_registered =
-            self.log.is_registered(now) && !self.log.has_recovered() || self.clock.is_none();
+        let is_registered = self.log.is_registered(now) || self.clock.is_none();
         let is_finished = is_registered || is_retry_pending || Some(now) >= self.exit_deadline;
         if is_finished && !self.log.list_unregistered().is_empty() {
             let error =
@@ -243,21 +245,16 @@ impl Registration {
         else {
             return;
         };
-        let Some((round, records)) = self.round.take() else {
+        let Some((_, records)) = self.round.take() else {
             return;
         };
         match result {
             Ok(()) => {
                 self.failure = None;
                 self.backoff.reset();
-                if records.is_empty() {
-                    self.log
-                        .merge_recovered(now, round.records(), round.control().floor());
-                }
                 self.log.mark_registered(&records);
                 // The holders flood a version that only names them. A round for each would add to the load of a failover.
-                let has_more =
-                    self.log.has_recovered() || records.len() == MAX_REGISTERED_RECORD_COUNT;
+                let has_more = records.len() == MAX_REGISTERED_RECORD_COUNT;
                 self.next_round_at = now + UPDATE_INTERVAL * u32::from(!has_more);
                 for record in records.into_iter().rev() {
                     output.emit_event(PublisherEvent::Registered(record));

@@ -29,16 +29,12 @@ pub(super) struct ShowLog {
     network: NetworkId,
     title: String,
     entries: VecDeque<Entry>,
-    /// The broadcast of the last part that an earlier run signed.
-    recovered_broadcast: Option<BroadcastId>,
-    /// The serial of that part's key.
+    /// The highest key serial of an earlier run.
     recovered_serial: u64,
-    /// No earlier run of this state directory has signed a higher sequence.
-    recovered_high_water: u64,
-    /// What the homes hold of the recovered broadcasts, once they have said so and this run has started.
-    findings: Option<Findings>,
     /// The first sequence of an encoder that took over from an earlier run, or this one.
     successor_sequence: Option<u64>,
+    /// A segment has been abandoned since [`Self::take_unsettled`].
+    has_unstored_loss: bool,
     show: Option<BroadcastId>,
     newest_broadcast: Option<BroadcastId>,
 }
@@ -60,6 +56,8 @@ struct Entry {
     unregistered: Option<SignedBroadcastRecord>,
     /// An earlier run left it, and relays have yet to say what they hold of it.
     is_recovered: bool,
+    /// If it is recovered: that run signed no higher sequence of it, and all lower ones.
+    high_water_sequence: u64,
     /// The last version was signed after the last change.
     is_settled: bool,
 }
@@ -100,10 +98,12 @@ impl ShowLog {
         }
         let recover_entry = |content: BroadcastRecord| {
             let mut sequences = content.broadcast.compute_sequences(&content.progress);
+            let mut high_water_sequence = sequences.end;
             if content.state == BroadcastState::Open
                 && stored.state.broadcast <= Some(content.broadcast)
             {
                 sequences.end = u64::MAX;
+                high_water_sequence = high_water_sequence.max(stored.state.high_water_sequence);
             }
             let spooled = (stored.segments.iter())
                 .filter(|segment| segment.broadcast == content.broadcast)
@@ -111,6 +111,7 @@ impl ShowLog {
             let unreadable = (stored.unreadable_sequences.iter().copied())
                 .filter(|sequence| sequences.contains(sequence));
             Entry {
+                high_water_sequence: spooled.clone().fold(high_water_sequence, u64::max),
                 awaited: spooled.chain(unreadable).collect(),
                 is_recovered: true,
                 ..Entry::new(content, None)
@@ -143,20 +144,11 @@ impl ShowLog {
             title: title.into(),
             entries,
             recovered_serial: stored.state.key_serial,
-            recovered_broadcast: stored.state.broadcast,
-            recovered_high_water: (stored.segments.iter())
-                .map(|segment| segment.last.position.sequence)
-                .fold(stored.state.high_water_sequence, u64::max),
-            findings: None,
+            has_unstored_loss: false,
             successor_sequence: None,
             show: None,
             newest_broadcast: stored.state.broadcast,
         }
-    }
-
-    /// Returns whether an earlier run's broadcasts wait for [`Self::merge_recovered`], which needs [`Self::set_findings`].
-    pub fn has_recovered(&self) -> bool {
-        self.findings.is_some() && self.entries.iter().any(|entry| entry.is_recovered)
     }
 
     /// Returns whether every version that is due is registered.
@@ -164,16 +156,19 @@ impl ShowLog {
         (self.entries.iter()).all(|entry| entry.unregistered.is_none() && !entry.is_due(now))
     }
 
-    /// Returns whether `stored` has the broadcasts of [`Self::list_unsettled`] with their states, whatever their progress.
+    /// Returns whether `stored` has the broadcasts of [`Self::take_unsettled`] with their states and abandoned segments.
     pub fn is_stored(&self, stored: &[BroadcastRecord]) -> bool {
         let get_key = |content: &BroadcastRecord| (content.broadcast, content.state);
-        self.iter_unsettled()
-            .map(get_key)
-            .eq(stored.iter().map(get_key))
+        !self.has_unstored_loss
+            && self
+                .iter_unsettled()
+                .map(get_key)
+                .eq(stored.iter().map(get_key))
     }
 
     /// Returns what the next run needs in order to finish these broadcasts' records.
-    pub fn list_unsettled(&self) -> Vec<BroadcastRecord> {
+    pub fn take_unsettled(&mut self) -> Vec<BroadcastRecord> {
+        self.has_unstored_loss = false;
         let limit_progress = |content: &BroadcastRecord| BroadcastRecord {
             progress: content.progress.limit_runs(MAX_INDEX_RUN_COUNT),
             ..content.clone()
@@ -227,6 +222,7 @@ impl ShowLog {
         for entry in &mut self.entries {
             if entry.awaited.remove(&sequence) {
                 entry.raise_state(sequence, state);
+                self.has_unstored_loss |= state == SaveState::Abandoned;
                 if entry.is_complete() {
                     entry.schedule_version(now);
                 } else if state == SaveState::Abandoned {
@@ -250,14 +246,6 @@ impl ShowLog {
         self.newest_broadcast = (self.entries.back()).map(|entry| entry.content.broadcast);
     }
 
-    /// Notes what the homes hold of the recovered broadcasts.
-    pub fn set_findings(&mut self, findings: Findings) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.is_recovered) {
-            (entry.awaited).retain(|sequence| !findings.saved_sequences.contains(sequence));
-        }
-        self.findings = Some(findings);
-    }
-
     /// Notes that this run signs no more parts and waits for no more receipts. Returns whether that needs a new version.
     pub fn stop_show(&mut self, now: Instant) -> bool {
         let mut has_unsettled = false;
@@ -271,10 +259,15 @@ impl ShowLog {
         has_unsettled
     }
 
-    /// Takes over an earlier run's broadcasts, given a read quorum's `records`. One is closed unless they or the homes
-    /// show that another copy of the state directory has continued it, as after the restoration of a backup.
-    pub fn merge_recovered(&mut self, now: Instant, records: &BroadcastSet, floor: u64) {
-        let findings = self.findings.take().unwrap_or_default();
+    /// Takes over an earlier run's broadcasts, given the holders' `findings` and the `records` of the relays in reach.
+    /// One is closed unless those show that another copy of the state directory has continued it, as after the restoration of a backup.
+    pub fn merge_recovered(
+        &mut self,
+        now: Instant,
+        findings: &Findings,
+        records: &BroadcastSet,
+        floor: u64,
+    ) {
         let own_ids =
             (self.entries.iter()).map(|entry| (entry.content.show, entry.content.broadcast));
         let held_ids = records
@@ -289,11 +282,12 @@ impl ShowLog {
                 return true;
             }
             let id = entry.content.broadcast;
+            (entry.awaited).retain(|sequence| !findings.saved_sequences.contains(sequence));
             if let Some(held) = records
                 .merge_broadcast(id, floor)
                 .filter(|held| !held.is_revoked)
             {
-                if held.sequences().end > self.recovered_high_water.saturating_add(1)
+                if held.sequences().end > entry.high_water_sequence.saturating_add(1)
                     || held.is_final
                 {
                     return false;
@@ -306,7 +300,7 @@ impl ShowLog {
             }
             let listed = findings.progress.get(&id);
             if let Some(progress) = listed {
-                if id.compute_sequences(progress).end > self.recovered_high_water.saturating_add(1)
+                if id.compute_sequences(progress).end > entry.high_water_sequence.saturating_add(1)
                 {
                     return false;
                 }
@@ -316,28 +310,17 @@ impl ShowLog {
             let is_end_known = listed.is_some()
                 || self.recovered_serial < floor
                 || (entry.content.progress.iter_runs()).all(|(_, state)| state != SaveState::Saved);
-            // The mark says nothing about a broadcast that an earlier restart left open.
-            let is_last = self.recovered_broadcast <= Some(id);
             match entry.content.state {
                 _ if has_successor(&entry.content) => {}
                 BroadcastState::Interrupted => entry.content.state = BroadcastState::Aborted,
-                BroadcastState::Open if is_end_known && is_last => {
-                    // The mark is written one segment ahead. What was signed from a takeover on was never released.
-                    let later_starts = (known_ids.iter())
-                        .map(|(_, other)| other.first_sequence)
-                        .chain(self.successor_sequence)
-                        .filter(|&sequence| sequence > id.first_sequence);
-                    let end_sequence = later_starts.fold(self.recovered_high_water, u64::min);
-                    let last_awaited = entry.awaited.last().copied().unwrap_or(0);
-                    entry.raise_state(
-                        last_awaited.max(end_sequence.saturating_sub(1)),
-                        SaveState::Pending,
-                    );
+                BroadcastState::Open if is_end_known => {
+                    let later_starts = (known_ids.iter()).map(|(_, other)| other.first_sequence);
+                    entry.count_signed(later_starts.chain(self.successor_sequence));
                     entry.content.state = BroadcastState::Aborted;
                 }
                 _ => {}
             }
-            entry.resolve_missing(&findings);
+            entry.resolve_missing(findings);
             entry.schedule_version(now);
             true
         });
@@ -409,6 +392,12 @@ impl ShowLog {
         for entry in uploading.filter(|_| self.show.is_none()) {
             entry.schedule_version(now + COALESCING_DELAY);
         }
+        // The state's mark is about to move, and a further crash may precede the holders' answers.
+        for entry in &mut self.entries {
+            if entry.is_recovered && entry.content.state == BroadcastState::Open {
+                entry.count_signed(self.successor_sequence.into_iter());
+            }
+        }
         let broadcast = header.broadcast;
         let previous = self.newest_broadcast.replace(broadcast);
         let content = BroadcastRecord {
@@ -434,6 +423,7 @@ impl Entry {
             latest: None,
             unregistered: None,
             is_recovered: false,
+            high_water_sequence: 0,
             is_settled: false,
         }
     }
@@ -466,6 +456,19 @@ impl Entry {
         if let Some(offset) = sequence.checked_sub(self.content.broadcast.first_sequence) {
             self.content.progress.raise_state(offset, state);
         }
+    }
+
+    /// Counts what an earlier run signed before any of `later_starts`. Its mark was written one segment ahead, and
+    /// what it signed from a takeover on was never released.
+    fn count_signed(&mut self, later_starts: impl Iterator<Item = u64>) {
+        let first_sequence = self.content.broadcast.first_sequence;
+        let end_sequence = (later_starts.filter(|&sequence| sequence > first_sequence))
+            .fold(self.high_water_sequence, u64::min);
+        let last_awaited = self.awaited.last().copied().unwrap_or(0);
+        self.raise_state(
+            last_awaited.max(end_sequence.saturating_sub(1)),
+            SaveState::Pending,
+        );
     }
 
     /// Resolves the pending segments that this run cannot upload. A stated one that too few relays list stays

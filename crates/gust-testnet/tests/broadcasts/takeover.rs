@@ -188,6 +188,72 @@ fn a_restart_closes_a_crashed_broadcast_that_a_standby_has_followed() {
 }
 
 #[test]
+fn a_restart_closes_its_crashed_broadcast_without_a_quorum_and_while_it_waits() {
+    for has_quorum in [true, false] {
+        let mut network = start_network(12);
+        let order = network.get_storage_order(0, get_channel());
+        let crashed = start_with_identity(&mut network, Spool::default());
+        network.run_for(Duration::from_millis(5100));
+        network.kill_process(crashed);
+        if has_quorum {
+            start_with_identity(&mut network, Spool::default());
+        } else {
+            (order[5..].iter()).for_each(|&relay| network.kill_process(relay));
+        }
+        network.run_for_seconds(10);
+        let spool = copy_spool(&network, crashed);
+        let restarted = start_with_identity(&mut network, spool);
+        network.run_for_seconds(10);
+        assert_eq!(
+            get_first_sequence(&network, restarted).is_none(),
+            has_quorum
+        );
+        let id = network.get_client(crashed).list_parts()[0].header.broadcast;
+        let records = list_records(&network, order[0]);
+        assert!(
+            records
+                .iter()
+                .any(|record| (record.broadcast, record.state) == (id, Aborted))
+        );
+    }
+}
+
+#[test]
+fn a_clean_run_closes_every_show_of_a_crash_loop() {
+    let mut network = start_network(12);
+    let mut runs = vec![start_with_identity(&mut network, Spool::default())];
+    network.run_for(Duration::from_millis(5100));
+    for is_last in [false, false, true] {
+        let crashed = runs[runs.len() - 1];
+        network.kill_process(crashed);
+        // Without listings, a run cannot close its predecessor's show.
+        for relay in 0..network.count_relays() {
+            network.set_message_filter(relay, move |_, message| {
+                let is_listing = matches!(
+                    message,
+                    Message::Archive(gust_wire::ArchiveMessage::Listing(_))
+                );
+                (is_last || !is_listing).then_some(Duration::ZERO)
+            });
+        }
+        let spool = copy_spool(&network, crashed);
+        let run = start_with_identity(&mut network, spool);
+        network.wait_until(10 * SECOND, |network| {
+            get_first_sequence(network, run).is_some()
+        });
+        network.run_for(Duration::from_millis(2100));
+        runs.push(run);
+    }
+    network.wait_until_saved(runs[3]);
+    let shows = list_confirmed_shows(&mut network);
+    assert_eq!(shows.len(), runs.len());
+    for (show, &run) in shows.iter().rev().zip(&runs) {
+        assert!(show.is_closed() && !show.broadcasts()[0].progress.has_pending());
+        assert_eq!(show.last_sequence(), get_last_sequence(&network, run));
+    }
+}
+
+#[test]
 fn a_restart_without_its_journal_does_not_take_its_own_broadcast_for_a_successor() {
     let mut network = start_network(30);
     let publisher = start_with_identity(&mut network, Spool::default());

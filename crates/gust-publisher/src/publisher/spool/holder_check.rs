@@ -92,7 +92,7 @@ impl HolderCheck {
                 record.broadcast.first_sequence + saved.map_or(0, |(offsets, _)| offsets.end - 1)
             });
         let has_unsettled = records.clone().next().is_some() || !stored.segments.is_empty();
-        let first_sequence = (first_doubtful.into_iter().chain(last_saved.max()))
+        let first_sequence = (first_doubtful.into_iter().chain(last_saved.min()))
             .chain(has_unsettled.then_some(last_sequence))
             .min()?;
         let broadcasts = stored.segments.iter().map(|segment| segment.broadcast);
