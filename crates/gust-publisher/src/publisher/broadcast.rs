@@ -76,7 +76,10 @@ impl Publisher {
                 Some((final_sequence, head)) if plan.first_sequence > final_sequence => {
                     self.end_expired_broadcast(now.instant, head.link(), final_sequence, plan)
                 }
-                _ => self.start_broadcast(plan),
+                _ => {
+                    self.end_overtaken_show(now.instant);
+                    self.start_broadcast(plan)
+                }
             }
         }
     }

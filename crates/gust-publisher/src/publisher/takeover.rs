@@ -68,6 +68,20 @@ impl Publisher {
             .min()
     }
 
+    /// Ends the show if another encoder has published during its pause, so that shows never interleave.
+    pub(super) fn end_overtaken_show(&mut self, now: Instant) {
+        let Some(head) = &self.head else {
+            return;
+        };
+        let others = self.known_broadcasts.iter_ids(self.control.floor());
+        if let Some(successor) = others
+            .filter(|other| other.first_sequence > head.position.sequence)
+            .min()
+        {
+            self.registration.abort_show(now, successor);
+        }
+    }
+
     fn yield_to(&mut self, now: Instant, successor: BroadcastId) {
         let first_sequence = successor.first_sequence;
         self.queue = Default::default();

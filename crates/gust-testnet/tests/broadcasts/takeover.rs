@@ -130,6 +130,27 @@ fn a_cut_off_encoder_saves_what_precedes_a_takeover_and_sets_the_rest_aside() {
 }
 
 #[test]
+fn an_encoder_that_was_paused_during_another_show_begins_a_new_one() {
+    let mut network = start_network(12);
+    let primary = start_with_identity(&mut network, Spool::default());
+    network.run_for_seconds(5);
+    network.pause_process(primary);
+    let standby = start_with_identity(&mut network, Spool::default());
+    network.run_for_seconds(75);
+    network.wait_until_saved(standby);
+    network.resume_process(primary);
+    network.run_for_seconds(10);
+    network.wait_until_saved(primary);
+    let shows = list_confirmed_shows(&mut network);
+    let states = Vec::from_iter(shows.iter().map(|show| show.broadcasts()[0].state));
+    assert_eq!(states, [Ended, Ended, Aborted]);
+    assert_eq!(
+        shows[0].last_sequence(),
+        get_last_sequence(&network, primary)
+    );
+}
+
+#[test]
 fn an_outage_without_a_takeover_continues_the_broadcast_and_saves_all_of_it() {
     let mut network = start_network(12);
     let publisher = start_with_identity(&mut network, Spool::default());
@@ -241,7 +262,7 @@ fn a_clean_run_closes_every_show_of_a_crash_loop() {
         network.wait_until(10 * SECOND, |network| {
             get_first_sequence(network, run).is_some()
         });
-        network.run_for(Duration::from_millis(2100));
+        network.run_for(Duration::from_millis(2150));
         runs.push(run);
     }
     network.wait_until_saved(runs[3]);
