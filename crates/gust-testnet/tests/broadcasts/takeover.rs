@@ -262,7 +262,13 @@ fn a_clean_run_closes_every_show_of_a_crash_loop() {
         network.wait_until(10 * SECOND, |network| {
             get_first_sequence(network, run).is_some()
         });
-        network.run_for(Duration::from_millis(2150));
+        network.run_for_seconds(2);
+        // The next kill follows the write of a part.
+        let part_count = network.get_client(run).list_parts().len();
+        while network.get_client(run).list_parts().len() == part_count {
+            network.run_for(Duration::from_millis(5));
+        }
+        network.run_for(Duration::from_millis(20));
         runs.push(run);
     }
     network.wait_until_saved(runs[3]);

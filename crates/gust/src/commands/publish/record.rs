@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use gust_log::VerifiedBroadcastRecord;
-use gust_publisher::PublisherEvent;
+use gust_publisher::{PublisherEvent, PublisherWarning};
 use gust_viewer::fetch::RecordingWriter;
 
 /// Parts that may wait for the disk: at most 256 MiB.
@@ -37,17 +37,21 @@ impl Recorder {
         // A file system without locks can still hold a recording.
         let _ = file.try_lock();
         let (sender, receiver) = sync_channel(QUEUE_LENGTH);
+        let first_path = path.to_owned();
         Ok(Self {
             path: path.to_owned(),
             events: Some(sender),
-            thread: std::thread::spawn(move || write_events(&file, receiver)),
+            thread: std::thread::spawn(move || write_files(file, &first_path, &receiver)),
         })
     }
 
     pub fn record_event(&mut self, event: &PublisherEvent) {
         if matches!(
             event,
-            PublisherEvent::Published(_) | PublisherEvent::Stated(_) | PublisherEvent::Recorded(_)
+            PublisherEvent::Published(_)
+                | PublisherEvent::Stated(_)
+                | PublisherEvent::Recorded(_)
+                | PublisherEvent::Warning(PublisherWarning::TakenOver { .. })
         ) && self
             .events
             .take_if(|events| events.try_send(event.clone()).is_err())
@@ -80,19 +84,47 @@ impl Recorder {
     }
 }
 
-fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()> {
+/// Writes `file`, which is at `first_path`, and a further file for what follows each takeover.
+fn write_files(
+    mut file: File,
+    first_path: &Path,
+    events: &Receiver<PublisherEvent>,
+) -> io::Result<()> {
+    let mut path = first_path.to_owned();
+    while let Some(sequence) = write_events(&file, events)? {
+        let next_path = first_path.with_added_extension(format!("after-{sequence}"));
+        tracing::warn!(
+            "{} ends at the takeover; what this encoder publishes later goes to {}",
+            path.display(),
+            next_path.display()
+        );
+        (file, path) = (File::create_new(&next_path)?, next_path);
+        let _ = file.try_lock();
+    }
+    if path != first_path && file.metadata()?.len() == 0 {
+        fs::remove_file(path)?;
+    }
+    Ok(())
+}
+
+/// Returns the first sequence of another encoder, if one took over. The file then ends before it, since its later
+/// headers would be a conflict proof.
+fn write_events(mut file: &File, events: &Receiver<PublisherEvent>) -> io::Result<Option<u64>> {
     let mut events = events
-        .into_iter()
+        .iter()
         .skip_while(|event| !matches!(event, PublisherEvent::Published(_)))
         .peekable();
     if events.peek().is_none() {
-        return Ok(());
+        return Ok(None);
     }
     let (mut writer, mut synced_at) = (RecordingWriter::new_unfinished(file)?, Instant::now());
-    let mut records = BTreeMap::new();
+    let (mut records, mut segment_offsets) = (BTreeMap::new(), BTreeMap::new());
     for (index, event) in events.enumerate() {
         match event {
             PublisherEvent::Published(part) => {
+                if part.header.position.part == 0 {
+                    segment_offsets.insert(part.header.position.sequence, file.stream_position()?);
+                }
                 // A new broadcast may link to the segments of another encoder.
                 if part.header.is_broadcast_start() && index > 0 {
                     writer.write_omission(&[])?;
@@ -108,6 +140,12 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
                     VerifiedBroadcastRecord::from_own_storage(record),
                 );
             }
+            PublisherEvent::Warning(PublisherWarning::TakenOver { first_sequence, .. }) => {
+                if let Some((_, &offset)) = segment_offsets.range(first_sequence..).next() {
+                    file.set_len(offset)?;
+                }
+                return file.sync_all().map(|()| Some(first_sequence));
+            }
             _ => {}
         }
         if synced_at.elapsed() >= SYNC_INTERVAL {
@@ -122,5 +160,5 @@ fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()>
     }
     writer.finish(Vec::new())?.sync_data()?;
     RecordingWriter::mark_finished(file)?;
-    file.sync_all()
+    file.sync_all().map(|()| None)
 }

@@ -182,7 +182,14 @@ fn an_unwatched_fork_that_ended_during_the_partition_is_detected() {
 fn a_cut_off_encoder_yields_to_its_standby_and_keeps_the_overlap_as_a_recording() {
     run_in_namespace(|cluster| {
         let spawn_encoder = |name: &str| {
-            let arguments = ["--synthetic", "--state-directory", name];
+            let recording = format!("{name}.gust");
+            let arguments = [
+                "--synthetic",
+                "--state-directory",
+                name,
+                "--record",
+                &recording,
+            ];
             cluster.spawn_publisher(name, &arguments)
         };
         let group_id = REMOTE_GROUP_ID + 1;
@@ -215,6 +222,9 @@ fn a_cut_off_encoder_yields_to_its_standby_and_keeps_the_overlap_as_a_recording(
             &list_sequences(&primary, "published") - &list_sequences(&primary, "saved"),
             abandoned
         );
+        std::fs::rename(cluster.path("primary.gust"), cluster.path("recording")).unwrap();
+        let (last, _) = crate::recordings::read_parts(cluster).pop().unwrap();
+        assert_eq!(last.header.position.sequence, takeover_sequence - 1);
         let path = format!(
             "primary/{}/unpublished-{takeover_sequence}-{}.gust",
             cluster.channel.trim_start_matches("did:key:"),
