@@ -27,6 +27,8 @@ The code did not shrink much: the rules for the pace are as long as the lists we
 
 These are one seed each, so differences under 100 ms mean little. An undisturbed join takes at most 8 dials. Colluders add to that: the p99 over 8 s is 14.
 
+The first 30 s of `gusthaven-600`, seed 21, without shards, pass with these changes: 99.999% live, 8.0 and 8.8 dials, and a join p99 of 1,851 ms. Of 158,977 viewers, 10 had only colluders at their first play, and none after 8 s.
+
 On real processes (`gust cluster up --relays 40 --web`, no colluders, `connect` calls of ten cold `gust watch` in 10 s), a join took 6 to 8 dials, and 8 to 12 through a link without a seed.
 
 ## Where a join's time goes
@@ -66,7 +68,7 @@ requests took the CPU time that playing viewers needed. We guessed wrong five ti
 no borrowed headroom for a failover, a longer time as a newcomer, and referring the newest viewers away. Admitting to 72% of the CPU gave 95 to 97%. A ration of one connection for 32 viewers gave 98.3 to 99.99%.
 Two of four seeds are still worse than before, and recovery takes 2.2 to 2.7 s in place of 0.6 s.
 
-**A refusal carries the ten newest revocations.** They are signed, so it needs no handshake. In that scenario the slowest revocation was 10.3 s on three of six seeds, and is now 1.8 s at most on four.
+**A refusal carries the ten newest revocations.** They are signed, so it needs no handshake. In that scenario the slowest revocation was 10.3 s on three of six seeds, and is now 2.7 s at most on four.
 A browser cannot read a refusal, conflict proofs do not fit, and eleven revocations in a few seconds push the first one out.
 
 **With five DNS seeds, `cold-start` still fails.** They can introduce about 360 viewers a second, and 2,500 arrive in 2 s. The median join fell from 10.2 to 6.9 s, and recovery stays at 20 s. Waiting for 3 s
@@ -77,6 +79,7 @@ would give 4.1 s, since waiting is free. But it keeps a viewer from the relays o
 With most links silent, a viewer probes eight candidates a second. With the exported list, no viewer of `partition-of-a-region` was without an honest relay for 10 s on seeds 2, 5, 11 and 12. Some joins there take up to 6 s.
 
 A pause of every relay looks the same, and probes then multiplied the dials: 1.88 times the bound on work in `resilience/pause`, seed 5. Five seeds had hidden that (0.96), and the bound fell with the cost of a join.
-A paused host still accepts TCP, so only a probe that reaches a host is now charged to the retry budget. That gave 1.14, from viewers that join during the pause, whose probes were then charged too.
+A paused host still accepts TCP, so only a probe that reaches a host is now charged to the retry budget. That gave 1.14, from viewers that join during the pause. With their probes charged too,
+dials keep the bound there and `pause-busy` passes. `pause` still has 1.10 times the messages, and `restart` 1.11 times the dials (before: 0.98), with recovery in 4.6 s (3.3 s).
 
 Pinging all links whenever one was late multiplied pings by eight in an overload. One link is pinged every 5 s, and the others only when that one is late.
