@@ -13,7 +13,7 @@ show, so they failed it. A fifth of the relays absent nearly always gives three.
 | A fifth colluding and 5% absent, the same four | 98.75% to 99.75% | 100% |
 
 The named fetch was a range before, and is a show ID now. On real processes (debug build, 60 relays on four CPUs, one
-random 12 paused and then killed), the default fetch was right for 30 of 30 shows both times. It took at most 0.32 s.
+random 12 paused and then killed), the default fetch was right for 30 of 30 shows both times. It took at most 0.32 s, and 1.1 s in a second run.
 
 ## Decisions
 
