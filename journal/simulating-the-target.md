@@ -2,7 +2,7 @@
 
 **Problem.** `gusthaven.toml` has 6,000 relays and 1.5 million viewers. A tenth of it took 15 to 17 GB, so the whole needed about 160 GB. It also ran without shards, whose bytes would have taken over a terabyte.
 
-**Result.** The goal is missed. Shards are now simulated, and a weighted run needs about 85 GB and 7 CPU-hours (extrapolated). At 600 relays a weighted run is kinder than a single one, so it cannot yet show that the target passes. The whole target has not been run.
+**Result.** The goal is missed. Shards are now simulated, and a weighted run needs about 85 GB and 7 CPU-hours (extrapolated). At 600 relays a weighted run is kinder than a single one, so it cannot yet show that the target passes. The whole target has not been run. [A second pass](#a-second-pass) reached 62 to 70 GB, and made the weights agree.
 
 All figures are simulated, from one run of seed 1 each, on four cores of a busy machine. "60" and "600" are `gusthaven-60.toml` and `gusthaven-600.toml`.
 
@@ -111,3 +111,46 @@ With single viewers. `gusthaven-steady` has only been validated, not run.
 | `event-600` | Passes. The worst cohort's p99 is 1,352 ms | 1,580; 6.9 |
 
 Our first fork scenario had colluders serve a rival branch to eclipsed viewers. It passed and counted as exercised, but every fork was found within 0.42 s, which is too soon for a witness. It now forks old segments. In a trace with little load, two of four forks met through witnesses' offers, one through storage repair, and one at the first relay.
+
+## A second pass
+
+After [fork comparison was bounded](fork-comparison-cost.md), a weighted run at 600 had a heap of 5,270 MiB at 59 s and took 2,040 CPU-seconds. All 6,000 relays add about
+5 GB to ten times that, for the roster, the broadcast records and the links. The flood of records takes about 32 s, not 90.
+
+| Change | Gain at the target (calculated from profiles) |
+|---|---|
+| Broadcast records in sorted chunks, without a copy of each key: 17 bytes in place of 43 | 4.7 GB. Not counted in the 5 GB above |
+| The same container for the IDs that wait for a link | 0.9 GB while the flood lasts |
+| A bit for each broadcast record on a simulated disk, in place of 16 bytes | 2.9 GB. Not counted above |
+| Statements in a sorted list: 26 bytes in place of about 130 | 1.9 GB |
+| Homes' disks share a segment's list of parts | 1.1 GB |
+| A simulated disk appends control records to a log, and so keeps sharing the first roster | 0.8 GB |
+| Header digests in sorted chunks | 0.6 GB |
+
+With single viewers, `witness-fork-600` fell from 11.6 to 9.6 GB through fork comparison and all of these except the two last changes to disks.
+
+Resident memory is 1.3 times the heap at any size that we ran. A quarter of that scenario, weighted, on two threads:
+
+| Allocator | Peak, MB | CPU-seconds |
+|---|---|---|
+| mimalloc | 1,197 | 208 |
+| mimalloc without huge pages, purging after 10 ms, reclaiming pages on free | 1,118 | 250 |
+| glibc, the feature `system-allocator` | 1,057 | 264 |
+
+**The weighted target needs about 70 GB and 6 CPU-hours, or 62 GB and 8 CPU-hours with glibc** (extrapolated, within perhaps a tenth). glibc was not tried with 32 threads.
+The largest items left at 600 are the signed headers (540 MiB), the relays' header history (330), connections (280), live windows (230) and disk records (230).
+
+### Weights again
+
+The first 30 s of 600 without shards, seed 21, after joins became cheaper:
+
+| | Single | Weight 4 |
+|---|---|---|
+| Live share, % | 99.999 | 99.999 |
+| Latency p50 / p99, ms | 399 / 852 | 403 / 926 |
+| Worst cohort p99, ms | 1,671 | 1,786 |
+| Join p99, ms | 1,851 | 1,729 |
+| Overhead | 1.055 | 1.034 |
+| Relay CPU-s/GB | 4.84 | 4.67 |
+
+Times now agree within 9%, and the weighted run is no longer the kinder one in latency. It still omits two points of overhead. The fork, the revocation and the audit were not compared.
