@@ -40,3 +40,18 @@ Traced with `--trace`, simulated, seed 1 of each scenario.
 
 The last three are no multiplication of work by a fault, and the checker was left as it is. The worst relay of `volunteers.toml`, at 2.7 times its signature checks, is also a replacement, and was not traced.
 The scenario's healthy period is only the ten seconds before the first change.
+
+## Eight unseen seeds
+
+`volunteers.toml`, simulated, with fetches and viewers that read broadcast records, and with orders of leased relays.
+
+| Seed | Live | Of 300 audited segments, not fetched within 10 s | Violations |
+|---|---|---|---|
+| 101 | 100% | 4 | P4: fetches of 10.0 to 11.8 s |
+| 102, 104, 106, 108 | 99.998% or more | 0 | None |
+| 103 | 100.000% | 5 | P4: fetches of 10.4 to 12.3 s |
+| 105 | 99.986% | 3 | P4: 10.2 to 12.6 s. P5b: outages of up to 9.2 s, at least two among only malicious sources |
+| 107 | 99.946% | 14 | P4: those listed took 10.3 to 15.6 s. P5b: several viewers for 17 s each |
+
+These were not traced. The slow fetches are by cold clients whose seed list dates from the start, so many of its relays are gone and a fifth collude. The reports do not
+show that every segment that missed its 10 s still existed. The model's `volunteers` family, which checks the disks and has no limit on bandwidth, lost none in ten seeds.
