@@ -208,3 +208,30 @@ fn player_lists_the_shows_and_replays_one_to_its_end_while_the_next_is_live() {
         assert!(Vec::from_iter(parts) == channel.list_parts(&[first]));
     }
 }
+
+#[test]
+fn rewind_does_not_trust_the_link_of_a_standby_with_the_same_exported_key() {
+    let mut channel = Channel::start(0);
+    let credentials = Credentials::Session(channel.export_key());
+    let primary = channel.start_show_with(credentials.clone(), Spool::default());
+    channel.run_for_seconds(5);
+    // The last part that relays get ends its segment.
+    channel.wait_until(2 * SECOND, |network| {
+        network
+            .get_client(primary)
+            .list_parts()
+            .last()
+            .unwrap()
+            .header
+            .flags
+            .is_last
+    });
+    channel.kill_publisher(primary);
+    channel.run_for_seconds(12);
+    let standby = channel.start_show_with(credentials, Spool::default());
+    channel.run_for_seconds(15);
+    let viewer = channel.start_viewer(Playback::Lossless, TEN_MINUTES_AGO);
+    channel.finish_show(standby, 10);
+    let outcome = channel.wait_for_exit(viewer, 5 * SECOND, 4);
+    assert_eq!(list_losses(&outcome), ["unknown"]);
+}

@@ -253,6 +253,8 @@ impl Session {
             && now.instant - self.timeline.started_at() >= HOLE_TIMEOUT;
         if is_cut_off || now.instant - self.timer_due_at >= HOLE_TIMEOUT {
             self.cursor.record_interruption(now.instant);
+            self.timeline
+                .record_interruption(context.estimate_unix_ms() / 1000);
         }
         if !self.timeline.has_released()
             && let Some(offset_ms) = context.pool.find_nearest_offset_ms(now)

@@ -123,10 +123,7 @@ impl Ending {
             return;
         }
         timeline.declare_skips(context.events);
-        // One relay can claim that there is no later show.
-        let is_newest_unknown =
-            is_open_rewind && context.pool.config.is_pinned && !timeline.playback().is_player();
-        if self.is_unconfirmed || open_pause.is_some() || !is_answered || is_newest_unknown {
+        if self.is_unconfirmed || open_pause.is_some() || !is_answered {
             (context.events).push(ViewerEvent::Warning(ViewerWarning::Unconfirmed));
         }
         *self = Self {

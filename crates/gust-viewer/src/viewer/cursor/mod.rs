@@ -489,13 +489,15 @@ impl Cursor {
         let reaction = select_reaction(Some(hole.reason), output);
         let signed_end =
             (self.catalog.find_signed_end(hole.end).map(|end| end.serial)).or(hole.end_serial);
+        let is_after_end = timeline.last_header().is_some_and(|last| last.flags.is_end);
         let is_followed = signed_end.is_some()
             || fetcher.has_playable_after(hole.end.sequence - 1)
             || self.catalog.find_published(hole.end).is_some()
             || matches!(
                 hole.reason,
-                MissingReason::Forked | MissingReason::Superseded | MissingReason::Expired
-            );
+                MissingReason::Forked | MissingReason::Superseded
+            )
+            || hole.reason == MissingReason::Expired && !is_after_end;
         let restarted_at = timeline
             .released_at()
             .max(self.flood.interrupted_at().unwrap_or_default());
@@ -539,7 +541,6 @@ impl Cursor {
         if hole.reason.is_uncertain() {
             self.ending.record_uncertain_gap();
         }
-        let is_after_end = timeline.last_header().is_some_and(|last| last.flags.is_end);
         let reason = match reaction.action {
             // The branch that won has ended, so the output lacks nothing.
             Action::Gap if hole.reason == MissingReason::Superseded && is_after_end => {

@@ -277,6 +277,11 @@ impl Timeline {
         self.playhead.record_broadcast_end();
     }
 
+    /// Records that the viewer was stopped or cut off until `sequence`.
+    pub fn record_interruption(&mut self, sequence: u64) {
+        self.playhead.record_interruption(sequence);
+    }
+
     pub fn record_revoked_key(&mut self) {
         self.playhead.record_revoked_key();
     }
@@ -314,7 +319,8 @@ impl Timeline {
         if !self.renditions.is_playable(&part) {
             return self.record_reader_backlog();
         }
-        let gaps = self.playhead.list_gaps(&header);
+        let is_at_edge = self.playback == Playback::Streamed && self.mode == Mode::Edge;
+        let gaps = self.playhead.list_gaps(&header, is_at_edge);
         let lag_ms = self.clock.get_time_ms(now, &header) - header.capture_time_ms as i64;
         let is_buffer_stale =
             !self.is_rewinding() && self.display.is_buffer_stale(now.instant, &header, lag_ms);

@@ -25,6 +25,8 @@ pub struct Playhead {
     end: Option<(Position, u64)>,
     /// A position at which records or the archive show that the broadcast of `last` has stopped.
     broadcast_end: Option<Position>,
+    /// The viewer was stopped or cut off until this sequence, so it does not know all that lies before it.
+    interrupted_sequence: u64,
     /// A revoked key was playing or offered, and no other key has been live since.
     has_revoked_key: bool,
 }
@@ -51,6 +53,7 @@ impl Playhead {
             last_serial: None,
             end: None,
             broadcast_end: None,
+            interrupted_sequence: 0,
             has_revoked_key: false,
         }
     }
@@ -102,6 +105,10 @@ impl Playhead {
     /// segments that its primary uploads later.
     pub fn record_broadcast_end(&mut self) {
         self.broadcast_end = self.next;
+    }
+
+    pub fn record_interruption(&mut self, sequence: u64) {
+        self.interrupted_sequence = sequence;
     }
 
     pub fn record_live_state(&mut self) {
@@ -183,8 +190,8 @@ impl Playhead {
         }
     }
 
-    /// Returns the gaps that precede a release of `header`.
-    pub fn list_gaps(&self, header: &VerifiedHeader) -> Vec<Gap> {
+    /// Returns the gaps that precede a release of `header`. A pipe that `is_at_edge` has not asked what they hold.
+    pub fn list_gaps(&self, header: &VerifiedHeader, is_at_edge: bool) -> Vec<Gap> {
         let Some(first) = self.uncovered.filter(|&first| first < header.position) else {
             return Vec::new();
         };
@@ -198,6 +205,9 @@ impl Playhead {
                     && (is_empty || reason == GapReason::Restart) =>
             {
                 return Vec::new();
+            }
+            _ if is_at_edge && first.sequence < self.interrupted_sequence => {
+                (GapReason::Late, header.position)
             }
             GapReason::Late if is_empty && self.last.is_some() => {
                 (GapReason::Restart, header.position)
