@@ -162,6 +162,8 @@ impl Surroundings<'_> {
         let is_skipped_by_publisher = self.previous.zip(next).is_some_and(|(previous, next)| {
             next.previous == Some(previous.link())
                 && next.delegation_hash == previous.delegation_hash
+                // Two encoders can share an exported key, so their records decide.
+                && !(next.delegation.may_sign_freshness() && (self.has_record(previous) || self.has_record(next)))
                 && !previous.flags.is_end
                 && previous.position.sequence < sequence
         });

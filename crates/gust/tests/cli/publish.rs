@@ -47,10 +47,15 @@ fn wait_for_message(process: &Process, expected: &str) {
 
 #[track_caller]
 fn end_broadcast(publisher: &mut Process, viewer: &mut Process) {
+    end_broadcast_with(publisher, viewer, 0);
+}
+
+/// A viewer exits 4 after a broadcast that nobody has closed, since its state directory is not used again.
+fn end_broadcast_with(publisher: &mut Process, viewer: &mut Process, viewer_exit_code: i32) {
     send_signal(publisher.child.id(), Signal::INT);
     assert_eq!(
         (publisher.wait_for_exit(), viewer.wait_for_exit()),
-        (Some(0), Some(0))
+        (Some(0), Some(viewer_exit_code))
     );
 }
 
@@ -106,7 +111,7 @@ fn rotation_kills_lost_state_and_a_pause_never_mark_the_channel() {
     viewer.wait_for_state("stalled", TIMEOUT);
     send_signal(publisher.child.id(), Signal::CONT);
     wait_until_following(&viewer, &publisher);
-    end_broadcast(&mut publisher, &mut viewer);
+    end_broadcast_with(&mut publisher, &mut viewer, 4);
     assert_eq!(viewer.read_events("conflict"), Vec::<Value>::new());
 }
 
@@ -183,7 +188,7 @@ fn a_second_encoder_waits_and_then_takes_over() {
         publisher = next;
     }
     wait_until_following(&viewer, &publisher);
-    end_broadcast(&mut publisher, &mut viewer);
+    end_broadcast_with(&mut publisher, &mut viewer, 4);
     assert_eq!(viewer.read_events("conflict"), Vec::<Value>::new());
 }
 

@@ -87,10 +87,10 @@ fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: 
     viewer
 }
 
-/// The records show that the destroyed relays held no later show.
+/// The rewind exits 0 if a read quorum of the registrars is left, and otherwise 4.
 #[track_caller]
-fn assert_confirmed_end(mut viewer: Process, expected: &[u8]) {
-    assert_eq!(viewer.wait_for_exit(), Some(0));
+fn assert_end(mut viewer: Process, exit_code: i32, expected: &[u8]) {
+    assert_eq!(viewer.wait_for_exit(), Some(exit_code));
     assert!(viewer.read_stdout() == expected, "the rewind differs");
 }
 
@@ -129,8 +129,8 @@ fn segments_take_eight_times_their_size_and_outlive_all_homes_and_a_revocation()
     let earlier_viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
     assert_success(cluster.run(REVOKE));
     let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
-    assert_confirmed_end(earlier_viewer, &payload);
-    assert_confirmed_end(viewer, &payload);
+    assert_end(earlier_viewer, 0, &payload);
+    assert_end(viewer, 0, &payload);
 }
 
 #[test]
@@ -171,7 +171,7 @@ fn eight_shards_suffice_after_every_holder_crashed() {
         .iter()
         .for_each(|&index| cluster.wait_until_ready(index));
     let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
-    assert_confirmed_end(viewer, &payload);
+    assert_end(viewer, 4, &payload);
 }
 
 #[test]
@@ -200,5 +200,5 @@ fn publisher_uploads_the_shards_itself_when_every_copy_is_lost_first() {
     drop(stdin);
     assert_eq!(publisher.wait_for_exit(), Some(0));
     let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
-    assert_confirmed_end(viewer, &payload);
+    assert_end(viewer, 0, &payload);
 }
