@@ -30,3 +30,6 @@ The model test found a restart that took its own broadcast for a successor: an u
 one of the encoder's own broadcasts.
 
 A restart that saw homes differ on where its own last run had stopped took that for a running encoder, and waited for ever for homes that had departed.
+
+Answers with an unknown head counted at first, since the record should show a takeover. It is signed a second after the first part, and a primary that reached substitutes
+before its homes in that second forked 2 of 24 channels (real processes). Such an answer is now repeated for up to 1.5 s.

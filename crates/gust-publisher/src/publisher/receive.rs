@@ -151,6 +151,7 @@ impl Publisher {
                 self.homes
                     .handle_accepted(now.instant, connection, &mut self.output.outbox);
                 self.request_tick(now.instant);
+                self.gate.handle_head(connection, &head);
                 if let Phase::Starting(startup) = &mut self.phase {
                     (startup.answers).record_answer(connection, &head, &self.homes);
                 }

@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use gust_wire::{BroadcastMessage, ConnectionId, IngestMessage, Instant, Outbox, RecordRequest};
+use gust_wire::{
+    BroadcastMessage, ConnectionId, Head, IngestMessage, Instant, Outbox, RecordRequest,
+};
 
 use super::claims::{MIN_REPORT_COUNT, TURN_DURATION};
 use super::homes::{Home, Homes};
@@ -20,6 +22,11 @@ const MAX_UNCHECKED_OUTAGE: Duration = Duration::from_millis(1500);
 const QUORUM_ROUND_TRIP_COUNT: u32 = 4;
 /// The least of that wait, since a liar may be near.
 const MIN_QUORUM_TIMEOUT: Duration = Duration::from_millis(200);
+/// Wait for a relay that knows the head. In this time the homes are dialled again, a substitute asks them, and the
+/// record of a new broadcast is signed.
+const UNKNOWN_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A relay that does not know it is asked again after this long.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Relays that accept the channel and withhold their records delay a release by at most this long.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -35,6 +42,8 @@ pub(super) struct ReleaseGate {
 #[derive(Debug, Default)]
 struct Check {
     queries: BTreeMap<ConnectionId, Query>,
+    /// The links whose latest head was unknown.
+    uninformed: BTreeSet<ConnectionId>,
     /// The links on which another encoder is about to start.
     claimed: BTreeSet<ConnectionId>,
     /// When the answers so far will suffice.
@@ -131,10 +140,26 @@ impl ReleaseGate {
             && let Some(query) = check.queries.get_mut(&home.connection)
             && matches!(*query, Query::Sent { request_id, .. } if request_id == answered_id)
         {
+            let mut timeout = MIN_QUORUM_TIMEOUT.max(home.round_trip() * QUORUM_ROUND_TRIP_COUNT);
             *query = Query::Answered;
-            let timeout = MIN_QUORUM_TIMEOUT.max(home.round_trip() * QUORUM_ROUND_TRIP_COUNT);
+            if check.uninformed.contains(&home.connection) {
+                let (request_id, expires_at) = (answered_id, now + POLL_INTERVAL);
+                *query = Query::Sent {
+                    request_id,
+                    expires_at,
+                };
+                timeout = timeout.max(UNKNOWN_TIMEOUT);
+            }
             let deadline = check.deadline.get_or_insert(now + timeout);
             *deadline = (now + timeout).min(*deadline);
+        }
+    }
+
+    pub fn handle_head(&mut self, connection: ConnectionId, head: &Head) {
+        match (&mut self.check, head) {
+            (Some(check), Head::Unknown) => _ = check.uninformed.insert(connection),
+            (Some(check), _) => _ = check.uninformed.remove(&connection),
+            (None, _) => {}
         }
     }
 

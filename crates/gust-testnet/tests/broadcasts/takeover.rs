@@ -190,6 +190,36 @@ fn no_length_of_an_outage_forks_the_channel() {
 }
 
 #[test]
+fn substitutes_that_answer_before_the_homes_do_not_hide_a_fresh_takeover() {
+    let mut network = start_network(12);
+    let order = network.get_storage_order(0, get_channel());
+    let [primary, standby] = start_outage(&mut network);
+    network.wait_until(20 * SECOND, |network| {
+        get_first_sequence(network, standby).is_some()
+    });
+    // The substitutes have yet to get the standby's record.
+    for &relay in &order[5..] {
+        network.set_message_filter(relay, |_, message| {
+            if let Message::Broadcast(BroadcastMessage::Records { records, .. }) = message {
+                records.clear();
+            }
+            Some(Duration::ZERO)
+        });
+    }
+    network.heal_partitions();
+    let zones = [
+        network.create_zone([primary]),
+        network.create_zone(order[..5].iter().copied()),
+    ];
+    network.block_path(zones[0], zones[1]);
+    network.run_for_seconds(20);
+    network.heal_partitions();
+    network.run_for_seconds(10);
+    assert!(!has_conflict(&network, &[primary, standby]));
+    assert!(!list_abandoned(&network, primary).is_empty());
+}
+
+#[test]
 fn a_restart_closes_a_crashed_broadcast_that_a_standby_has_followed() {
     let mut network = start_network(12);
     let [primary, standby] = start_outage(&mut network);
