@@ -22,3 +22,51 @@ Real, 21c130a5, one run: 600 relays on six machines, 30 channels, 500 viewers an
 The guess that machines cost what the viewers cost was wrong. At 22 s, relays received 65,000 messages a second, of which 1,000 were parts. Fork
 comparison was 25,000, pings and their answers 19,000, and the overlay's digests 8,600. Once the machines were full, pings rose to 43,000 a second and
 handshakes doubled, and nothing recovered: the live share was 31%. A relay that shares its machine is late without being busy itself, so it refused little.
+
+At b1e219de, with fork comparison bounded, roster changes batched and the new control links, the same tenth passed at the same density: p99 745 ms, live share 100%,
+machines 64 to 81% busy. These machines had AVX-512 and the first ones did not, so the gain is not the code's alone. With 50 relays a machine, p99 was 672 ms.
+
+## 6,000 real relays
+
+Real, b1e219de, one run of `machines-6000`: 60 relays on each of 100 machines of four cores, 31 load machines, round trips of 90 to 230 ms between four sites and 2 ms
+within one. 1,200 relays collude. 300 channels, 5,000 viewers and a raid of 15,000, with 5 KB segments in 200 ms parts. That is the whole roster, a tenth of the raid
+and 1% of the channels: the target's 3 Tbit/s would need thousands of these machines. Processors differ by up to a factor of two between them.
+
+**It failed, narrowly.** Five viewers of one channel were not live for 5.5 s (the limit is 5), and a streamer's traffic grew 1.503 times (the limit is 1.5). The live share was
+99.965%, nothing saved was lost, and no other property was violated. One relay received ten times its bound on messages.
+
+| Phase | Count | Limit | Half | 90% | 99% | Last | The limit is |
+|---|---|---|---|---|---|---|---|
+| Joint start, until 99% of the roster | 200 sampled | 7 s | 42 s | 44 s | | 59 s | 12,000 signature checks a relay, at an assumed 37 µs, 15 relays a core |
+| Part, capture to verified | 3,764,544 | 245 ms at half, 315 at 99% | 303 ms | 416 | 864 | 4,555; 3,135 never | 200 ms and the direct path |
+| The slowest part of a session | 21,106 | 315 ms | 856 ms | 1,163 | 2,703 | 4,555 | The same |
+| Join of a raider | 15,000 | 270 ms at half, 690 at 99% | 614 ms | 930 | 1,294 | 2,114 | Three round trips to the streamer's site |
+| Save | 16,721 | About 100 ms | 342 ms | 475 | 815 | 5,210 | One round trip to the third domain |
+| Cold fetch of a segment | 300 | 270 ms | 377 ms | 1,188 | 1,778 | 2,179 | Three round trips |
+| Spread of a proof | 5,157 | 115 ms | 132 ms | 200 | 664 | 4,063 | The longest path |
+| Spread of a revocation | 5,180 | 115 ms | 131 ms | 201 | 373 | 2,769 | The same |
+
+Of the parts that never played, 2,867 precede a viewer's first play. The fork was detected in 586 ms.
+
+Shares of the relay machines' time, from `/proc` once a second. Sending is the relays' kernel time and the tunnels. The rest is interrupts and the harness.
+
+| Time | Computing | Sending | Disk | Hypervisor | Idle | Busy: half, 90%, last machine | Packets a second |
+|---|---|---|---|---|---|---|---|
+| Start, 15 to 30 s | 56% | 22% | 0% | 8% | 1% | 99, 100, 100% | 38,000 |
+| Started, no channel | 3% | 6% | 0% | 4% | 79% | 18, 29, 61% | 16,000 |
+| Steady audience | 14% | 24% | 1% | 6% | 38% | 60, 70, 91% | 72,000 |
+| Raid | 18% | 27% | 1% | 7% | 29% | 70, 80, 94% | 98,000 |
+| Failures and fork | 18% | 27% | 1% | 7% | 25% | 74, 84, 96% | 119,000 |
+
+**What it shows.**
+
+- The typical part is within 1.25 times its limit, and two thirds of it is the wait for the part to fill. No machine's speed changes that; only shorter parts do.
+- The 99th percentile is 440 ms in quiet seconds, 840 to 1,450 ms during the raid and about 1,150 ms when relays fail. So the tail is waiting: for referrals in a join, and for a deadline in a failover.
+- The machines are busy with messages that carry no video. At 45 s relays received 733,000 a second: 268,000 pings and answers, 222,000 of fork comparison, 95,000 digests, and
+  under 13,000 parts. Relay links that stay open are probed once a second, and their number kept growing. No function of the product takes 1% of a profile in the raid; the kernel's packet path leads.
+- The start is computing, six times its limit. Signatures lead its profile, then `RosterTable::get`; a relay received 7 MB, and one 37 MB. The lab's own derivation of 6,000 keys in each process is in that figure.
+- **The last ones** fall between 46 and 54 s, in which p99 reached 2.1 s. Four relay machines then had no idle time to speak of, and on three the hypervisor took 27 to 47%; the sampler itself ran up to 1.5 s late there.
+  All 20 of the longest outages are on channel 25. That its homes or its streamer were on those machines is likely, and not shown: the history was not kept.
+
+**A first attempt ran nothing, and cost 107 core-hours.** The programs had not reached six of the 132 machines, and the coordinator waits for all. The second attempt
+checked every machine first, and cost 64. The three runs at a tenth cost 7.
