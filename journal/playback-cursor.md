@@ -79,3 +79,7 @@ the control links' records, which every session has.
 
 The code is not smaller. The cursor and the timeline have about 3,700 lines, against 2,600 before. Reading records, the catalog and
 the check at the end are new work, and the rules for raids, keyframes and wrong clocks all remain.
+
+The 10 s after a later show is a real trade-off. In about 2 of 1,000 model seeds the earlier encoder is still running and uploads later
+(seeds 86, 10976 and 11015). The file then has an `unavailable` gap and exits 4. Waiting for it would cost every file 5 minutes after
+each killed encoder. Seeds 310575, 310847 and 311877 had a viewer that passed a saved part without a gap. They are not traced.
