@@ -180,12 +180,27 @@ impl Surroundings<'_> {
                 self.require_denial(MissingReason::Revoked)
             }
             SegmentStatus::Unknown if !self.has_read_quorum => MissingReason::Unconfirmed,
+            SegmentStatus::Unknown if self.follows_unrecorded_end(sequence) => {
+                MissingReason::NeverPublished
+            }
             SegmentStatus::Unknown => self.require_denial(MissingReason::Unclosed),
             _ if self.may_be_unrecorded(sequence) => self.require_denial(MissingReason::Unclosed),
             _ if self.is_withheld => MissingReason::Unconfirmed,
             _ if has_later_broadcast => MissingReason::NeverPublished,
             _ => MissingReason::BeyondHead,
         }
+    }
+
+    /// Returns whether the next record's predecessor has no record, and has ended with its marker before `sequence`.
+    fn follows_unrecorded_end(&self, sequence: u64) -> bool {
+        let later =
+            (self.resolver.iter_broadcasts()).find(|later| later.id().first_sequence > sequence);
+        self.previous.zip(later).is_some_and(|(previous, later)| {
+            previous.flags.is_end
+                && !self.has_record(previous)
+                && later.record.previous == Some(previous.broadcast)
+                && self.evidence.iter_covering(sequence).next().is_none()
+        })
     }
 
     /// Returns whether a neighbouring header indicates that a broadcast without a record reaches `sequence`.

@@ -15,7 +15,10 @@ use gust_wire::{
     ArchiveMessage, Command, IngestMessage, Input, Instant, Message, Network, Node, Now, Outbox,
 };
 
-use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify};
+use crate::harness::{
+    Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify, wait_until,
+};
+use crate::storage::read_metric;
 
 struct Uploader {
     key: SessionKey,
@@ -499,6 +502,11 @@ fn failure_for_vouched_segments_that_no_relay_has_names_the_remedy() {
 fn status_fails_while_three_domains_are_silent() {
     let cluster = Cluster::start(5, 5);
     let run_status = || cluster.run(&["status", &cluster.channel, "--network", "network.toml"]);
+    // A relay is ready before it has caught up on records, and confirms no read until then.
+    wait_until("the catch-up on records", TIMEOUT, || {
+        (0..5)
+            .all(|index| read_metric(&cluster, index, "broadcast_records_synchronized") == Some(1))
+    });
     (0..2).for_each(|index| cluster.kill_relay(index));
     assert!(assert_success(run_status()).contains("offline"));
     cluster.kill_relay(2);

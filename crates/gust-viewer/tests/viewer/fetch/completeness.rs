@@ -432,6 +432,61 @@ fn open_show_includes_a_segment_that_was_saved_in_the_current_second() {
 }
 
 #[test]
+fn standby_with_the_same_key_does_not_close_its_primarys_broadcast() {
+    let key = create_session_key(&derive_key("channel", 0), 1, FIRST..=FIRST + 100);
+    let (mut relays, primary) = (create_relays(), sign_with_key(&[], &key, 0, 3, false));
+    let standby = sign_with_key(&primary, &key, 20, 3, true);
+    add_show(&mut relays, &key, &primary, Open, 0..5);
+    add_show(&mut relays, &key, &standby, Ended, 0..5);
+    let (items, _) = assert_output(
+        &relays,
+        create_bounds(0, 22),
+        4,
+        &[primary, standby].concat(),
+    );
+    assert_eq!(items[3].get_defect(), Some(MissingReason::Unclosed));
+}
+
+#[test]
+fn end_marker_of_an_earlier_release_settles_the_pause_before_the_first_record() {
+    for (has_end, exit_code) in [(true, 0), (false, 4)] {
+        let (key, earlier) = (get_identity_key(), sign_broadcast(&[], 1, 0, 3, has_end));
+        let (mut relays, parts) = (
+            store_on_homes(&earlier, 0),
+            sign_broadcast(&earlier, 2, 20, 3, true),
+        );
+        let mut record = create_record(&key, &parts, Ended, 0..5);
+        record.previous = Some(earlier[0].header.broadcast);
+        add_broadcast(&mut relays, &key, &parts, record);
+        assert_output(
+            &relays,
+            create_bounds(0, 22),
+            exit_code,
+            &[earlier, parts].concat(),
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_half_of_the_registrars_confirm_a_fetch_without_the_other_halfs_show() {
+    let (mut relays, earlier) = create_final_show();
+    let parts = sign_broadcast(&earlier, 2, 20, 3, true);
+    add_show(
+        &mut relays[10..20],
+        &get_identity_key(),
+        &parts,
+        Ended,
+        10..15,
+    );
+    silence_relays(&mut relays[10..20]);
+    assert!(
+        judge_fetch(&mut start_fetch(&relays, LAST_SHOW)).0 != 0,
+        "known issue"
+    );
+}
+
+#[test]
 fn end_marker_closes_a_show_whose_last_record_is_lost() {
     let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 3, true));
     for floor in [0, 2] {

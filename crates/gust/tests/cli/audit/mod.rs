@@ -83,7 +83,10 @@ fn wait_for_every_status(cluster: &Cluster, condition: fn(&Value) -> bool) {
             );
             scope.spawn(move || {
                 wait_until(&line, SPREAD_TIMEOUT, || {
-                    condition(&serde_json::from_str(&run_gust(cluster, &line)).unwrap())
+                    let output = cluster.run(&split_arguments(&line));
+                    // One relay is no read quorum, so it cannot confirm that a channel is offline.
+                    assert!(matches!(output.status.code(), Some(0 | 4)), "{output:?}");
+                    condition(&serde_json::from_slice(&output.stdout).unwrap())
                 })
             });
         }
