@@ -26,6 +26,10 @@ export interface VerifiedFile {
      */
     isClip: boolean;
     /**
+     * The streamer's closed records show that it has every segment of a show.
+     */
+    isWholeShow: boolean;
+    /**
      * Each interruption, with its time in `movie` in seconds.
      */
     gaps: [number, Gap][];
@@ -103,6 +107,10 @@ export interface Fragment {
      */
     backlogMs: number;
     /**
+     * The sequence of its part, which tells its show.
+     */
+    sequence: number;
+    /**
      * The fragment starts at or before the target of a seek.
      */
     isPreroll: boolean;
@@ -110,6 +118,22 @@ export interface Fragment {
      * What is missing before the fragment.
      */
     gap: Gap | undefined;
+}
+
+/**
+ * The sequences of a show.
+ */
+export interface ShowSpan {
+    first: number;
+    last: number;
+    /**
+     * The title in its signed record.
+     */
+    title: string | undefined;
+    /**
+     * Only revoked keys signed its records. The streamer may have vouched for its video.
+     */
+    isRevoked: boolean;
 }
 
 /**
@@ -151,6 +175,14 @@ export interface SessionStatus {
      */
     lagMs: number | undefined;
     range: Range | undefined;
+    /**
+     * The retained shows, oldest first.
+     */
+    shows: ShowSpan[];
+    /**
+     * The highest sequence that the session has played or skipped.
+     */
+    passedSequence: number | undefined;
     /**
      * The names of the stream's qualities, highest first.
      */
@@ -206,13 +238,9 @@ export class BrowserViewer {
      */
     removeAudio(): void;
     /**
-     * Plays the newest show from its start.
+     * Plays from Unix time `seconds`. In an outage, it moves to the video before it if that follows `lower_bound`.
      */
-    replayShow(): void;
-    /**
-     * Plays from Unix time `seconds`. In an outage, it moves to the video before it if `is_backward`.
-     */
-    seekTo(seconds: number, is_backward: boolean): void;
+    seekTo(seconds: number, lower_bound?: number | null): void;
     /**
      * Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
      */
@@ -260,8 +288,7 @@ export interface InitOutput {
     readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => [number, number, number];
     readonly browserviewer_pollOutput: (a: number) => [number, number, number];
     readonly browserviewer_removeAudio: (a: number) => void;
-    readonly browserviewer_replayShow: (a: number) => [number, number];
-    readonly browserviewer_seekTo: (a: number, b: number, c: number) => [number, number];
+    readonly browserviewer_seekTo: (a: number, b: number, c: number, d: number) => [number, number];
     readonly browserviewer_selectRendition: (a: number, b: number, c: number, d: number, e: number) => void;
     readonly browserviewer_setPaused: (a: number, b: number) => void;
     readonly browserviewer_takeFinalGap: (a: number) => [number, number, number];

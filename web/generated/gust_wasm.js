@@ -134,21 +134,12 @@ export class BrowserViewer {
         wasm.browserviewer_removeAudio(this.__wbg_ptr);
     }
     /**
-     * Plays the newest show from its start.
-     */
-    replayShow() {
-        const ret = wasm.browserviewer_replayShow(this.__wbg_ptr);
-        if (ret[1]) {
-            throw takeFromExternrefTable0(ret[0]);
-        }
-    }
-    /**
-     * Plays from Unix time `seconds`. In an outage, it moves to the video before it if `is_backward`.
+     * Plays from Unix time `seconds`. In an outage, it moves to the video before it if that follows `lower_bound`.
      * @param {number} seconds
-     * @param {boolean} is_backward
+     * @param {number | null} [lower_bound]
      */
-    seekTo(seconds, is_backward) {
-        const ret = wasm.browserviewer_seekTo(this.__wbg_ptr, seconds, is_backward);
+    seekTo(seconds, lower_bound) {
+        const ret = wasm.browserviewer_seekTo(this.__wbg_ptr, seconds, !isLikeNone(lower_bound), isLikeNone(lower_bound) ? 0 : lower_bound);
         if (ret[1]) {
             throw takeFromExternrefTable0(ret[0]);
         }
