@@ -124,8 +124,8 @@ fn check_omissions(
         let is_rest_lost = parts
             .iter()
             .any(|part| part.header.position.sequence == sequence)
-            && (segment.receipts.iter()).all(|(time_ms, relay)| {
-                colluders.contains(relay) || segment.is_saved_by(time_ms - 1)
+            && (segment.receipts.iter()).all(|(_, relay, last)| {
+                colluders.contains(relay) || segment.save.is_some_and(|save| *last < save.last)
             });
         let limit = (is_rest_lost.then_some(Limit::UnprotectedLoss)).or_else(|| {
             check.find_omission_limit(segment, seen_runs, check.read.machine.started_ms)

@@ -19,8 +19,8 @@ pub struct Segment<'a> {
     /// With the times of their signatures.
     pub parts: Vec<(u64, &'a Part)>,
     pub save: Option<Save>,
-    /// When each relay's receipt arrived.
-    pub receipts: Vec<(u64, usize)>,
+    /// When each relay's receipt arrived, and the highest part that it covers.
+    pub receipts: Vec<(u64, usize, Position)>,
 }
 
 #[derive(Clone, Copy)]
@@ -139,7 +139,9 @@ impl<'a> ChannelLog<'a> {
                     .iter()
                     .position(|&id| id == receipt.record.relay)?;
                 let index = *self.segment_indices.get(&receipt.record.last.hash)?;
-                self.segments[index].receipts.push((time_ms, relay));
+                self.segments[index]
+                    .receipts
+                    .push((time_ms, relay, receipt.record.last.position));
             }
             PublisherEvent::Saved { last, .. } => {
                 let (index, last) = (*self.segment_indices.get(&last.hash)?, last.position);

@@ -8,7 +8,7 @@ use gust_publisher::{PublishError, PublisherEvent};
 use super::log::{ChannelLog, Segment};
 use crate::finding::{Class, Limit, Verdict};
 use crate::history::Run;
-use crate::scenario::{Ending, Family, Role, SpoolSource};
+use crate::scenario::{Ending, Family, KeyKind, Role, SpoolSource};
 
 /// A part that was signed this long before a kill is in the state directory.
 const SPOOL_DELAY_MS: u64 = 100;
@@ -84,7 +84,8 @@ fn check_events(log: &ChannelLog, run: &Run, report: &mut impl FnMut(Class, Stri
                         && segment.is_saved_by(*time_ms)
                         && log.get_run(segment.run_index).role == run.role
                         // A revocation voids the only statements of its save.
-                        && log.is_trusted(segment, &(*time_ms..=*time_ms))
+                        && (log.get_run(segment.run_index).key_kind == KeyKind::Identity
+ || !log.may_be_revoked(segment, *time_ms))
                 };
                 has_false_abandonment = log.segments.iter().any(is_saved);
                 if has_false_abandonment {
@@ -184,8 +185,8 @@ fn is_protected(log: &ChannelLog, segment: &Segment) -> bool {
     let receipts = segment
         .receipts
         .iter()
-        .filter(|(_, relay)| !relays.colluders.contains(relay));
-    let honest = BTreeSet::from_iter(receipts.map(|&(_, relay)| relay));
+        .filter(|(_, relay, _)| !relays.colluders.contains(relay));
+    let honest = BTreeSet::from_iter(receipts.map(|&(_, relay, _)| relay));
     let is_present = |relay: usize| {
         relays.is_helpful(
             relay,

@@ -61,7 +61,8 @@ pub fn check_watch(check: &mut ReadCheck, outcome: &WatchOutcome) {
     for segment in list_owed_segments(check) {
         check_segment(check, &output, segment);
     }
-    if outcome.exit_code == Some(0) && check.read.kind == ReadKind::Rewind {
+    let owes_end = output.is_confirmed || output.is_unconfirmed && check.must_succeed();
+    if owes_end && check.read.kind == ReadKind::Rewind {
         check_rewind_end(check, &output);
     }
     if outcome.exit_code != Some(0) && !output.is_unconfirmed && !output.has_raid {
@@ -219,8 +220,8 @@ fn check_segment(check: &mut ReadCheck, output: &Output, segment: &Segment) {
         .iter()
         .find(|(_, gap)| (gap.first..=gap.last).contains(&position))
     else {
-        // A pipe starts wherever the live edge is when it first connects, and so may an unconfirmed file.
-        let is_before_start = (is_pipe || output.is_unconfirmed)
+        // A pipe starts wherever the live edge is when it first connects, and so may an unconfirmed file during a fault.
+        let is_before_start = (is_pipe || output.is_unconfirmed && !check.must_succeed())
             && !log.segments.iter().any(|other| {
                 other.sequence <= sequence
                     && output.hashes.contains(&other.parts[0].1.header.hash())
@@ -255,9 +256,10 @@ fn check_segment(check: &mut ReadCheck, output: &Output, segment: &Segment) {
         | GapReason::Abandoned
         | GapReason::Expired => Class::ViewerDeniesSavedVideo,
     };
+    let is_obtainable = is_saved && is_available(check, segment, gap_ms);
+    let is_excused = !is_obtainable && is_reported_takeover(check, output, segment, gap);
     let limit = (find_limit(check, output, segment, gap_ms))
-        .or(is_reported_takeover(check, output, segment, gap)
-            .then_some(Limit::KilledPublisherReturns));
+        .or(is_excused.then_some(Limit::KilledPublisherReturns));
     check.report(
         class,
         limit,
@@ -301,7 +303,7 @@ fn is_available(check: &ReadCheck, segment: &Segment, time_ms: u64) -> bool {
     let (relays, machine) = (&check.log.history.relays, &check.read.machine);
     let times = time_ms - SPREAD_MS..=time_ms;
     !machine.has_outage(&times)
-        && segment.receipts.iter().any(|&(receipt_ms, relay)| {
+        && segment.receipts.iter().any(|&(receipt_ms, relay, _)| {
             receipt_ms <= time_ms
                 && relays.is_helpful(relay, machine.side, &times)
                 && !relays.has_lost_disk(relay, &(segment.get_signed_ms()..=time_ms))
@@ -338,7 +340,7 @@ fn check_rewind_end(check: &mut ReadCheck, output: &Output) {
         check.report(
             Class::RewindEndsEarly,
             limit,
-            format!("exits 0 before the show from sequence {}", start.sequence),
+            format!("ends before the show from sequence {}", start.sequence),
         );
     }
 }
