@@ -603,3 +603,88 @@ and CI script, and compared the two sets of test names.
 The publisher's scripted tests turn `uses_wide_storage` off. Since 75163fb7 that also turns off the sixth and seventh copy, so with their
 20 relays they no longer test the default. With it on, 16 of 173 fail (simulated). The one that was traced uploads its first segments again, since a
 scripted relay fetches no backlog, and then one copy. No test in virtual time bounds the publisher's latency or upload with 15 to 23 relays on a narrow uplink.
+
+## Review of the changes since bc13e58a
+
+Fetches, status queries and rewinds now decide by signed records, so many expected results changed. A model that wrote none of
+the code read the diff up to `bb06a6c6`. It ran only the model test. A rejection says what a check would miss, not that the product fails it.
+
+Two rules of the design justify most changes. A command that cannot confirm its output delivers it and exits 4. "Newest" means the newest
+registered show.
+
+### Rejected, and repaired
+
+Each exemption was wider than its reason. The reviewing model made the repairs, and no other has checked them.
+
+| Commit | Change | What it can hide | Smallest repair |
+|---|---|---|---|
+| fbc3d3d8 | `is_reported_takeover` makes a `restart` or `unknown` gap before another role's encoder a limit, unless the viewer exits 0 | The manual says "while the first encoder is cut off", which is not checked. A takeover always exits 4, and a thief is another role. So a gap over saved video with an honest holder in reach passes, even as `ViewerSkipsAvailableVideo` | Exempt no segment that is saved and available at the gap |
+| fbc3d3d8 | `gust watch` now exits 4, which the oracle already excused | That exit skips `check_rewind_end` and `check_missing_end`, and excuses a missing start. After one killed run, a rewind on a recovered network may omit whole shows at either end | Where `must_succeed` holds, judge both ends as for exit 0 |
+| 020eaecb | A cut segment is `UnprotectedLoss` if only colluders acknowledged it before its save | Later honest receipts are ignored. A fetch may return the cut version with exit 0 while an honest relay holds the whole one | Keep each receipt's position, and require that no honest one reaches the saved part |
+| 0993259c | `FalseAbandonment` needs `is_trusted` | The reason is a revocation, but every run that shares a sequence with another is exempt too. That includes each cut-off encoder after a takeover | Exempt only an exported key that may be revoked |
+
+With the repairs, seeds 0 to 299 and 310,000 to 311,999 (simulated) show no violation that the wider rules had hidden, so no repair was seen
+to fail a seed. Seed 310,878 is still `UnprotectedLoss`.
+
+The 2,000 seeds have other findings, which the repairs do not affect:
+
+| Seeds | Finding | Judgement |
+|---|---|---|
+| 310,847 | A file exits 0 without a saved show, and has no gap for it | A wrong answer, of a rare known class |
+| 310,368, 310,644, 311,138 | A pipe exits 0 after a `restart` gap over saved video before a takeover | A false reason, of a rare known class |
+| 311,138 | `WrongBytes` and `FetchOmitsSavedVideo` | The oracle is wrong. It takes a run for one show, and since b271c04d a paused run can begin a second. Not repaired |
+| 311,402 | An `expired` gap over saved video | The oracle is wrong: the video is a day old. Not repaired |
+| 310,644, 311,115 | `StatusFailsAfterRecovery` | In the README, without an expected failure |
+| 311,424, 311,877, 310,822, 310,895, 311,075, and four of `ViewerSkipsPendingVideo` | Rare known classes of viewers | Not traced |
+
+### Looser, and accepted
+
+| Change | Reason, and what is no longer checked |
+|---|---|
+| The oracles drop `is_findable_by`, and owe only registered shows | By design. But registration is the publisher's own report, no oracle requires it, and fetches and viewers get `UnregisteredShow` without a partition. A publisher that sometimes fails to register would only raise the count of a limit. The status oracle does require a partition |
+| `three_lapsed_relays_beyond_a_partition_do_not_hide_their_show` required a failure. Its successor expects the earlier show | By design: a minority saves and does not register. The test asserts that, the warning, that the three have no quorum basis, and the whole show after the heal. The old promise is gone, since a default fetch returns an older show while a newer one is saved. The README says so. The test checks neither that fetch's exit code nor a read on the small side |
+| An exported key's video needs a read quorum, not fewer than three silent domains | By design. The test has both sides of the threshold. With exactly half of the registrars, each side has a read quorum |
+| Fetch tests expect `Pending`, `Unclosed` or `Unconfirmed` with exit 4, for `Unreachable`, `Partial` or `BeyondHead` | None claims absence. `assert_output` now compares the exact exit code and parts. A segment that a record states as saved still fails with exit 1 |
+| A fetch's uncertain reason is no denial with exit 4 | By design. `Unreachable` beside an output is now a denial, which is stricter |
+| `fetch/model.rs` accepts `Forked` or `Revoked` for an unsealed fragment, and no dispute for a revoked segment | None of those is played. It does not check that the reason is true; `fragments.rs` does for `Revoked` |
+| An unconfirmed `offline` is not `FalseOffline`; CLI tests expect exit 4 for a killed publisher | By design. For a live or closed show, exit 4 counts as a failure. The deleted unit test that an interruption under 5 s is `live` has no successor: only "not confirmed offline" remains |
+| `must_succeed` is false if most registrars have departed or collude | No read quorum can exist. It also excuses a named final show, which needs none; `only_a_final_show_or_an_exact_range_…` covers that |
+| A model relay whose bootstrap relays have all left gets a running one | The scenario could not succeed before |
+| `the_spool_carries_every_byte_…` accepts exit 4 after "not registered" | Every byte is still compared. Which branch runs depends on timing |
+| Three restart tests expect exit 1 and an abandoned segment; the expected failure that demanded a seal is gone | The segment was never reported as saved, and its loss is now reported. That video is still not recovered |
+| `restart_leaves_nothing_pending_at_a_hole_in_its_spool` replaces a resumption on three relays | It would also pass if the hole were recorded as saved. Its two neighbours assert `Abandoned` |
+| `rewind_does_not_end_before_a_show_whose_holders_stay_silent` waits 290 s, not 400 s; a blocked last show is a gap | `gap_timeout` is 300 s, and two tests assert the exact gap |
+| The expected failure for a killed publisher's backlog passes with `gap_timeout` at 30 s | A setting, not a fix: the default still waits five minutes |
+| Scripted viewer tests state `Saved` or `Abandoned`, answer listings, or add a seal | The scripts supply what a publisher signs, and their deadlines stand. A file whose five archives are silent now waits 40 s at a restart, untested |
+| `backlog_is_listed_each_second_of_a_long_outage` is deleted | Polling was removed on purpose. Nothing looks for an upload without a header or record that comes a minute after the last part |
+| `one_relay_that_conceals_the_silent_others_shows_no_absence` is deleted | The client reaches no honest relay, which is an accepted limit |
+| Tests of pointers, backlog notices, `EarlierRun` and `BlockedRun` are deleted | So is their code. Late ranks, abandoned backlogs and pending indexes have new tests |
+| The lab's default seed is the exported list of all relays, not 3% of them | A real user has that list. It changes the workload of every scenario with links, and two expected failures pass for that reason. The crowd keeps one for a short seed. The partition does not, so isolation with a short seed is untested and not shown to be fixed |
+| `fetch_keeps_its_connections_…` counts dials from 14 s, not 12 s | The fetch starts later. The count is now exact, and the interval still contains the resumption |
+| Two CLI takeover tests expect the viewer to exit 4 | By design, since nobody closes the killed broadcast. The code is exact |
+| Three wide-storage rewinds exit 0 and one exits 4, not 1 | By design, according to the read quorum that is left. The code is exact, and every byte is compared |
+| The audit's pinned status accepts exit 0 or 4 | One relay is no quorum. The condition on its output and the deadline stand |
+| `status_fails_while_three_domains_are_silent` first waits until the relays have caught up on records | A precondition, and the assertions stand. A new cluster can thus answer unconfirmed although it is ready |
+| Offline reissues pass `--unlisted drop` or expect exit 4 | The default became stricter |
+
+### As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| Six tolerated classes of the model are now forbidden, and two moved from frequent to rare; availability targets must be met | Seeds and the bound of ten are unchanged. No class became tolerated. `StatusFailsAfterRecovery` is forbidden, yet its author saw it in 3 of 2,000 other seeds, and it has no expected failure |
+| `WipedSideHasQuorum` is gone, and the leases family wipes a whole side | The same answer now fails at once |
+| `FalseOfflineReason` checks every saved show; exit 0 after an `unknown` gap is `FalseEnd` | New conditions |
+| The checker requires that a record names a save's holders, not that they have searched ranks | It is the new promise. It sees that the record was signed; `first_save_is_stated_durably_…` checks that holders keep it |
+| The checker measures recovery from a permanent crash, and joins in the warm-up | Only new figures |
+| `successful_fetch_has_or_names_every_saved_segment` has records | Same faults and 10 s. It no longer checks that revoked segments are named, which another test does. The colluders' test lost an exemption |
+| The other expected failures became ordinary tests | Each asserts at least its old condition |
+| The status tests moved to real state machines | Same outages and limits, except that the scripted bound of 12 s on a query is gone |
+| Index tests hold the identity key to the exported key's bounds; an idle publisher sends at most 61 statements a home and minute | Stricter, and the same total |
+| `repeated_want_is_answered_once` allows an immediate offer | The total is still one header |
+| The simulator's disks share records and segments, and keep the marker | The same durability. The marker is written at once, and survives a destroyed disk as its file would |
+
+### Not read
+
+New tests, except where they replace an old one; the wire vectors; the fuzz targets; the checker's reports; the simulator's diagnosis and
+the last part of its transport diff. The renames in `gust-media`, the move of the RTMP tests, `web/test`, `gust-wire`'s tests and unit tests
+inside `src` were only searched for removed assertions or lines.
