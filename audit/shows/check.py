@@ -175,7 +175,9 @@ class Checker:
                 if s.sequence > last and s.run.index not in {run for run, _, _ in extents}
                 if not self.history.may_be_revoked(s.run, probe)
             ]
-            self.require(not newer, SAFETY, "last show is newest", probe, newer)
+            is_excused = all(self.history.is_unregistered(s.run, probe) for s in newer)
+            severity = Severity.ACCEPTED if is_excused else SAFETY
+            self.require(not newer, severity, "last show is newest", probe, newer)
 
     def check_viewer(self, probe: Record) -> None:
         events, extents = self.history.load_events(probe["name"]), probe["extents"]
@@ -195,7 +197,12 @@ class Checker:
         for segment in self.history.list_saved(probe["channel"]):
             is_due = segment.sequence <= last
             if probe["exit_code"] == 0:
-                is_due |= segment.save_time < probe["start_time"] and probe["kind"] == "rewind"
+                is_due |= (
+                    probe["kind"] == "rewind"
+                    and segment.save_time < probe["start_time"]
+                    and not self.history.may_be_revoked(segment.run, probe)
+                    and not self.history.is_unregistered(segment.run, probe)
+                )
                 is_due |= segment.get_show() in played_shows
             if segment.sequence < first or not is_due:
                 continue

@@ -132,6 +132,15 @@ class History:
             for record in self.list_records("revoke")
         )
 
+    def is_unregistered(self, run: Run, probe: Record) -> bool:
+        """A show that began in a partition without a registration is unknown beyond it."""
+        return not any(e["time"] < probe["start_time"] for e in run.list_events("registered")) and any(
+            fault["name"] == "partition"
+            and fault["start_time"] - 2 < min(s.publish_time for s in run.segments.values())
+            and probe["start_time"] < fault["time"] + RECOVERY_TIME_S
+            for fault in self.list_records("fault")
+        )
+
     def is_revoked_thief(self, run_index: int, probe: Record) -> bool:
         """Returns whether the run is a thief's, and its revocation had spread before `probe`."""
         run = self.runs[run_index]
