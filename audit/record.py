@@ -21,6 +21,7 @@ from audit.plan import Action, Plan
 
 Process = subprocess.Popen[bytes]
 Result = subprocess.CompletedProcess[bytes]
+UNCONFIRMED_EXIT_CODE = 4
 TIMEOUT_EXIT_CODE = 124
 
 
@@ -326,7 +327,8 @@ class Recorder:
         def is_holder(address: str) -> bool:
             words = ["fetch", "{channel}", "--from", sequence, "--to", sequence, "--output", "-"]
             command = self.build_command(action, *words, "--no-proxy", "--only-relay", address)
-            return self.run_command(f"{action.name}.probe", command, timeout=5).returncode == 0
+            exit_code = self.run_command(f"{action.name}.probe", command, timeout=5).returncode
+            return exit_code in (0, UNCONFIRMED_EXIT_CODE)
 
         if is_holder(self.relays[action.name].address):
             with ThreadPoolExecutor(len(self.relays)) as executor:

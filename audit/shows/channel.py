@@ -42,8 +42,8 @@ class Channel:
         if self.is_reset:
             network.update_set("add", "resetting", [self.host])
         self.first_sequence = int(time.time())
+        self.key_options: list[str] = []
         self.show_ids: list[str] = []
-        self.threads: list[threading.Thread] = []
         self.stories: dict[str, Callable[[], None]] = {
             "finish": lambda: self.finish_run(self.start_show()),
             "terminate": self.terminate_show,
@@ -67,9 +67,7 @@ class Channel:
         self.network.write_record(kind, channel=self.name, **fields)
 
     def start_thread(self, target: Callable[..., object], *arguments: object) -> None:
-        thread = threading.Thread(target=target, args=arguments, daemon=True)
-        thread.start()
-        self.threads.append(thread)
+        threading.Thread(target=target, args=arguments, daemon=True).start()
 
     def run_stories(self, names: list[str], end_time: float) -> None:
         """Ends with a show without faults, which closes what a crash has left open."""
@@ -182,7 +180,9 @@ class Channel:
         run = self.start_show()
         self.isolate_host(True)
         time.sleep(self.generator.choice([0.3, 3, 8]))
-        (self.kill_run(run) if is_killed else run.stop.set())
+        if is_killed:
+            self.kill_run(run)
+        run.stop.set()
         time.sleep(self.generator.choice([1, 8, 20]))
         self.isolate_host(False)
         self.wait_for_exit(run)

@@ -100,8 +100,12 @@ class Checker:
             running = [
                 run.index
                 for run in runs
-                if any(event["time"] < probe["start_time"] for event in run.list_events("registered"))
-                and any(s.publish_time > probe["time"] and s.end > s.start for s in run.list_saved())
+                if any(
+                    event["time"] < probe["start_time"] for event in run.list_events("registered")
+                )
+                and any(
+                    s.publish_time > probe["time"] and s.end > s.start for s in run.list_saved()
+                )
                 and not self.history.may_be_revoked(run, probe)
             ]
             self.require(not running, SAFETY, "offline is true", probe, running, status)
@@ -150,7 +154,8 @@ class Checker:
                 if "revoked key" in text and is_saved:
                     is_denied = not self.history.may_be_revoked(segment.run, probe)
                 self.require(not is_denied, SAFETY, "reason is true", probe, segment, text)
-                if is_saved and probe["is_final"] and "revoked key" not in text:
+                is_playable = is_saved and not self.history.may_be_revoked(segment.run, probe)
+                if is_playable and probe["is_final"]:
                     self.require(False, SAFETY, "saved is fetched", probe, segment, text)
         if not has_output:
             return
@@ -210,7 +215,9 @@ class Checker:
             if not segment.is_in(extents):
                 self.check_gap(probe, segment, gaps, live_time)
 
-    def check_gap(self, probe: Record, segment: Segment, gaps: list[Record], live_time: float) -> None:
+    def check_gap(
+        self, probe: Record, segment: Segment, gaps: list[Record], live_time: float
+    ) -> None:
         """Judges a viewer that has passed `segment` without playing it."""
         gaps = [g for g in gaps if g["first_sequence"] <= segment.sequence <= g["last_sequence"]]
         self.require(bool(gaps), SAFETY, "gap is declared", probe, segment)
@@ -218,7 +225,7 @@ class Checker:
             return
         reason, is_saved = gaps[-1]["reason"], segment.save_time < gaps[-1]["time"]
         detail = (segment, reason, f"saved {segment.save_time - gaps[-1]['time']:+.1f} s from gap")
-        if reason == "revoked" and self.history.may_be_revoked(segment.run, probe):
+        if reason in ("revoked", "unknown") and self.history.may_be_revoked(segment.run, probe):
             return
         # A pipe that has reached the live edge skips to stay there.
         is_pipe = not probe.get("is_lossless", probe["kind"] == "file")

@@ -86,11 +86,7 @@ class RelayFaults:
 
     def restore_disks(self) -> None:
         relays, backups = self.sample_honest(2), self.network.directory / "backups"
-        self.restart_relays(
-            relays,
-            0,
-            lambda relay: self.copy_disk(relay),
-        )
+        self.restart_relays(relays, 0, self.copy_disk)
         time.sleep(20)
         self.restart_relays(
             relays, 1, lambda relay: self.network.replace_disk(relay, backups / relay.name)

@@ -134,7 +134,9 @@ class History:
 
     def is_unregistered(self, run: Run, probe: Record) -> bool:
         """A show that began in a partition without a registration is unknown beyond it."""
-        return not any(e["time"] < probe["start_time"] for e in run.list_events("registered")) and any(
+        return not any(
+            e["time"] < probe["start_time"] for e in run.list_events("registered")
+        ) and any(
             fault["name"] == "partition"
             and fault["start_time"] - 2 < min(s.publish_time for s in run.segments.values())
             and probe["start_time"] < fault["time"] + RECOVERY_TIME_S

@@ -85,7 +85,9 @@ class Network:
         prefix = ["/usr/bin/nsenter", f"--net=/run/netns/{host}"] if host else []
         command = [*prefix, str(self.binary_directory / binary), *map(str, words)]
         with (self.directory / f"{name}.log").open("ab") as log:
-            options = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log} | options
+            options.setdefault("stdin", subprocess.DEVNULL)
+            options.setdefault("stdout", log)
+            options.setdefault("stderr", log)
             return subprocess.Popen(
                 command, env=environment, cwd=self.directory, process_group=0, **options
             )
