@@ -135,8 +135,8 @@ class Checker:
     def list_show_segments(self, probe: Record, extents: list[Extent]) -> list[Segment]:
         """Returns all saved segments of the shows of which `extents` has any."""
         saved = self.history.list_saved(probe["channel"])
-        shows = {segment.get_show() for segment in saved if segment.is_in(extents)}
-        return [segment for segment in saved if segment.get_show() in shows]
+        shows = {self.history.find_show(segment) for segment in saved if segment.is_in(extents)}
+        return [segment for segment in saved if self.history.find_show(segment) in shows]
 
     def check_fetch(self, probe: Record) -> None:
         exit_code, start_time = probe["exit_code"], probe["start_time"]
@@ -198,7 +198,7 @@ class Checker:
         first = probe["span"][0] if probe["kind"] == "rewind" else min(plays, default=inf) + 1
         last = max(plays, default=0) - 1
         live_time = min((e["time"] for e in events if e.get("state") == "live"), default=inf)
-        played_shows = {s.get_show() for s in self.list_show_segments(probe, extents)}
+        played_shows = {self.history.find_show(s) for s in self.list_show_segments(probe, extents)}
         for segment in self.history.list_saved(probe["channel"]):
             is_due = segment.sequence <= last
             if probe["exit_code"] == 0:
@@ -208,7 +208,7 @@ class Checker:
                     and not self.history.may_be_revoked(segment.run, probe)
                     and not self.history.is_unregistered(segment.run, probe)
                 )
-                is_due |= segment.get_show() in played_shows
+                is_due |= self.history.find_show(segment) in played_shows
             if segment.sequence < first or not is_due:
                 continue
             self.findings.check_counts["saved segment is due at a viewer"] += 1
@@ -228,7 +228,7 @@ class Checker:
         if reason in ("revoked", "unknown") and self.history.may_be_revoked(segment.run, probe):
             return
         # A pipe that has reached the live edge skips to stay there.
-        is_pipe = not probe.get("is_lossless", probe["kind"] == "file")
+        is_pipe = not probe["is_lossless"]
         if is_pipe and gaps[-1]["time"] >= live_time:
             return
         if reason not in ("unknown", "unavailable"):

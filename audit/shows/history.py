@@ -29,11 +29,6 @@ class Segment:
         end = self.start + 1 if self.may_be_shortened else self.end
         return any(r == self.run.index and a <= self.start and end <= b for r, a, b in extents)
 
-    def get_show(self) -> tuple[int, int]:
-        """A run begins another show only after a takeover, which abandons the segments between."""
-        takeovers = [e for e in self.run.list_events("abandoned") if "taken over" in e["message"]]
-        return self.run.index, sum(event["sequence"] < self.sequence for event in takeovers)
-
     def __repr__(self) -> str:
         return f"run{self.run.index}:{self.sequence}"
 
@@ -112,6 +107,13 @@ class History:
 
     def list_saved(self, channel: str, time: float = inf) -> list[Segment]:
         return [s for run in self.runs_by_channel[channel] for s in run.list_saved(time)]
+
+    def find_show(self, segment: Segment) -> tuple[int, int]:
+        """A run begins another show after each other encoder that has published meanwhile."""
+        runs = self.runs_by_channel[segment.run.channel]
+        starts = [min(run.segments) for run in runs if run.segments]
+        first = min(segment.run.segments)
+        return segment.run.index, sum(first < start <= segment.sequence for start in starts)
 
     def is_calm(self, start_time: float, end_time: float) -> bool:
         """Returns whether no more than a fifth of the relays were gone or malicious."""
