@@ -4,7 +4,7 @@ from math import inf
 
 from audit.findings import Findings, Severity
 from audit.history import History, Part, Position, Record, get_position
-from audit.plan import Action
+from audit.plan import UNCONFIRMED_EXIT_CODE, Action
 
 LAG_LIMIT_S = 5
 RECOVERY_LIMIT_S = 5
@@ -12,6 +12,25 @@ PROPAGATION_LIMIT_S = 10
 CLOCK_UNCERTAINTY_S = 0.1
 SAMPLE_INTERVAL_S = 0.1
 LAST_PART = 0xFFFF
+
+
+def check_exit_code(history: History, findings: Findings, viewer: Action, record: Record) -> None:
+    """A viewer must exit 4 after a gap of unknown content, which only a killed publisher leaves."""
+    has_unknown_gap = any(
+        r.get("reason") == "unknown" for r in history.list_events(viewer.name, "gap")
+    )
+    sources = {source.name for source in history.list_actions("publish", viewer.channel)}
+    has_crash = any(
+        a.name in sources and a.time < record["time"] for a in history.plan.list_actions("kill")
+    )
+    exit_code, detail = record["exit_code"], (viewer.name, record)
+    is_expected = not exit_code or (
+        exit_code == UNCONFIRMED_EXIT_CODE and has_unknown_gap and has_crash
+    )
+    findings.require(is_expected, Severity.TIMELINESS, "viewer exit", detail)
+    findings.require(
+        exit_code != 0 or not has_unknown_gap, Severity.SAFETY, "exit 0 is confirmed", detail
+    )
 
 
 def check_bytes(history: History, findings: Findings, viewer: Action) -> None:
@@ -27,8 +46,8 @@ def check_bytes(history: History, findings: Findings, viewer: Action) -> None:
             findings.require(is_known or is_rival, Severity.SAFETY, "bytes", detail)
         elif record["event"] == "exit":
             findings.require(record["extra_length"] == 0, Severity.SAFETY, "bytes", detail)
-            findings.require(not record["exit_code"], Severity.TIMELINESS, "viewer exit", detail)
-        if record.get("exit_code") == 0 or record.get("state") == "ended":
+            check_exit_code(history, findings, viewer, record)
+        if record.get("exit_code") in (0, UNCONFIRMED_EXIT_CODE) or record.get("state") == "ended":
             sources = history.list_actions("publish", viewer.channel)
             end_time = min(history.find_event_time(s.name, "input_end") for s in sources)
             has_ended = end_time <= record["time"] + CLOCK_UNCERTAINTY_S

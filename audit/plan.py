@@ -4,6 +4,8 @@ import json
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
+UNCONFIRMED_EXIT_CODE = 4
+
 
 @dataclass
 class Action:

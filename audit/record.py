@@ -17,11 +17,10 @@ from pathlib import Path
 from typing import Any
 
 from audit import payload
-from audit.plan import Action, Plan
+from audit.plan import UNCONFIRMED_EXIT_CODE, Action, Plan
 
 Process = subprocess.Popen[bytes]
 Result = subprocess.CompletedProcess[bytes]
-UNCONFIRMED_EXIT_CODE = 4
 TIMEOUT_EXIT_CODE = 124
 
 

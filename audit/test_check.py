@@ -110,6 +110,7 @@ CORRUPTIONS: list[tuple[str, Corruption]] = [
     ("bytes", update_record("viewer", "play", 5, digest=compute_part_digest("thief", 5))),
     ("bytes", update_record("viewer", "exit", extra_length=1)),
     ("viewer exit", update_record("viewer", "exit", exit_code=1)),
+    ("viewer exit", update_record("viewer", "exit", exit_code=4)),
     ("signed end", insert_record(20, "viewer", "state", state="ended")),
     ("order", delete_record("viewer", "play", 5)),
     ("order", update_record("viewer", "play", 5, time=7.5)),
