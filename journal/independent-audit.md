@@ -138,6 +138,72 @@ Single cases were rerun once on one machine at f488617, where a rolling upgrade 
 | 6 | Fixed by 93ca8fd. `domain` passes |
 | 7 | **Open.** 4228514 ignores the discontinuity flag, but 12 frames were still missing in both runs. The likely cause is that the sequences which the pause skipped count as a gap |
 
+## Records and indexes
+
+Another model that wrote none of the product audited the readers that decide by broadcast records and indexes. The fixed plans
+have one or two shows a channel and no standby, so it wrote `audit.shows`. Every 16-byte word of input names its run and offset,
+and the publishers' events say what was saved. All runs were on one machine: three cores that other work shared, debug builds,
+128 kbit/s a channel. Their times are therefore no measurements.
+
+| Promise | Check |
+|---|---|
+| A save has receipts from three domains, and a publisher's exit 0 means that all is saved | `receipts`, `exit 0 means saved` |
+| Output is the channel's own input, in order, and never a revoked thief's | `bytes`, `no revoked video`, `verifies` |
+| Saved video can be fetched after the faults | `saved is fetched` |
+| A fetch names what it omits, truthfully, and writes output only with exit 0 or 4 | `omissions are named`, `reason is true`, `output iff 0 or 4` |
+| The default fetch is the newest show, and a complete recording lacks nothing | `last show is newest`, `complete is true` |
+| A confirmed list has every registered show, and no close precedes saved video | `list is complete`, `saved show is listed`, `close is true` |
+| `live` is fresh, and a confirmed `offline` is not a running show | `live is fresh`, `offline is true` |
+| A file or rewind plays all saved video, or declares a true gap | `gap is declared`, `gap reason is true`, `no gap over saved video`, `exit 0 is whole` |
+| Honest encoders are not marked, also after a takeover | `no mark` |
+| Finished shows exit 0 with a fifth of the relays gone, and nothing hangs | `... succeeds`, `command returns`, `relay leaves` |
+
+Eight defects injected into a recorded run were each detected.
+
+| Seed | Relays | Relay faults | Publishers | Build | Result |
+|---|---|---|---|---|---|
+| 1 | 10 | None | Crashes, outages, standbys, revocations, lost state | Before the fixes | Passed |
+| 2 | 15, 3 malicious | Killed, paused, emptied, replaced | The same | Before | Finding 9 |
+| 3 | 25, leases of 24 s | A fifth gone; emptied, restored | The same | Before | Finding 10 |
+| 4 | 10 | None | Thieves, expiring keys, empty and short shows | Before | Recorder error 5 |
+| 5 | 10, 2 malicious | A fifth or all killed | Standbys | Before | Findings 9, 11 and 12 |
+| 6 | 15, 3 malicious | Partitions, restored | Crashes, outages, thieves, expiring keys | Before | Finding 10; the limit below |
+| 7 | 25, 5 malicious | A fifth cut off; restored, replaced, all paused | All but standbys and short shows | Before | Passed |
+| 5 | 10, 2 malicious | A fifth or all killed | Standbys | 9 to 11 and 14 fixed | Finding 16 |
+| 2 | 15, 3 malicious | Drawn from all | Drawn from all | 15 fixed too | Passed |
+| 10 | 10, 2 malicious | Emptied, a partition | Standbys, crashes, thieves | 3eb581f3, with all fixes | **Failed:** findings 17 and 18 |
+
+In all: 1,084 publisher runs, 7,650 saves, 3,543 fetches, 592 rewinds, 378 files, 1,203 status queries, 630 lists, 82 revocations and 35 relay faults.
+No saved segment was lost, no wrong byte was returned, and no command hung. Single scripts added 135 shows of one channel, the loss of all five
+holders, key commands on an overtaken primary, 133 returns of a primary during a takeover, and an upgrade from 5733399f.
+That release's store, spool, recordings, keys, vouches and link all opened whole.
+
+| Finding | State |
+|---|---|
+| 9. A rewind dropped a standby's first part as `broken_link` once the primary had uploaded the preceding sequence | Fixed by 5887b8bc |
+| 10. A crashed show stayed open for good if the next run also stopped before a read quorum: 10 shows in two runs | Fixed by 9d8655e1 |
+| 11. A paused primary continued its show after a standby's, so the default fetch exited 0 without the newest video | Fixed by b271c04d |
+| 12. A standby with the same exported key was taken for its primary, whose backlog was then "never published", with exit 0 | Fixed by 3eb581f3 |
+| 13. A range from a show that 5733399f ended to a later one exits 4 as "not closed" | **Open.** Its test needs that release's binary |
+| 14. The file of `--record` kept the headers that conflict with the standby's, and verified as a whole show | Fixed by f8f8e9f1 |
+| 15. A primary that reached substitutes in the second after a standby's first part forked the channel: 3 of 61 returns | Fixed by d2172501: 0 of 72 |
+| 16. After a takeover, a file exits 0 without the rest of the primary's last segment, which the primary saves on its return | **Open:** `file-omits-end-of-overtaken-segment.py` |
+| 17. In a partition, a standby with the same exported key published a registered show of 12 s, and the killed primary restarted on the other side. Two rewinds there declared `restart` over that show, and exited 0 | **Open.** In three scripted attempts, with both kinds of key, the rewinds waited instead |
+| 18. A file declared `restart` over a primary's backlog of 13 segments, which was then saved, and exited 0. Its key was revoked 11 s later, just as the last show ended | **Open,** and seen once. By then that video was revoked, so only the reason may be wrong. Without a revocation such a file exits 4 |
+
+Most findings involve a standby, so more are likely there.
+
+A show that begins on the smaller side of a partition is saved but not registered. Seven default fetches and a rewind on the larger side exited 0
+without it. That follows from the read quorum, and the checker accepts it only during the partition.
+
+The plan `mixed` ran once before finding 12 was fixed, with 12 relays and 60 viewers, and had no safety violation in 32,853 checks of bytes. One save of 1,620 took 10.7 s.
+Two rewinds exited 4 after an `unknown` gap that a killed publisher had left. The checker now accepts exactly that, and rejects exit 0 after such a gap.
+**Three of its four thieves never started**, because `gust publish` now waits up to 20 s for an encoder with an open record. `mixed` therefore
+fails `publisher starts`, and by their schedule so may the thieves of `keys`, which did not run. Both need a thief that does not wait.
+
+Not exercised: overload, real bitrates, separate machines, power loss, clock steps, retention, full disks, raids, renditions, browsers, ingest
+protocols and seed lists. Shards existed in two runs, but no run erased every plain copy. Leases lapsed in at most two runs, and no check looks at them.
+
 ## Errors of the recorder
 
 1. Processes shared a process group, and stopped ones got SIGHUP when it was orphaned. Each now has its own.
@@ -147,3 +213,4 @@ Single cases were rerun once on one machine at f488617, where a rolling upgrade 
    honest relays. `storage` was split into `copies`, which has no shards, and `shards`, which looks for
    the input's frames in the relay's segment files.
 4. A viewer's exit code 1 was first reported as a false `ended`. It is now a timeliness miss.
+5. `audit.shows` gave a channel's thieves one state directory, so each vouched for the revoked video of the one before. Each now has its own.
