@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from audit import payload
-from audit.plan import Action, Plan
+from audit.plan import UNCONFIRMED_EXIT_CODE, Action, Plan
 
 Process = subprocess.Popen[bytes]
 Result = subprocess.CompletedProcess[bytes]
@@ -326,7 +326,8 @@ class Recorder:
         def is_holder(address: str) -> bool:
             words = ["fetch", "{channel}", "--from", sequence, "--to", sequence, "--output", "-"]
             command = self.build_command(action, *words, "--no-proxy", "--only-relay", address)
-            return self.run_command(f"{action.name}.probe", command, timeout=5).returncode == 0
+            exit_code = self.run_command(f"{action.name}.probe", command, timeout=5).returncode
+            return exit_code in (0, UNCONFIRMED_EXIT_CODE)
 
         if is_holder(self.relays[action.name].address):
             with ThreadPoolExecutor(len(self.relays)) as executor:
