@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While one relay is down, a default fetch waits for two others that have restarted with their disks intact.
 
-The same fetch must still wait for relays that restart with a restored copy. Takes about 50 s.
+It must not wait for relays that restart with a restored copy either, since the others are a read quorum. Takes about 30 s.
 """
 import shutil
 import signal
@@ -28,8 +28,8 @@ def run_restarts() -> tuple[bool, str]:
             network.start_relays(restarted)
             result = network.fetch_payload("--from", "-10m")
             log_message(f"{signal_number.name}, restored {is_restored}: {result}")
-            failure_count += result.payload != publisher.payload or (result.duration_s > 8) != is_restored
-        return failure_count > 0, f"{failure_count} of 3 fetches failed, or waited for the wrong relays"
+            failure_count += (result.exit_code, result.payload) != (0, publisher.payload) or result.duration_s > 8
+        return failure_count > 0, f"{failure_count} of 3 fetches failed, or waited"
 
 
 run_scenario(run_restarts)

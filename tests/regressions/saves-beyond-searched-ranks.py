@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A publisher in a partition saves on ranks that no fetch asks, so a fetch exits 0 without that show.
+"""A show that is saved in a partition is called registered although a fetch misses it, or is not found afterwards.
 
 Of 36 relays, three that got neither a copy nor a shard of the first show keep running during the second. They are then
 paused, and the others resumed. With --control three homes keep running instead. Takes about 60 s.
@@ -44,13 +44,16 @@ def run_partition() -> tuple[bool, str]:
         time.sleep(5)
         result = network.fetch_payload()
         log_message(f"{len(saved)} segments are saved; the default fetch beyond the partition: {result}")
-        if saved and result.payload == first.payload:
-            return True, f"the fetch exits 0 with the first show, although {len(saved)} segments of the second are saved"
+        require_condition(saved, "the second show was not saved")
+        if second.read_events("registered") or "not registered" not in second.log_path.read_text():
+            return True, "the publisher did not say that its show is not registered"
+        if result.exit_code == 0 and result.payload != first.payload:
+            return True, "the fetch exits 0 with something other than the registered show"
         signal_relays(minority, signal.SIGCONT)
         second.process.send_signal(signal.SIGCONT)
         second.wait_for_exit(120)
         result = network.fetch_payload()
-        return result.payload != second.payload, f"after the partition: {result}"
+        return (result.exit_code, result.payload) != (0, second.payload), f"after the partition: {result}"
 
 
 run_scenario(run_partition)

@@ -50,7 +50,12 @@ impl Attack {
         let Some(message) = self.apply_standing_behaviours(message) else {
             return;
         };
+        // A pinned viewer could otherwise avoid the delay by reading other holders through this relay.
+        let is_delayed_proxy_part = self.drawn_behaviours == [Behaviour::Delay]
+            && matches!(&message, Message::Archive(gust_wire::ArchiveMessage::Proxied { message, .. })
+                if matches!(**message, gust_wire::FetchMessage::Data { .. }));
         let is_eligible = get_header(&message).is_some()
+            || is_delayed_proxy_part
             || matches!(message, Message::Live(LiveMessage::Freshness { .. }));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for &connection in connections {
