@@ -19,9 +19,16 @@ def check_exit_code(history: History, findings: Findings, viewer: Action, record
     has_unknown_gap = any(
         r.get("reason") == "unknown" for r in history.list_events(viewer.name, "gap")
     )
-    sources = {source.name for source in history.list_actions("publish", viewer.channel)}
+    sources = history.list_actions("publish", viewer.channel)
+    # A later run with that label has the same state directory, and closes the killed run's show.
     has_crash = any(
-        a.name in sources and a.time < record["time"] for a in history.plan.list_actions("kill")
+        kill.name == source.name
+        and kill.time < record["time"]
+        and not any(
+            a.label == source.label and kill.time <= a.time < record["time"] for a in sources
+        )
+        for kill in history.plan.list_actions("kill")
+        for source in sources
     )
     exit_code, detail = record["exit_code"], (viewer.name, record)
     is_expected = not exit_code or (

@@ -1,4 +1,4 @@
-"""Runs the scripts in tests/, each of which looks for one bug on real processes.
+"""Runs tests/regressions and tests/known_issues, which each look for one bug on real processes.
 
 A script exits 1 if it shows its bug, 0 if the promise holds, and otherwise if its set-up fails.
 Those in known_issues/ must exit 1, and the others 0. Each runs in its own namespaces, as root.
@@ -67,7 +67,8 @@ def main() -> int:
     parser.add_argument("pattern", nargs="?", default="", help="part of the scripts' names")
     arguments = parser.parse_args()
     # The modules that the scripts import have no hyphen in their names.
-    candidates = sorted(SCRIPT_DIRECTORY.rglob("*-*.py"))
+    directories = [SCRIPT_DIRECTORY / "known_issues", SCRIPT_DIRECTORY / "regressions"]
+    candidates = sorted(path for directory in directories for path in directory.glob("*-*.py"))
     scripts = [script for script in candidates if arguments.pattern in script.stem]
     # The longest scripts start first, since they bound the total time.
     scripts.sort(key=read_expected_seconds, reverse=True)

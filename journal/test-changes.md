@@ -688,3 +688,17 @@ The 2,000 seeds have other findings, which the repairs do not affect:
 New tests, except where they replace an old one; the wire vectors; the fuzz targets; the checker's reports; the simulator's diagnosis and
 the last part of its transport diff. The renames in `gust-media`, the move of the RTMP tests, `web/test`, `gust-wire`'s tests and unit tests
 inside `src` were only searched for removed assertions or lines.
+
+## Three scripts and a malicious relay, after the readers moved to records
+
+A second model checked these by reading.
+
+| Change | Verdict |
+|---|---|
+| `saves-beyond-searched-ranks.py` forbade exit 0 with the earlier show while a minority had saved a newer one. It now requires that publisher to say "not registered", and the exact newer show after the partition | Accepted: the newest show is the newest registered one. The README lists the limit |
+| `fetch-waits-for-restarted-relays.py` required a wait for two restored relays of eight. It now requires the exact show without a wait | Accepted: five intact relays are a quorum. Only `broadcasts::lost_disks`, in memory, still checks that a restored relay does not count |
+| `default-fetch-skips-overlapped-broadcast.py` no longer forked, since a cut-off encoder withholds its branch. Each encoder now has its own relays | Accepted: the four assertions are unchanged. The thief's link was added back after the check, as it reached the other relays without it |
+| A viewer pinned to a delaying relay was truly live at 2 s in 5 of 8 runs, by reading other holders through it. That relay now delays proxied parts too | Accepted: the test is unchanged |
+| The audit accepted a viewer's exit 4 after any kill of a publisher | Rejected. It now does so only if that state directory has not run again |
+
+`replace-every-relay.py` passed inside the full checks in 542 s, which took them over 12 minutes. It is now a release check.

@@ -3,9 +3,13 @@
 
 The thief is cut off during the show, and uploads its branch afterwards.
 Until the streamer vouches for its branch, the default and the exact range must both exit 3. Afterwards both must return the
-exact show. With --control the streamer's broadcast outlasts the thief's. Takes about 90 s.
+exact show. With --control the streamer's broadcast outlasts the thief's. Takes about 70 s.
 """
+import sys
+from pathlib import Path
+
 from network_harness import (
+    GUST,
     IS_CONTROL,
     create_network,
     list_domains,
@@ -15,31 +19,41 @@ from network_harness import (
     wait_until,
 )
 
+sys.path.append(str(Path(__file__).resolve().parents[1] / "known_issues"))
+from link_harness import Link, enter_network_namespace, run_command
+
 
 def run_overlap() -> tuple[bool, str]:
+    enter_network_namespace()
     with create_network(list_domains(6, 3)) as network:
         network.start_network()
         network.start_publisher(3, 20_000).wait_for_exit(60)
         leaked_key, own_key = network.delegate_key("leaked.key"), network.delegate_key("own.key")
         state_directory = network.directory / "state"
-        # An encoder that finds a takeover releases nothing, so each must have relays that the other never reaches.
+        # An encoder that finds a takeover releases nothing, so each has relays that the other never reaches.
         thief_side, own_side = network.relays[:3], network.relays[3:]
         for relay in own_side:
             relay.stop_process()
-        thief = network.start_publisher(50, 20_000, "--session-key", leaked_key, environment=network.create_home("thief"))
+        link, network.binary = Link(network, 20_000, 20_000), network.directory / "remote-gust"
+        network.binary.write_text(f'#!/bin/sh\nexec {" ".join(link.prefix)} {GUST} "$@"\n')
+        network.binary.chmod(0o755)
+        thief = network.start_publisher(40, 20_000, "--session-key", leaked_key, environment=network.create_home("thief"))
+        network.binary = GUST
         wait_until(thief.list_saved, 30, "the thief saves a segment")
+        run_command("tc qdisc replace dev uplink root pfifo limit 0", link.prefix)
         for relay in thief_side:
             relay.stop_process()
         network.start_relays(own_side)
-        publisher = network.start_publisher(55 if IS_CONTROL else 12, 20_000, "--session-key", own_key, "--state-directory", state_directory)
-        publisher.wait_for_exit(120)
+        publisher = network.start_publisher(45 if IS_CONTROL else 12, 20_000, "--session-key", own_key, "--state-directory", state_directory)
+        publisher.wait_for_exit(90)
         for relay in own_side:
             relay.stop_process()
         network.start_relays(thief_side)
+        link.set_rates(20_000, 20_000)
         thief.wait_for_exit(90)
         network.start_relays(own_side)
-        wait_until(lambda: "state: compromised" in network.run_gust("status", network.channel, "--network", network.network_path, exit_code=None).stdout,
-                   60, "the encoders fork the channel")
+        status = ("status", network.channel, "--network", network.network_path)
+        wait_until(lambda: "state: compromised" in network.run_gust(*status, exit_code=None).stdout, 60, "the encoders fork the channel")
         saved = publisher.list_saved()
         require_condition((thief.list_saved()[-1] < saved[-1]) == IS_CONTROL, "the wrong broadcast ended last")
         network.revoke_keys("--session-key", leaked_key)
