@@ -67,7 +67,7 @@ pub use lease::{
 pub use manifest::{Manifest, Rendition};
 pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
-    SoftwareVersion, is_valid_address,
+    SoftwareVersion, WebTransportKey, is_valid_address,
 };
 pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};

@@ -52,7 +52,7 @@ pub struct RelayAdvertisement {
     pub serial: u64,
     /// `host:port` of the TLS listener.
     pub address: Arc<str>,
-    /// WebSocket URL, if browsers can reach the relay.
+    /// The URL of the WebSocket listener, if there is one.
     pub browser_url: Option<Arc<str>>,
 }
 
@@ -177,6 +177,16 @@ impl fmt::Display for SoftwareVersion {
     }
 }
 
+/// The x coordinate of the P-256 key in a relay's WebTransport certificates, whose y is even. The key and the
+/// date determine each certificate, and so its hash. See `journal/webtransport.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WebTransportKey(pub [u8; 32]);
+
+impl Field for WebTransportKey {
+    type Record = RelayAdvertisement;
+    const NUMBER: u8 = 3;
+}
+
 /// Issue time in Unix milliseconds, so that a corrected failure domain replaces the earlier one.
 #[derive(Serialize, Deserialize)]
 struct CertificateSerial(u64);
@@ -245,6 +255,11 @@ impl RelayAdvertisement {
 impl Advertisement {
     /// Returns the version that the relay runs. A relay of 0.4.0 or earlier states none.
     pub fn software_version(&self) -> Option<SoftwareVersion> {
+        self.get_field().ok().flatten()
+    }
+
+    /// Returns the key with which the relay accepts WebTransport sessions at `address`, over UDP.
+    pub fn webtransport_key(&self) -> Option<WebTransportKey> {
         self.get_field().ok().flatten()
     }
 

@@ -100,7 +100,7 @@ impl RaidSender {
                     mode: SubscriptionMode::Control,
                     start: Start::Keyframe,
                     is_insisting: false,
-                    is_browser: false,
+                    transport: gust_wire::Transport::Tls,
                 };
                 self.outbox
                     .send_control(connection, LiveMessage::Subscribe(subscription));

@@ -129,7 +129,7 @@ fn stopped_relay_keeps_its_ranks_for_a_lease_then_leaves_the_seeds_and_returns_b
         list_ranked(network, 0) == all
     });
     network.wait_until(LEASE * 2 / 3, |network| is_network_of(network, &others));
-    let is_browser = false;
+    let transport = gust_wire::Transport::Tls;
     for query in [
         RelayQuery::Random,
         RelayQuery::Sample {
@@ -137,7 +137,7 @@ fn stopped_relay_keeps_its_ranks_for_a_lease_then_leaves_the_seeds_and_returns_b
                 value: 1,
                 page_bits: 2,
             },
-            is_browser,
+            transport,
         },
         RelayQuery::Leased { after: None },
     ] {

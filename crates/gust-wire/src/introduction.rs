@@ -142,7 +142,7 @@ impl KnownPeers {
         transport: Transport,
         rng: &mut fastrand::Rng,
     ) -> Vec<Contact> {
-        let is_usable = |contact: &&Contact| contact.transport() == transport;
+        let is_usable = |contact: &&Contact| transport.can_dial(contact);
         let mut draw_contacts = |list: &'a [Contact], count| {
             let mut sample = rng.choose_multiple(list.iter().filter(is_usable), count);
             rng.shuffle(&mut sample);
@@ -213,7 +213,7 @@ impl Lookup {
     pub fn query(&self) -> RelayQuery {
         RelayQuery::Sample {
             key: self.key,
-            is_browser: self.transport == Transport::WebSocket,
+            transport: self.transport,
         }
     }
 

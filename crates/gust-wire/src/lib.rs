@@ -39,7 +39,10 @@ pub use frame::{
 pub use introduction::{KnownPeers, LOOKUP_LENGTH, Lookup, MAX_CONTACT_COUNT, Seed, SeedError};
 pub use link::{LinkError, MAX_SEED_COUNT, PlayerAddress, ShareLink};
 pub use message::*;
-pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
+pub use network::{
+    Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport,
+    format_webtransport_address,
+};
 pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority};
 pub use rate::TokenBucket;
 pub use redundancy::{compute_copy_count, compute_min_shard_count};

@@ -69,7 +69,12 @@ impl ShareLink {
     /// Returns the link to `channel`, with the seeds and a random sample of the bootstrap relays.
     pub fn create(channel: ChannelId, network: &Network, rng: &mut fastrand::Rng) -> Self {
         let seeds = rng.choose_multiple(network.seeds.iter().cloned(), MAX_SEED_COUNT);
-        let bootstrap = [Transport::Tls, Transport::WebSocket].map(|transport| {
+        let transports = [
+            Transport::Tls,
+            Transport::WebSocket,
+            Transport::WebTransport,
+        ];
+        let bootstrap = transports.map(|transport| {
             let has_seed = seeds.iter().any(|seed| seed.supports_transport(transport));
             let contacts = network.bootstrap.iter();
             rng.choose_multiple(

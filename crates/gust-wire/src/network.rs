@@ -6,9 +6,10 @@ use std::num::NonZeroU16;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use data_encoding::BASE32_NOPAD_NOCASE;
 use gust_log::{
-    LeaseDuration, MAX_ADDRESS_LENGTH, NetworkId, PublicKey, RelayAdvertisement, RelayId,
-    is_valid_address,
+    Advertisement, LeaseDuration, MAX_ADDRESS_LENGTH, NetworkId, PublicKey, RelayAdvertisement,
+    RelayId, WebTransportKey, is_valid_address,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,41 +73,72 @@ pub enum Admission {
 }
 
 /// How a client reaches relays.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transport {
     /// TLS 1.3 with the relay's key.
     #[default]
     Tls,
     /// WebSocket, for browsers.
     WebSocket,
+    /// WebTransport, for browsers. Such a client still dials a relay by WebSocket if it can, which costs the
+    /// relay less CPU time and needs no UDP.
+    WebTransport,
 }
 
-/// Where to connect, written as `[RELAY_ID@]HOST:PORT` or `[RELAY_ID@]wss://HOST/PATH`.
+impl Transport {
+    /// Returns whether a client with this transport can dial `contact`.
+    pub fn can_dial(self, contact: &Contact) -> bool {
+        let required = contact.transport();
+        self == required || (self, required) == (Self::WebTransport, Self::WebSocket)
+    }
+
+    /// Returns whether `relay` advertises an address that a client with this transport can dial.
+    pub fn can_reach(self, relay: &Advertisement) -> bool {
+        self == Self::Tls
+            || relay.browser_url.is_some()
+            || self == Self::WebTransport && relay.webtransport_key().is_some()
+    }
+}
+
+/// Where to connect, written as `HOST:PORT`, `wss://HOST/PATH` or `wt://HOST:PORT/KEY`, after an optional `RELAY_ID@`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Contact {
     /// The key that TLS must authenticate. Without it, any certified relay may answer.
     pub id: Option<RelayId>,
-    /// `host:port` or a WebSocket URL.
+    /// `host:port`, a WebSocket URL or a WebTransport address.
     pub address: Arc<str>,
 }
 
 /// Text that is not a [`Contact`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "invalid relay address {0:?}: expected [RELAY_ID@]HOST:PORT, with an IPv6 host in brackets, or a ws:// or wss:// URL"
+    "invalid relay address {0:?}: expected [RELAY_ID@]HOST:PORT, with an IPv6 host in brackets, a ws:// or wss:// URL, or wt://HOST:PORT/KEY"
 )]
 pub struct ContactError(String);
 
 impl Contact {
     /// Returns the contact for `relay` over `transport`, if the relay offers it.
-    pub fn from_advertisement(relay: &RelayAdvertisement, transport: Transport) -> Option<Self> {
-        match transport {
-            Transport::Tls => Some(Self::from_relay(relay)),
-            Transport::WebSocket => Some(Self {
-                id: Some(relay.id()),
-                address: relay.browser_url.clone()?,
-            }),
+    pub fn from_advertisement(relay: &Advertisement, transport: Transport) -> Option<Self> {
+        let address = match (transport, &relay.browser_url) {
+            (Transport::Tls, _) => relay.address.clone(),
+            (_, Some(url)) => url.clone(),
+            (Transport::WebSocket, None) => return None,
+            (Transport::WebTransport, None) => {
+                format_webtransport_address(&relay.address, relay.webtransport_key()?)
+            }
+        };
+        let id = Some(relay.id());
+        Some(Self { id, address })
+    }
+
+    /// Returns whether this is one of the addresses that `relay` advertises.
+    pub fn is_advertised_by(&self, relay: &Advertisement) -> bool {
+        let is_match = |key| format_webtransport_address(&relay.address, key) == self.address;
+        match self.transport() {
+            Transport::Tls => relay.address == self.address,
+            Transport::WebSocket => relay.browser_url.as_ref() == Some(&self.address),
+            Transport::WebTransport => relay.webtransport_key().is_some_and(is_match),
         }
     }
 
@@ -122,9 +154,23 @@ impl Contact {
     pub fn transport(&self) -> Transport {
         match self.address.split_once("://") {
             Some(("ws" | "wss", _)) => Transport::WebSocket,
+            Some(("wt", _)) => Transport::WebTransport,
             _ => Transport::Tls,
         }
     }
+}
+
+/// Returns the address of the WebTransport listener that has `key`, at the `host:port` of a TLS listener.
+pub fn format_webtransport_address(address: &str, key: WebTransportKey) -> Arc<str> {
+    let key = BASE32_NOPAD_NOCASE.encode(&key.0).to_ascii_lowercase();
+    format!("wt://{address}/{key}").into()
+}
+
+/// Returns the `host:port` and the key in the `location` that follows `wt://`.
+fn parse_webtransport_location(location: &str) -> Option<(&str, WebTransportKey)> {
+    let (address, key) = location.split_once('/')?;
+    let key = BASE32_NOPAD_NOCASE.decode(key.as_bytes()).ok()?;
+    is_host_and_port(address).then_some((address, WebTransportKey(key.try_into().ok()?)))
 }
 
 impl FromStr for Contact {
@@ -137,6 +183,11 @@ impl FromStr for Contact {
             None => (None, text.trim()),
         };
         let (address, is_valid) = match address.split_once("://") {
+            Some((scheme, location)) if scheme.eq_ignore_ascii_case("wt") => {
+                let (address, key) =
+                    parse_webtransport_location(location).ok_or_else(create_error)?;
+                (format_webtransport_address(address, key).to_string(), true)
+            }
             Some((scheme, location)) => {
                 let scheme = scheme.to_ascii_lowercase();
                 (

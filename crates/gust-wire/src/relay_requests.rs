@@ -50,7 +50,7 @@ impl RelayRequests {
         retry_delay: Duration,
         transport: Transport,
     ) -> Self {
-        let contacts = (contacts.into_iter()).filter(|contact| contact.transport() == transport);
+        let contacts = (contacts.into_iter()).filter(|contact| transport.can_dial(contact));
         Self {
             queue: ContactQueue::new(contacts, SEARCH_STEP_DURATION),
             authorities,

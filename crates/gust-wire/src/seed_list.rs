@@ -20,6 +20,8 @@ pub const SEED_LIST_NAME: &str = "seeds.txt";
 const MAX_PAGE_SIZE: usize = 256;
 /// Relays that a paged list names itself, for a client that cannot load its page.
 const FALLBACK_COUNT: usize = 32;
+/// WebSocket relays that each page names if the roster has them, for a browser without WebTransport.
+const MIN_WEBSOCKET_COUNT: usize = 8;
 const HEADER: &str = "# Gust seed list, version 1, network ";
 
 /// The relays that one seed names for one transport. Nothing in it is verified.
@@ -35,7 +37,7 @@ impl SeedList {
     /// Reads the entries for `transport` of a list or a page.
     pub fn parse(network: NetworkId, transport: Transport, text: &str) -> Self {
         let (contacts, rank_inputs): (Vec<_>, Vec<_>) = parse_entries(network, text)
-            .filter(|(contact, _)| contact.transport() == transport)
+            .filter(|(contact, _)| transport.can_dial(contact))
             .unzip();
         Self {
             contacts: contacts.into(),
@@ -118,34 +120,61 @@ pub fn format_seed_files(
 ) -> Vec<(String, String)> {
     let header = format_seed_list(network, []);
     let (mut files, mut list) = (Vec::new(), header.clone());
-    for transport in [Transport::Tls, Transport::WebSocket] {
+    for transport in [Transport::Tls, Transport::WebTransport] {
         let entries: Vec<_> = (relays.iter())
             .filter_map(|relay| Some((Contact::from_advertisement(relay, transport)?, relay)))
             .collect();
         let page_count = entries.len().div_ceil(MAX_PAGE_SIZE).next_power_of_two();
         let page_bits = (page_count.ilog2() as u8).min(MAX_PAGE_BITS);
         let page_line = format!("pages {} {}\n", get_label(transport), 1 << page_bits);
-        let mut pages = vec![String::new(); 1 << page_bits];
-        for (contact, relay) in &entries {
-            let (salt, weight_mbit) = (relay.certificate.rank_salt, relay.certificate.weight_mbit);
-            pages[usize::from(compute_page_index(salt, page_bits))] +=
-                &format!("{} {salt:016x} {weight_mbit}\n", contact.address);
+        let mut pages = vec![Vec::new(); 1 << page_bits];
+        for entry in &entries {
+            let index = compute_page_index(entry.1.certificate.rank_salt, page_bits);
+            pages[usize::from(index)].push(entry);
         }
         if page_bits == 0 {
-            list += &pages[0];
+            list += &format_page(&pages[0]);
             continue;
         }
         for (index, page) in pages.into_iter().enumerate() {
+            let page = format_page(&add_websocket_entries(page, &entries, rng));
             let name = format_page_name(transport, page_bits, index as u8);
             files.push((name, format!("{header}{page_line}{page}")));
         }
         list += &page_line;
-        for (contact, _) in rng.choose_multiple(entries.iter(), FALLBACK_COUNT) {
+        let fallback = rng.choose_multiple(entries.iter(), FALLBACK_COUNT);
+        for (contact, _) in add_websocket_entries(fallback, &entries, rng) {
             list += &format!("{}\n", contact.address);
         }
     }
     files.push((SEED_LIST_NAME.into(), list));
     files
+}
+
+type Entry<'a> = (Contact, &'a Advertisement);
+
+/// Adds other `entries` to `page` until it has [`MIN_WEBSOCKET_COUNT`] WebSocket URLs. They rank after its own.
+fn add_websocket_entries<'a>(
+    mut page: Vec<&'a Entry<'a>>,
+    entries: &'a [Entry<'a>],
+    rng: &mut fastrand::Rng,
+) -> Vec<&'a Entry<'a>> {
+    let is_websocket = |entry: &&Entry<'_>| entry.0.transport() == Transport::WebSocket;
+    let listed: Vec<_> = page.iter().copied().filter(is_websocket).collect();
+    let others = (entries.iter().filter(is_websocket))
+        .filter(|entry| listed.iter().all(|known| known.0 != entry.0));
+    if listed.len() < MIN_WEBSOCKET_COUNT {
+        page.extend(rng.choose_multiple(others, MIN_WEBSOCKET_COUNT - listed.len()));
+    }
+    page
+}
+
+fn format_page(entries: &[&Entry<'_>]) -> String {
+    let lines = entries.iter().map(|(contact, relay)| {
+        let (salt, weight_mbit) = (relay.certificate.rank_salt, relay.certificate.weight_mbit);
+        format!("{} {salt:016x} {weight_mbit}\n", contact.address)
+    });
+    lines.collect()
 }
 
 fn format_page_name(transport: Transport, page_bits: u8, page_key: u8) -> String {
@@ -156,7 +185,7 @@ fn format_page_name(transport: Transport, page_bits: u8, page_key: u8) -> String
 fn get_label(transport: Transport) -> &'static str {
     match transport {
         Transport::Tls => "tls",
-        Transport::WebSocket => "browser",
+        Transport::WebSocket | Transport::WebTransport => "browser",
     }
 }
 

@@ -44,7 +44,7 @@ impl Subscriber {
             mode,
             start: Start::Keyframe,
             is_insisting: true,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         };
         outbox.send_control(connection, LiveMessage::Subscribe(subscription));
         if mode == SubscriptionMode::Push {

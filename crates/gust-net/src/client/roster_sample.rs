@@ -31,7 +31,12 @@ pub async fn sample_roster(network: &Network) -> Result<Vec<Contact>, DeliveryEr
         next_tick_at: Instant::default(),
         outbox: Outbox::default(),
     };
-    for transport in [Transport::Tls, Transport::WebSocket].repeat(LOOKUP_COUNT) {
+    let transports = [
+        Transport::Tls,
+        Transport::WebSocket,
+        Transport::WebTransport,
+    ];
+    for transport in transports.repeat(LOOKUP_COUNT) {
         let (value, page_bits) = (generate_short_seed()?, 0);
         let lookup = Lookup::new(SampleKey { value, page_bits }, transport);
         sampler

@@ -254,12 +254,12 @@ impl Publisher {
         self.keys.current_key()
     }
 
-    /// Returns the WebSocket addresses of the known relays, for a share link.
+    /// Returns the browser addresses of the known relays, for a share link.
     pub fn list_browser_contacts(&self) -> Vec<Contact> {
         let directory = &self.discovery.directory;
         let relays = directory.sample().iter().chain(directory.order());
         let mut contacts: Vec<_> = relays
-            .filter_map(|relay| Contact::from_advertisement(relay, Transport::WebSocket))
+            .filter_map(|relay| Contact::from_advertisement(relay, Transport::WebTransport))
             .collect();
         contacts.sort_by_key(|contact| contact.id);
         contacts.dedup();

@@ -167,7 +167,7 @@ impl Prober {
                 mode: SubscriptionMode::Headers,
                 start: Start::Keyframe,
                 is_insisting: true,
-                is_browser: false,
+                transport: gust_wire::Transport::Tls,
             };
             outbox.send_control(connection, LiveMessage::Subscribe(subscription));
             self.connections.push(connection);

@@ -172,7 +172,7 @@ mod tests {
                 mode,
                 start: Start::Keyframe,
                 is_insisting: false,
-                is_browser: false,
+                transport: gust_wire::Transport::Tls,
             };
             entry.check_priority_claim(&[LiveMessage::Subscribe(subscription).into()]);
             entry.update_newcomer_status(now);

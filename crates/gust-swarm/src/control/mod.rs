@@ -624,10 +624,10 @@ impl ControlPlane {
         let (roster, count) = (self.records.roster(), count.min(MAX_RELAYS_PER_MESSAGE));
         match query {
             RelayQuery::Random => roster.sample_relays(&mut self.rng, count, |_| true),
-            RelayQuery::RandomBrowser => {
-                roster.sample_relays(&mut self.rng, count, |relay| relay.browser_url.is_some())
+            RelayQuery::RandomReachable(transport) => {
+                roster.sample_relays(&mut self.rng, count, |relay| transport.can_reach(relay))
             }
-            RelayQuery::Sample { key, is_browser } => roster.sample_order(key, count, is_browser),
+            RelayQuery::Sample { key, transport } => roster.sample_order(key, count, transport),
             RelayQuery::Relay(id) => Vec::from_iter(roster.get(id).cloned()),
             RelayQuery::Leased { after } => {
                 let start = (roster.relays()).partition_point(|relay| Some(relay.id()) <= after);

@@ -162,10 +162,9 @@ impl Roster {
         &self,
         key: SampleKey,
         count: usize,
-        is_browser: bool,
+        transport: gust_wire::Transport,
     ) -> Vec<Advertisement> {
-        let is_eligible =
-            |index: usize| !is_browser || self.ranked.relays[index].browser_url.is_some();
+        let is_eligible = |index: usize| transport.can_reach(&self.ranked.relays[index]);
         self.collect_relays(compute_sample_order(
             key,
             &self.ranked.rank_keys,

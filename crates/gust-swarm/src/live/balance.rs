@@ -229,7 +229,7 @@ impl Balancer {
             relays: vec![relay.clone()],
         };
         let is_eligible = |subscriber: Subscriber| {
-            subscriber.mode >= min_mode && (!subscriber.is_browser || relay.browser_url.is_some())
+            subscriber.mode >= min_mode && subscriber.transport.can_reach(relay)
         };
         let count = self.advise_viewers(scope, &message, limit, is_eligible);
         scope.context.stats.regroups_total += count as u64;

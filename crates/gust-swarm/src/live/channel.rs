@@ -100,7 +100,7 @@ impl Channel {
         let Subscription {
             mode,
             is_insisting,
-            is_browser,
+            transport,
             ..
         } = subscription;
         let (now, connection) = (scope.now, peer.connection);
@@ -116,7 +116,7 @@ impl Channel {
             role,
             mode,
             is_sampled: previous.map_or(is_random_arrival, |previous| previous.is_sampled),
-            is_browser,
+            transport,
             is_home: peer.relay.is_some_and(|relay| {
                 scope.rank_relays(HOME_COUNT);
                 scope.placement.is_home() && scope.is_home(relay)
@@ -153,7 +153,7 @@ impl Channel {
                 scope,
                 connection,
                 role == Role::Viewer,
-                is_browser,
+                transport,
                 reason,
             );
         }
@@ -220,7 +220,7 @@ impl Channel {
                     scope,
                     peer.connection,
                     true,
-                    subscriber.is_browser,
+                    subscriber.transport,
                     ReferralReason::Full,
                 );
             }
@@ -261,7 +261,7 @@ impl Channel {
         scope: &mut Scope,
         connection: ConnectionId,
         is_viewer: bool,
-        is_browser: bool,
+        transport: gust_wire::Transport,
         reason: ReferralReason,
     ) {
         let (channel, renditions) = (scope.channel, scope.subscribers.get_selection(connection));
@@ -276,7 +276,7 @@ impl Channel {
                 .subscribers
                 .get(connection)
                 .is_some_and(|subscriber| subscriber.is_sampled),
-            is_browser,
+            transport,
             is_home: false,
             is_thinned: false,
             start: Position::default(),
@@ -300,7 +300,7 @@ impl Channel {
                 send_rendition_limit(scope, connection, index);
                 retry_after_ms = 0;
             }
-            relays = complete_referral(scope, feed, reason, is_browser, relays);
+            relays = complete_referral(scope, feed, reason, transport, relays);
         }
         scope.send_control(
             connection,
@@ -330,7 +330,7 @@ impl Channel {
                     scope,
                     connection,
                     subscriber.role == Role::Viewer,
-                    subscriber.is_browser,
+                    subscriber.transport,
                     reason,
                 );
             }

@@ -506,7 +506,7 @@ impl Live {
                         scope,
                         connection,
                         peer.relay.is_none(),
-                        subscription.is_browser,
+                        subscription.transport,
                         reason,
                     )
                 });

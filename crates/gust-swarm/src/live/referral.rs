@@ -28,10 +28,10 @@ pub(super) fn complete_referral(
     scope: &mut Scope,
     feed: Option<&Feed>,
     reason: ReferralReason,
-    is_browser: bool,
+    transport: gust_wire::Transport,
     mut relays: Vec<Advertisement>,
 ) -> Vec<Advertisement> {
-    let is_usable = |relay: &Advertisement| !is_browser || relay.browser_url.is_some();
+    let is_usable = |relay: &Advertisement| transport.can_reach(relay);
     relays.retain(is_usable);
     let size = match reason {
         ReferralReason::Full if scope.peer_loads.is_network_overloaded(scope.now) => {

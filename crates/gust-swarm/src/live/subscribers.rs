@@ -45,7 +45,7 @@ pub(super) struct Subscriber {
     pub mode: SubscriptionMode,
     /// The viewer chose this relay at random. One that was referred says nothing about the audience.
     pub is_sampled: bool,
-    pub is_browser: bool,
+    pub transport: gust_wire::Transport,
     /// It and this relay are both homes of the channel.
     pub is_home: bool,
     /// A standby viewer that has asked for one header a segment.

@@ -16,7 +16,7 @@ fn waiting_and_later_viewers_of_every_relay_learn_of_an_uploaded_end() {
         mode: SubscriptionMode::Push,
         start: Start::Keyframe,
         is_insisting: true,
-        is_browser: false,
+        transport: gust_wire::Transport::Tls,
     });
     for &index in &order {
         network.send_messages(index, [subscription.clone()]);

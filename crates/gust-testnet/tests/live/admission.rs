@@ -224,7 +224,7 @@ fn standby_costs_no_payload_until_it_becomes_a_source() {
             mode: SubscriptionMode::Push,
             start,
             is_insisting: true,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         }),
     );
     network.stream_for(&mut encoder, 2);
@@ -264,7 +264,7 @@ fn idle_relay_admits_a_new_channel_while_the_upstreams_of_another_withhold() {
             mode: SubscriptionMode::Headers,
             start: Start::Keyframe,
             is_insisting: true,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         };
         network.send_message(viewer, LiveMessage::Subscribe(subscription));
         network.stream_for(&mut encoder, 1);
@@ -286,7 +286,7 @@ fn a_crowd_from_one_link_counts_once_and_does_not_settle_on_its_introducer() {
             mode: SubscriptionMode::Headers,
             start: Start::Keyframe,
             is_insisting: false,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         };
         network.send_message(
             viewer,

@@ -305,7 +305,7 @@ impl LiveNetwork {
             mode,
             start,
             is_insisting,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         };
         self.send_message(client, LiveMessage::Subscribe(subscription));
         client

@@ -17,7 +17,7 @@ fn create_subscription(channel: ChannelId, mode: SubscriptionMode) -> LiveMessag
         mode,
         start: Start::Keyframe,
         is_insisting: true,
-        is_browser: false,
+        transport: gust_wire::Transport::Tls,
     })
 }
 

@@ -82,7 +82,7 @@ fn late_relay_starts_few_feeds_for_stalled_viewers_and_says_when_to_retry() {
                 mode,
                 start,
                 is_insisting: true,
-                is_browser: false,
+                transport: gust_wire::Transport::Tls,
             }),
         );
     }

@@ -40,7 +40,7 @@ fn add_viewer(network: &mut LiveNetwork, rank: usize, index: usize) -> Client {
             mode,
             start,
             is_insisting: true,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         }),
     );
     viewer
@@ -128,7 +128,7 @@ fn push_from_a_keyframe_omits_the_parts_before_it() {
         mode: SubscriptionMode::Push,
         start: Start::KeyframeFrom(encoder.parts[6].header.position),
         is_insisting: true,
-        is_browser: false,
+        transport: gust_wire::Transport::Tls,
     };
     network.send_message(viewer, LiveMessage::Subscribe(subscription));
     network.stream_for(&mut encoder, 1);

@@ -66,7 +66,7 @@ impl Candidates {
     /// Takes the `ordered` contacts of `peers` and the link. Those of the link are a last resort if there are seeds.
     pub fn new(ordered: &[Contact], peers: &KnownPeers, transport: Transport) -> Self {
         let seeded = (peers.seeded.iter())
-            .filter(|list| list.iter().any(|contact| contact.transport() == transport));
+            .filter(|list| list.iter().any(|contact| transport.can_dial(contact)));
         let mut candidates = Self {
             entries: Vec::with_capacity(ordered.len()),
             seeded: seeded.cloned().collect(),
@@ -197,7 +197,7 @@ impl Candidates {
         let count = MAX_CONTACT_COUNT.div_ceil(self.seeded.len().max(1));
         for list in std::mem::take(&mut self.seeded) {
             let unknown = list.iter().filter(|contact| {
-                contact.transport() == self.transport
+                self.transport.can_dial(contact)
                     && (self.iter()).all(|entry| entry.contact.address != contact.address)
             });
             let mut drawn = rng.choose_multiple(unknown, count);

@@ -586,7 +586,7 @@ impl Pool {
             + REPLY_TIMEOUT / 2 * u32::from(is_repeat);
         let query = match self.config.transport {
             Transport::Tls => RelayQuery::Random,
-            Transport::WebSocket => RelayQuery::RandomBrowser,
+            transport => RelayQuery::RandomReachable(transport),
         };
         let count = LOOKUP_LENGTH as u16;
         (self.outbox).send_control(connection, SessionMessage::GetRelays { query, count });

@@ -7,7 +7,6 @@ use gust_log::{ChannelId, Position, RenditionSet, VerifiedHeader};
 use gust_wire::schedule::{Action, Arrival, Demand, Peer, Scheduler, Want};
 use gust_wire::{
     ConnectionId, Instant, LiveMessage, Now, PartRange, Start, Subscription, SubscriptionMode,
-    Transport,
 };
 
 use super::adaptation::Backlog;
@@ -391,7 +390,7 @@ impl Delivery {
                 Some(position) => Start::Position(position),
             },
             is_insisting,
-            is_browser: pool.config.transport == Transport::WebSocket,
+            transport: pool.config.transport,
         };
         link.subscription.record_request(now, mode, is_insisting);
         link.record_request(now);

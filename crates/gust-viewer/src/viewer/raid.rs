@@ -75,7 +75,7 @@ impl Raid {
             mode: SubscriptionMode::Control,
             start: Start::Keyframe,
             is_insisting: false,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         };
         let mut subscriptions = Vec::new();
         for link in pool

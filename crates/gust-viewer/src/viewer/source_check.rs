@@ -40,7 +40,7 @@ impl SourceCheck {
         for source in sources {
             let count = CONTACTS_PER_SOURCE.saturating_sub(source.iter().filter(is_first).count());
             let others = (source.iter())
-                .filter(|contact| contact.transport() == config.transport && !is_first(contact));
+                .filter(|contact| config.transport.can_dial(contact) && !is_first(contact));
             unanswered.extend(rng.choose_multiple(others, count).into_iter().cloned());
         }
         (!unanswered.is_empty() && !config.is_pinned).then(|| {

@@ -137,8 +137,8 @@ pub struct Subscription {
     /// The subscriber was referred here or cannot use a referral, so a relay with capacity fetches
     /// the channel for it. A relay that does not insist gets only what the other carries anyway.
     pub is_insisting: bool,
-    /// Referrals must name relays that browsers can reach.
-    pub is_browser: bool,
+    /// Referrals must name relays that a client with this transport can reach.
+    pub transport: crate::Transport,
 }
 
 /// What a subscription delivers. Each mode includes control records.

@@ -52,13 +52,16 @@ pub struct Welcome {
 pub enum RelayQuery {
     /// A random sample.
     Random,
-    /// A random sample of the relays that browsers can reach.
-    RandomBrowser,
+    /// A random sample of the relays that a client with this transport can reach.
+    RandomReachable(crate::Transport),
     /// The channel's storage order, from index `offset`. A client merges the answers of several
     /// relays and computes the order itself.
     StorageOrder { channel: ChannelId, offset: u16 },
     /// The first relays in the order of `key`, for a [`crate::Lookup`].
-    Sample { key: SampleKey, is_browser: bool },
+    Sample {
+        key: SampleKey,
+        transport: crate::Transport,
+    },
     /// The first leased relays of the channel's storage order, among which quorums are counted.
     Registrars(ChannelId),
     /// The relay with this ID, also if its lease has lapsed. A broadcast record names its holders so.

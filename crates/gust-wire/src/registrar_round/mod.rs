@@ -580,11 +580,10 @@ impl RegistrarRound {
         let (request, peer) = (&attempt.requests[index], &mut attempt.peers[index]);
         (attempt.activity).record_latency(now - request.opened_at().unwrap_or(now));
         attempt.refusals.push(answer.refusal);
-        // On a WebSocket any relay can send another's roster entry, so only the dialled URL proves a key.
-        let Contact { id, address } = request.contact();
-        let is_proven = self.transport == Transport::Tls
-            || id.is_some()
-            || relay.browser_url.as_ref() == Some(address);
+        // Any relay can send a browser another's roster entry, so only the dialled address proves a key.
+        let contact @ Contact { id, address } = request.contact();
+        let is_proven =
+            self.transport == Transport::Tls || id.is_some() || contact.is_advertised_by(&relay);
         let voter = match is_proven {
             true => relay.id(),
             false => RelayId(Hash::compute(address.as_bytes()).0),

@@ -412,7 +412,7 @@ impl Upstreams {
             mode,
             start: start.map_or(Start::Keyframe, Start::Position),
             is_insisting: upstream.kind != UpstreamKind::Passive,
-            is_browser: false,
+            transport: gust_wire::Transport::Tls,
         };
         scope.send_control(connection, LiveMessage::Subscribe(subscription));
     }

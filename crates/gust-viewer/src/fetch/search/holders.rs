@@ -140,10 +140,7 @@ impl Holders {
     pub(super) fn find_holder(&self, relay: &Advertisement) -> Option<&Holder> {
         let id = Some(relay.id());
         let mut holders = self.iter().filter(|holder| holder.contact.id == id);
-        let has_roster_address = |holder: &&Holder| {
-            holder.contact.address == relay.address
-                || relay.browser_url.as_ref() == Some(&holder.contact.address)
-        };
+        let has_roster_address = |holder: &&Holder| holder.contact.is_advertised_by(relay);
         (holders.clone().find(|holder| holder.is_usable()))
             .or_else(|| holders.find(has_roster_address))
     }

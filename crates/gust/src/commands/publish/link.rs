@@ -68,14 +68,16 @@ impl LinkPrinter {
         if state == LinkState::Unchecked {
             reporter.print_line("warning: no relay of this link has answered yet");
         } else if network.player.is_some() && !serves_browsers(&network) {
-            reporter.print_line("warning: no known relay has a [browser] listener, so the link plays only with `gust watch`");
+            reporter.print_line(
+                "warning: no known relay serves browsers, so the link plays only with `gust watch`",
+            );
         }
     }
 }
 
 /// Returns the entries of `bootstrap` that answer. If too few do, other `relays` replace the missing ones.
 ///
-/// A publisher does not dial WebSocket entries. They are kept unless relays are replaced, since they then
+/// A publisher does not dial browsers' entries. They are kept unless relays are replaced, since they then
 /// most likely belong to the missing ones.
 fn select_contacts(bootstrap: &[Contact], relays: &[AnsweringRelay]) -> Vec<Contact> {
     let (native, mut browser): (Vec<_>, Vec<_>) =
@@ -92,7 +94,7 @@ fn select_contacts(bootstrap: &[Contact], relays: &[AnsweringRelay]) -> Vec<Cont
         let replacements = others.take(target_count - contacts.len());
         contacts.extend(replacements.map(|relay| Contact::from_relay(&relay.advertisement)));
         let advertised = Vec::from_iter(relays.iter().filter_map(|relay| {
-            Contact::from_advertisement(&relay.advertisement, Transport::WebSocket)
+            Contact::from_advertisement(&relay.advertisement, Transport::WebTransport)
         }));
         if !advertised.is_empty() {
             browser = advertised;
@@ -103,6 +105,6 @@ fn select_contacts(bootstrap: &[Contact], relays: &[AnsweringRelay]) -> Vec<Cont
 
 fn serves_browsers(network: &Network) -> bool {
     let (mut contacts, mut seeds) = (network.bootstrap.iter(), network.seeds.iter());
-    contacts.any(|contact| contact.transport() == Transport::WebSocket)
-        || seeds.any(|seed| seed.supports_transport(Transport::WebSocket))
+    contacts.any(|contact| Transport::WebTransport.can_dial(contact))
+        || seeds.any(|seed| seed.supports_transport(Transport::WebTransport))
 }

@@ -70,8 +70,8 @@ pub async fn spawn_player_server(
         relays
             .iter()
             .chain(&roster)
-            .any(|relay| relay.transport() == Transport::WebSocket),
-        "a browser needs a relay with a ws:// or wss:// URL, and none was found; use --hls instead"
+            .any(|relay| Transport::WebTransport.can_dial(relay)),
+        "a browser needs a relay with a ws://, wss:// or wt:// address, and none was found; use --hls instead"
     );
     let query = form_urlencoded::Serializer::new(String::new())
         .extend_pairs(only_relay.map(|relay| ("only-relay", relay.to_string())))
