@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    BroadcastId, CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelProfile, Delegated, Hash, NetworkId,
-    Progress, Record, Rejection, RelayId, SessionRecord,
+    BroadcastId, CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelProfile, Delegated, DirectoryListing,
+    Hash, NetworkId, Progress, Record, Rejection, RelayId, SessionRecord,
 };
 
 /// Most relays that one record names, former holders included.
@@ -66,6 +66,8 @@ pub struct BroadcastRecord {
     pub former_holders: Vec<RelayId>,
     /// The show's title, which may be empty.
     pub title: String,
+    /// Present if the show asks to appear in directories.
+    pub listing: Option<DirectoryListing>,
 }
 
 /// A record with its signature and delegation, as sent between nodes.
@@ -125,7 +127,10 @@ impl SessionRecord for BroadcastRecord {
             ChannelProfile::new("", &self.title)
                 .is_ok_and(|profile| profile.title().unwrap_or_default() == self.title),
             Rejection::Malformed("the title is too long, not trimmed or not one line of text"),
-        )
+        )?;
+        self.listing
+            .as_ref()
+            .map_or(Ok(()), DirectoryListing::check_fields)
     }
 }
 

@@ -281,6 +281,11 @@ impl ChannelControl {
             .unwrap_or_default()
     }
 
+    /// Returns the newest signed profile, even if its key is revoked.
+    pub fn profile_record(&self) -> Option<&Delegated<ChannelAttribute>> {
+        self.profile.as_ref()
+    }
+
     /// Returns a verifier for the same channel and network.
     pub fn create_verifier(&self) -> ChannelVerifier {
         let verifier = ChannelVerifier::new(self.channel);

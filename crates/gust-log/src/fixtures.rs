@@ -202,6 +202,7 @@ pub fn create_broadcast_record(
         holders: Vec::new(),
         former_holders: Vec::new(),
         title: String::new(),
+        listing: None,
     }
 }
 

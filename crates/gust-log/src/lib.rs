@@ -18,6 +18,7 @@ mod hash;
 mod header;
 mod keys;
 mod lease;
+mod listing;
 mod manifest;
 mod membership;
 mod notice;
@@ -63,6 +64,10 @@ pub use keys::{ChannelId, KeyParseError, NetworkId, PublicKey, RelayId, SecretKe
 pub use lease::{
     DEPARTURE_LEAD_SECONDS, LeaseDuration, LeaseDurationError, LeaseHorizon, LeaseStanding,
     RelayLease,
+};
+pub use listing::{
+    DirectoryListing, LISTING_LIFETIME, ListedChannel, MAX_CATEGORY_LENGTH, MAX_LANGUAGE_LENGTH,
+    MAX_THUMBNAIL_LENGTH, Thumbnail,
 };
 pub use manifest::{Manifest, Rendition};
 pub use membership::{

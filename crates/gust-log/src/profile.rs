@@ -17,7 +17,7 @@ pub struct ChannelProfile {
     title: String,
 }
 
-/// Why text cannot be a name or a title.
+/// Why text cannot be a name, a title, a category or a language.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
 pub enum ProfileError {
@@ -34,6 +34,8 @@ pub enum ProfileError {
         field: &'static str,
         character: char,
     },
+    #[error("the language must be a tag such as en or pt-BR")]
+    InvalidLanguage,
 }
 
 impl AttributeValue for ChannelProfile {
@@ -76,7 +78,11 @@ impl From<ChannelProfile> for (String, String) {
 }
 
 /// Rejects what could drive a terminal, start a new line, or reorder the text around it.
-fn check_text(field: &'static str, text: &str, max_length: usize) -> Result<String, ProfileError> {
+pub(crate) fn check_text(
+    field: &'static str,
+    text: &str,
+    max_length: usize,
+) -> Result<String, ProfileError> {
     let text = text.trim_start_matches('\u{feff}').trim();
     let is_control = |character: &char| {
         character.is_control()

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gust_log::{
-    ChannelId, ChannelProfile, MAX_INIT_LENGTH, MAX_RENDITION_COUNT, RenditionChunk, SecretKey,
-    SessionKey,
+    ChannelId, ChannelProfile, DirectoryListing, MAX_INIT_LENGTH, MAX_RENDITION_COUNT,
+    RenditionChunk, SecretKey, SessionKey,
 };
 use gust_wire::{Instant, Network};
 
@@ -36,6 +36,8 @@ pub struct PublisherConfig {
     pub credentials: Credentials,
     /// The name and title. They replace those of an earlier run, even if they are empty.
     pub profile: ChannelProfile,
+    /// Puts the show in directories.
+    pub listing: Option<DirectoryListing>,
     /// Lifetime of automatic session keys, clamped to between 1 s and [`MAX_KEY_LIFETIME`].
     pub key_lifetime: Duration,
     /// Limit on the segments that await receipts.
@@ -112,6 +114,7 @@ impl PublisherConfig {
             network,
             credentials,
             profile: ChannelProfile::default(),
+            listing: None,
             key_lifetime: DEFAULT_KEY_LIFETIME,
             max_spool_bytes: DEFAULT_MAX_SPOOL_BYTES,
             uses_wide_storage: true,

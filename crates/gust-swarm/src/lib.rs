@@ -10,6 +10,7 @@ pub mod control;
 mod budget;
 mod context;
 mod dial_budget;
+mod directory;
 mod growth;
 mod links;
 mod live;

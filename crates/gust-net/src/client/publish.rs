@@ -116,6 +116,11 @@ impl Publication {
         self.driver.node_mut().rotate_key(now);
     }
 
+    /// See [`Publisher::set_thumbnail`].
+    pub fn set_thumbnail(&mut self, image: Vec<u8>) -> Result<(), gust_log::Rejection> {
+        self.driver.node_mut().set_thumbnail(image.into())
+    }
+
     /// Performs I/O until there is an event. Cancel-safe.
     pub async fn next_event(&mut self) -> PublisherEvent {
         loop {

@@ -250,6 +250,7 @@ impl Publisher {
         }
         if let Some(key) = self.keys.current_key() {
             self.profile.sign_profile(key, sequence, &self.control);
+            self.thumbnail.sign_image(key, sequence, &self.control);
         }
         self.report_key_expiry(sequence);
         Ok(())

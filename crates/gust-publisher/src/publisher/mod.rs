@@ -23,6 +23,7 @@ mod spool;
 mod spreading;
 mod startup;
 mod takeover;
+mod thumbnail;
 mod unspread;
 
 use std::time::Duration;
@@ -51,6 +52,7 @@ use self::segmenter::Segmenter;
 use self::spool::Spool;
 use self::spreading::Spreading;
 use self::startup::Startup;
+use self::thumbnail::ThumbnailSender;
 use crate::clock::BroadcastClock;
 use crate::discovery::{Discovery, LONG_QUERY_LENGTH};
 use crate::keys::KeyRing;
@@ -124,6 +126,7 @@ pub struct Publisher {
     uses_wide_storage: bool,
     prober: Prober,
     profile: ProfileSender,
+    thumbnail: ThumbnailSender,
     registration: Registration,
     retries: RetryBudget,
     health: LocalHealth,
@@ -200,6 +203,7 @@ impl Publisher {
             held_acknowledgements: Some(HeldAcknowledgements::default()),
             queue: ReplicationQueue::default(),
             profile: ProfileSender::new(config.profile),
+            thumbnail: ThumbnailSender::default(),
             retries: RetryBudget::new(RETRY_RATE, RETRY_BURST),
             health: LocalHealth::default(),
             silent_relays: SilentRelays::default(),
@@ -242,6 +246,13 @@ impl Publisher {
     pub fn rotate_key(&mut self, now: Now) {
         self.keys.request_rotation();
         self.handle_timeout(now);
+    }
+
+    /// Replaces the picture that directories show with the JPEG file `image`, from the next segment on.
+    pub fn set_thumbnail(&mut self, image: bytes::Bytes) -> Result<(), gust_log::Rejection> {
+        gust_log::Thumbnail::check_image(&image)?;
+        self.thumbnail.set_image(image);
+        Ok(())
     }
 
     /// Returns the channel.
@@ -438,6 +449,9 @@ impl Publisher {
         }
         self.profile
             .send_record(now, &self.homes, &mut self.output.outbox);
+        if self.gate.is_open() && !self.queue.is_saturated() {
+            (self.thumbnail).send_thumbnail(now, &self.homes, &mut self.output.outbox);
+        }
         self.spool.mark_skipped(now, self.queue.resumed_sequence());
         if self.discovery.is_confirmed() && self.gate.is_open() {
             let records = self.known_broadcasts.iter_records(self.control.floor());

@@ -76,6 +76,7 @@ impl Registration {
                 key,
                 config.network.id(),
                 title.unwrap_or_default(),
+                config.listing.clone(),
                 stored,
                 unix_ms,
             ),

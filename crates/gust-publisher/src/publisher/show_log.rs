@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastId, BroadcastRecord, BroadcastSet, BroadcastState, Hash, MAX_HOLDER_COUNT,
-    MAX_INDEX_RUN_COUNT, MAX_RECORD_RUN_COUNT, NetworkId, Progress, RECORD_RENEWAL_INTERVAL,
-    RelayId, SaveState, SessionKey, SignedBroadcastRecord, SignedHeader, VerifiedBroadcastRecord,
+    BroadcastId, BroadcastRecord, BroadcastSet, BroadcastState, DirectoryListing, Hash,
+    MAX_HOLDER_COUNT, MAX_INDEX_RUN_COUNT, MAX_RECORD_RUN_COUNT, NetworkId, Progress,
+    RECORD_RENEWAL_INTERVAL, RelayId, SaveState, SessionKey, SignedBroadcastRecord, SignedHeader,
+    VerifiedBroadcastRecord,
 };
 use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
 
@@ -28,6 +29,7 @@ pub(super) struct ShowLog {
     key: SessionKey,
     network: NetworkId,
     title: String,
+    listing: Option<DirectoryListing>,
     entries: VecDeque<Entry>,
     /// The highest key serial of an earlier run.
     recovered_serial: u64,
@@ -67,6 +69,7 @@ impl ShowLog {
         key: SessionKey,
         network: NetworkId,
         title: &str,
+        listing: Option<DirectoryListing>,
         stored: &StoredState,
         unix_ms: u64,
     ) -> Self {
@@ -142,6 +145,7 @@ impl ShowLog {
             key,
             network,
             title: title.into(),
+            listing,
             entries,
             recovered_serial: stored.state.key_serial,
             has_unstored_loss: false,
@@ -403,6 +407,7 @@ impl ShowLog {
         let content = BroadcastRecord {
             show: *self.show.get_or_insert(broadcast),
             title: self.title.clone(),
+            listing: self.listing.clone(),
             ..create_record(&self.key, self.network, broadcast, previous)
         };
         self.entries
@@ -559,5 +564,6 @@ fn create_record(
         holders: Vec::new(),
         former_holders: Vec::new(),
         title: String::new(),
+        listing: None,
     }
 }

@@ -202,7 +202,7 @@ fn classify_message(message: &Message, is_newcomer: bool) -> (Lane, CpuClass) {
             | gust_wire::BroadcastMessage::GetRecords(_),
         ) => (Lane::Delivery, CpuClass::Join),
         Message::Broadcast(_) => (Lane::Storage, CpuClass::Background),
-        Message::Archive(_) => (Lane::Storage, CpuClass::Bulk),
+        Message::Archive(_) | Message::Directory(_) => (Lane::Storage, CpuClass::Bulk),
         _ if is_newcomer => (Lane::Delivery, CpuClass::Join),
         _ => (Lane::Delivery, CpuClass::Live),
     }

@@ -29,6 +29,8 @@ pub(super) struct Ledger {
     /// When each channel that has added a version lately has its whole burst again. The identity key has a
     /// budget of its own, which a stolen key cannot spend.
     version_budgets: FxHashMap<(ChannelId, bool), Instant>,
+    /// The channels that have gained a record since [`Self::take_changed_channels`].
+    changed_channels: Vec<ChannelId>,
 }
 
 /// Why a record is offered.
@@ -50,7 +52,9 @@ pub(super) struct Insertion {
 impl Ledger {
     pub fn new(stored: StoredBroadcasts, now: Instant) -> Self {
         let mut table = RecordTable::default();
+        let mut changed_channels = Vec::new();
         for record in stored.records.into_values() {
+            changed_channels.extend(record.listing.as_ref().map(|_| record.channel));
             table.insert(record);
         }
         Self {
@@ -60,11 +64,16 @@ impl Ledger {
             readings: stored.readings,
             next_reading_at: now + READING_INTERVAL,
             version_budgets: FxHashMap::default(),
+            changed_channels,
         }
     }
 
     pub fn table(&self) -> &RecordTable {
         &self.table
+    }
+
+    pub fn take_changed_channels(&mut self) -> Vec<ChannelId> {
+        std::mem::take(&mut self.changed_channels)
     }
 
     pub fn writes_mut(&mut self) -> &mut WriteQueue {
@@ -136,6 +145,7 @@ impl Ledger {
             self.writes.push_record(id, None);
         }
         let id = RecordId::from_record(&record);
+        self.changed_channels.push(record.channel);
         self.table.insert(record.clone());
         self.writes.push_record(id, Some(record));
         Insertion { id, replaced }

@@ -83,6 +83,11 @@ impl Broadcasts {
             .map(|(_, record)| record)
     }
 
+    /// Returns the channels that have gained a record since the last call, and at first those with a listed one.
+    pub fn take_changed_channels(&mut self) -> Vec<ChannelId> {
+        self.ledger.take_changed_channels()
+    }
+
     /// Stores and floods `record`. After `Ok`, the relay holds at least that version.
     pub fn submit_record(
         &mut self,

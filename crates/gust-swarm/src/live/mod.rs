@@ -189,6 +189,18 @@ impl Live {
         stats
     }
 
+    /// Returns the viewers and the head of channel `id`, for a directory.
+    pub fn describe_channel(&self, id: ChannelId) -> gust_wire::ChannelReport {
+        let entry = self.table.get(id);
+        let head = (self.table.get_feed(id)).and_then(|feed| feed.find_media_head());
+        gust_wire::ChannelReport {
+            pushed_count: entry.map_or(0, |entry| entry.usage.viewer_count as u32),
+            sampled_count: entry.map_or(0, |entry| entry.subscribers.count_sampled()),
+            head: head.map(|head| head.to_signed()),
+            ..Default::default()
+        }
+    }
+
     pub fn record_cpu_load(&mut self, now: Instant, percent: u8) {
         self.table.load.record_cpu_load(now, percent);
     }

@@ -244,6 +244,11 @@ impl Subscribers {
         subscriber.group() != previous.group()
     }
 
+    /// Returns the sampled viewers in any mode.
+    pub fn count_sampled(&self) -> u32 {
+        self.sample_weight
+    }
+
     /// Returns the sampled viewers in any mode, plus those that a surge will add.
     pub fn project_viewer_count(&mut self, now: Instant) -> usize {
         self.advance_period(now);

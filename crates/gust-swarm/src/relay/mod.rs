@@ -21,6 +21,7 @@ use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Reco
 use crate::broadcasts::{BroadcastWrite, Broadcasts, StoredBroadcasts};
 use crate::context::Context;
 use crate::control::{ControlEvent, MembershipMarker, RecordSet};
+use crate::directory::Directory;
 use crate::links::LinkFailure;
 use crate::live::{Live, Peer};
 use crate::witness::{Witness, WitnessEvent};
@@ -65,6 +66,7 @@ pub struct Relay {
     live: Live,
     witness: Witness,
     broadcasts: Broadcasts,
+    directory: Directory,
     events: VecDeque<RelayEvent>,
     next_tick_at: Instant,
     drain_deadline: Option<Instant>,
@@ -84,6 +86,7 @@ impl Relay {
             announced_domain: context.control.advertisement().domain().clone(),
             witness: Witness::new(context.rng.u64(..)),
             broadcasts: Broadcasts::new(now.instant, context.rng.clone().fork()),
+            directory: Directory::default(),
             context,
             sessions: Sessions::default(),
             recent_revocations: Default::default(),
@@ -419,6 +422,18 @@ impl Relay {
             )
             | Message::Ingest(_)
                 if is_link => {}
+            Message::Directory(_) if is_link => {}
+            Message::Directory(message) => {
+                let Self {
+                    context,
+                    broadcasts,
+                    live,
+                    ..
+                } = self;
+                let result =
+                    (self.directory).handle_message(context, broadcasts, live, connection, message);
+                context.record_result(connection, result);
+            }
             Message::Ingest(IngestMessage::Authenticate(proof)) => {
                 let context = &mut self.context;
                 let result =
@@ -595,6 +610,7 @@ impl Relay {
         self.witness
             .handle_tick(&mut self.context.borrow_for_witness());
         (self.broadcasts).handle_tick(&mut self.context.borrow_for_broadcasts());
+        (self.directory).handle_tick(&self.context, &mut self.broadcasts);
         if let Some(percent) = self.live.poll_load_report(now) {
             self.context.outbox.broadcast(
                 self.sessions.relay_connections().collect(),
@@ -649,6 +665,7 @@ impl Relay {
     fn remove_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         self.sessions.remove(connection);
         self.witness.remove_connection(connection);
+        self.directory.remove_connection(connection);
         self.context.publisher_keys.remove_connection(connection);
         self.context.archive.remove_connection(connection);
         self.live.close_link(&mut self.context, connection, failure);
@@ -697,6 +714,13 @@ impl Relay {
             ControlEvent::RecordAccepted(record) => {
                 self.live.handle_record(&mut self.context, &record);
                 self.recent_revocations.insert_record(&record);
+                if !matches!(
+                    record,
+                    ControlRecord::Advertisement(_) | ControlRecord::Lease(_)
+                ) {
+                    let channel = record.key().subject.into();
+                    (self.directory).update_channel(&self.context, &self.broadcasts, channel);
+                }
                 if let ControlRecord::Denial(denial) = &record
                     && denial.is_denied
                 {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gust_log::RelayId;
 use gust_wire::{
-    ArchiveMessage, BroadcastMessage, CheckpointMessage, ConnectionId, ControlMessage, Instant,
-    LiveMessage, Message, SubscriptionMode, TokenBucket,
+    ArchiveMessage, BroadcastMessage, CheckpointMessage, ConnectionId, ControlMessage,
+    DirectoryMessage, Instant, LiveMessage, Message, SubscriptionMode, TokenBucket,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -207,6 +207,9 @@ fn compute_cost(message: &Message) -> u64 {
             REGISTRAR_REQUEST_COST
         }
         Message::Broadcast(BroadcastMessage::Offer(_) | BroadcastMessage::Keep(_)) => REQUEST_COST,
+        Message::Directory(DirectoryMessage::Survey { .. }) => REQUEST_COST,
+        Message::Directory(DirectoryMessage::GetListed(_)) => BACKLOG_REQUEST_COST,
+        Message::Directory(_) => REGISTRAR_REQUEST_COST,
         // A neighbour has one such request outstanding, which waits for the relay's budget.
         Message::Broadcast(_) => 0,
         Message::Control(ControlMessage::GetRoster { .. } | ControlMessage::GetHealth) => {

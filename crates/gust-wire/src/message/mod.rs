@@ -9,6 +9,7 @@ mod broadcast;
 mod capabilities;
 mod checkpoint;
 mod control;
+mod directory;
 mod head;
 mod ingest;
 mod live;
@@ -23,6 +24,7 @@ pub use capabilities::{Capabilities, describe_build};
 pub use checkpoint::*;
 pub use control::*;
 pub use definition::decode_appended;
+pub use directory::*;
 pub use head::Head;
 pub use ingest::*;
 pub use live::*;
@@ -50,6 +52,8 @@ define_protocols! {
     Shard(ShardMessage) = 6,
     /// Broadcast records.
     Broadcast(BroadcastMessage) = 7,
+    /// Listed channels, audiences and thumbnails.
+    Directory(DirectoryMessage) = 8,
 }
 
 impl Message {

@@ -213,6 +213,11 @@ impl Feed {
         self.window.latest()
     }
 
+    /// Returns the highest header in the window whose part has media or ends its broadcast.
+    pub fn find_media_head(&self) -> Option<&VerifiedHeader> {
+        self.window.find_media_head()
+    }
+
     /// Returns the highest header whose part the relay holds or can fetch.
     pub fn get_offered_head(&self) -> Option<&VerifiedHeader> {
         let announced = self

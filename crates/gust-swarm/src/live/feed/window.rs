@@ -117,6 +117,11 @@ impl Window {
             .is_some_and(|latest| position < latest.position)
     }
 
+    pub fn find_media_head(&self) -> Option<&VerifiedHeader> {
+        (self.slots.iter().rev().map(Slot::header))
+            .find(|header| header.length > 0 || header.flags.is_end)
+    }
+
     pub fn renditions(&self) -> RenditionSet {
         self.renditions
     }

@@ -1,0 +1,136 @@
+//! Answers directories: listed channels, audiences and thumbnails. `docs/directory.md` describes them.
+//!
+//! It only reads the other state machines, and sends nothing unasked.
+
+mod listings;
+mod thumbnails;
+
+use gust_log::{ChannelId, MAX_SAMPLE_WEIGHT_MBIT, Rejection};
+use gust_wire::{
+    ChannelReport, ConnectionId, DirectoryMessage, MAX_QUERIED_CHANNEL_COUNT, Priority,
+};
+
+use self::listings::{Listings, find_listed};
+use self::thumbnails::Thumbnails;
+use crate::broadcasts::Broadcasts;
+use crate::context::Context;
+use crate::control::Roster;
+use crate::live::Live;
+
+#[derive(Debug, Default)]
+pub(crate) struct Directory {
+    listings: Listings,
+    thumbnails: Thumbnails,
+    /// A generation of the roster, and its sample weight.
+    roster_weight: Option<(u64, u64)>,
+}
+
+impl Directory {
+    /// Applies a change to the broadcast records or control records of `channel`.
+    pub fn update_channel(
+        &mut self,
+        context: &Context,
+        broadcasts: &Broadcasts,
+        channel: ChannelId,
+    ) {
+        (self.listings).update_channel(context.now, &context.control, broadcasts, channel);
+    }
+
+    pub fn handle_tick(&mut self, context: &Context, broadcasts: &mut Broadcasts) {
+        for channel in broadcasts.take_changed_channels() {
+            self.update_channel(context, broadcasts, channel);
+        }
+        self.listings.remove_expired(context.now);
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.thumbnails.remove_connection(connection);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        broadcasts: &Broadcasts,
+        live: &Live,
+        connection: ConnectionId,
+        message: DirectoryMessage,
+    ) -> Result<(), Rejection> {
+        let control = &context.control;
+        let is_synchronized = control.is_synchronized(context.now);
+        let answer = match message {
+            DirectoryMessage::GetChanges {
+                after,
+                withdrawn_after,
+            } => DirectoryMessage::Changes(self.listings.create_page(
+                after,
+                withdrawn_after,
+                is_synchronized && broadcasts.is_synchronized(),
+            )),
+            DirectoryMessage::GetListed(channels) => {
+                let admitted = check_length(channels)?.filter(|&id| control.is_admitted(id));
+                let listed = admitted.filter_map(|id| find_listed(control, broadcasts, id));
+                DirectoryMessage::Listed(listed.collect())
+            }
+            DirectoryMessage::Survey {
+                request_id,
+                channels,
+            } => DirectoryMessage::Reports {
+                request_id,
+                roster_weight: self.compute_roster_weight(control.records().roster()),
+                reports: (check_length(channels)?.filter(|_| is_synchronized))
+                    .map(|(channel, needs_head)| create_report(context, live, channel, needs_head))
+                    .collect(),
+            },
+            DirectoryMessage::PutThumbnail(thumbnail) => {
+                let channel = thumbnail.channel;
+                let serial = (context.publisher_keys).get_serial(control, connection, channel);
+                if serial.is_some() && live.is_publisher(connection) {
+                    thumbnail.verify(channel)?;
+                    self.thumbnails.insert(connection, thumbnail);
+                }
+                return Ok(());
+            }
+            DirectoryMessage::GetThumbnail(channel) => {
+                let thumbnail = (self.thumbnails).find(channel, control.records().floor(channel));
+                DirectoryMessage::Thumbnail(thumbnail.filter(|_| context.is_carriable(channel)))
+            }
+            _ => return Ok(()),
+        };
+        context.outbox.send(connection, answer, Priority::Bulk);
+        Ok(())
+    }
+
+    fn compute_roster_weight(&mut self, roster: &Roster) -> u64 {
+        let generation = roster.generation();
+        self.roster_weight.take_if(|cached| cached.0 != generation);
+        let sum_weights = || {
+            let weights = (roster.relays().iter()).map(|relay| relay.certificate.weight_mbit);
+            let limited = weights.map(|weight| u64::from(weight.clamp(1, MAX_SAMPLE_WEIGHT_MBIT)));
+            (generation, limited.sum())
+        };
+        self.roster_weight.get_or_insert_with(sum_weights).1
+    }
+}
+
+fn check_length<T>(channels: Vec<T>) -> Result<impl Iterator<Item = T>, Rejection> {
+    (channels.len() <= MAX_QUERIED_CHANNEL_COUNT)
+        .then(|| channels.into_iter())
+        .ok_or(Rejection::Oversized)
+}
+
+fn create_report(
+    context: &Context,
+    live: &Live,
+    channel: ChannelId,
+    needs_head: bool,
+) -> ChannelReport {
+    let mut report = live.describe_channel(channel);
+    report.is_admitted = context.control.is_admitted(channel);
+    if needs_head {
+        report.control_records = context.control.channel_records(channel);
+        (report.control_records).retain(|record| record.channel() == Some(channel));
+    } else {
+        report.head = None;
+    }
+    report
+}
