@@ -1,7 +1,7 @@
 //! Measures the delay and the CPU time of each ingest protocol on loopback, with ffmpeg as the client. Linux only.
 //!
 //! Usage: `cargo bench -p gust-ingest --bench protocols -- [PROTOCOL...]`. `FFMPEG` names the client, which needs
-//! version 8 for `whip`. A picture's delay runs from its write to ffmpeg until the chunk that its arrival closes.
+//! version 8 for `whip`. A picture's delay runs from its write to ffmpeg until its chunk.
 
 use std::io::Write;
 use std::process::{ChildStdin, Command, Stdio};
@@ -84,7 +84,7 @@ async fn measure_protocol(protocol: &str, clip: Bytes) {
     client.wait().unwrap();
     let (write_times, start) = (writer.join().unwrap(), samples[0].0);
     let get_index =
-        |media_time: Duration| (media_time - start).as_millis() as usize / FRAME_INTERVAL_MS + 1;
+        |media_time: Duration| (media_time - start).as_millis() as usize / FRAME_INTERVAL_MS;
     samples.retain(|(media_time, ..)| {
         (WARM_UP_COUNT..FRAME_COUNT - 1).contains(&get_index(*media_time))
     });

@@ -6,7 +6,8 @@
 //!
 //! A video stream's payload is a series of fragmented MP4 fragments (`moof` and `mdat`), each with
 //! at most one video and one audio track. A fragment may span several parts. The initialization
-//! segment (`ftyp` and `moov`) is the codec init that accompanies keyframe parts.
+//! segment (`ftyp` and `moov`) is the codec init that accompanies keyframe parts. The duration of a
+//! fragment's last picture may be an estimate: the next fragment's decode time states the true one.
 
 mod aac;
 mod bits;

@@ -130,6 +130,13 @@ fn write_run(output: &mut Vec<u8>, run: &Run, data_offset: usize) {
     write_fields(output, b"trun", header.into_iter().chain(entries));
 }
 
+/// Returns the offset of the last sample's duration in a fragment whose first run is `run`.
+#[cfg(not(target_arch = "wasm32"))]
+pub(super) fn locate_last_duration(run: &Run) -> usize {
+    // Its entry of four fields ends the `traf`.
+    encode_moof(0, std::slice::from_ref(run), 0).len() - 4 * size_of::<u32>()
+}
+
 /// Returns the sequence number and the runs of `fragment`. The samples are slices of it.
 pub(crate) fn decode_fragment(fragment: &Bytes) -> Result<(u32, Vec<Run>), Mp4Error> {
     let moof = BoxBody(fragment).find_child(b"moof")?;

@@ -5,6 +5,8 @@ pub(crate) mod boxes;
 mod fragment;
 mod geometry;
 mod init;
+#[cfg(not(target_arch = "wasm32"))]
+mod last_picture;
 
 pub(crate) use fragment::{Run, Sample, decode_fragment, encode_fragment};
 #[cfg(not(target_arch = "wasm32"))]
@@ -13,6 +15,8 @@ pub use init::InitSegment;
 pub(crate) use init::{Codec, Track, write_movie_header};
 #[cfg(not(target_arch = "wasm32"))]
 pub(crate) use init::{encode_init, replace_sample_entry};
+#[cfg(not(target_arch = "wasm32"))]
+pub(crate) use last_picture::LastPicture;
 
 /// Why a payload is not playable video.
 #[derive(Debug, thiserror::Error)]

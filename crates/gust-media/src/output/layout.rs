@@ -46,6 +46,10 @@ impl TrackLayout {
         }
     }
 
+    pub fn get_video(&self) -> Option<&Track> {
+        self.video.as_ref()
+    }
+
     pub fn get_audio_changes(&self) -> &[AudioChange] {
         &self.audio_changes
     }

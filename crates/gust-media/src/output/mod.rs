@@ -12,6 +12,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 
+use crate::mp4::LastPicture;
 use crate::{Fragment, FragmentAssembler, PlayedPart};
 pub use error::OutputError;
 use layout::{LateTrackPolicy, TrackLayout};
@@ -63,9 +64,15 @@ impl OutputWriter {
         {
             self.file.write_all_at(&header, position)?;
         }
-        buffers
-            .iter()
-            .try_for_each(|buffer| write_when_ready(&mut self.file, buffer))
+        for buffer in &buffers {
+            write_when_ready(&mut self.file, buffer)?;
+        }
+        if let Some(position) = self.header_position {
+            for (offset, field) in &self.assembler.duration_patches {
+                self.file.write_all_at(field, position + offset)?;
+            }
+        }
+        Ok(())
     }
 
     /// Reports that parts are missing before the next one.
@@ -132,6 +139,11 @@ pub struct OutputAssembler {
     header: Option<Bytes>,
     /// Replaces the header that was returned, and has its size.
     header_update: Option<Bytes>,
+    /// The size of all buffers that were returned.
+    output_size: u64,
+    last_picture: Option<LastPicture>,
+    /// Offsets and bytes with which the last part corrects earlier output.
+    duration_patches: Vec<(u64, [u8; 4])>,
     /// The first cause of omitted media. It is logged when it occurs.
     error: Option<OutputError>,
 }
@@ -152,11 +164,13 @@ impl OutputAssembler {
 
     /// Adds a part and returns the buffers to write, in order. Video starts at its first keyframe.
     pub fn push_part(&mut self, part: PlayedPart) -> Vec<Bytes> {
+        self.duration_patches.clear();
         if let Some(init) = &part.init {
             self.has_foreign_init = init.get(4..8) != Some(b"ftyp");
         }
         if !part.needs_init || self.has_foreign_init {
             self.has_other_payload |= !part.payload.is_empty();
+            self.output_size += part.payload.len() as u64;
             return vec![part.payload];
         }
         self.has_video_part = true;
@@ -181,13 +195,24 @@ impl OutputAssembler {
         }
         if let Some(header) = self.layout.take_header() {
             match self.header.replace(header.clone()) {
-                None => buffers.push(header),
+                None => self.append_buffer(header, buffers),
                 Some(_) => self.header_update = Some(header),
             }
         }
-        if fragment.video.is_some() || fragment.audio.is_some() {
-            buffers.push(fragment.encode_boxes());
+        self.last_picture.take_if(|_| fragment.is_discontinuity);
+        if let Some((run, track)) = fragment.video.as_ref().zip(self.layout.get_video()) {
+            let patch = (self.last_picture).and_then(|last| last.compute_patch(run, track));
+            self.duration_patches.extend(patch);
+            self.last_picture = LastPicture::locate(run, self.output_size);
         }
+        if fragment.video.is_some() || fragment.audio.is_some() {
+            self.append_buffer(fragment.encode_boxes(), buffers);
+        }
+    }
+
+    fn append_buffer(&mut self, buffer: Bytes, buffers: &mut Vec<Bytes>) {
+        self.output_size += buffer.len() as u64;
+        buffers.push(buffer);
     }
 
     fn report_error(&mut self, error: OutputError) {

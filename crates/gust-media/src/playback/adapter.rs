@@ -136,7 +136,7 @@ impl PlayerAdapter {
         };
         let audio_end = (self.audio_end.zip(init.audio.as_ref()))
             .map(|(end, audio)| track.convert_time(end, audio));
-        fragment.video = adapter.adapt_run(fragment.video.take(), audio_end);
+        fragment.video = adapter.adapt_run(fragment.video.take(), fragment.is_still, audio_end);
     }
 
     fn fill_audio(&mut self, fragment: &mut Fragment, track: &Track) {

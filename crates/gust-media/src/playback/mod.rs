@@ -98,6 +98,9 @@ pub struct Fragment {
     pub is_keyframe: bool,
     /// The fragment is the first, or follows a gap or an encoder restart.
     pub is_discontinuity: bool,
+    /// The newest picture, which may be in an earlier fragment, has had no successor for 400 ms. Only a
+    /// fragment that reports this may have no sample.
+    pub is_still: bool,
     /// The decode time that the fragment adds to the output timeline.
     pub time: Range<Duration>,
     sequence_number: u32,
@@ -285,10 +288,15 @@ impl FragmentAssembler {
             let id = track.as_ref()?.id;
             runs.extract_if(.., |run| run.track_id == id).next()
         };
-        let video = take_run(&init.video).and_then(|run| self.remove_undecodable_pictures(run));
+        let video = take_run(&init.video);
+        // A run without samples marks the picture of an earlier fragment.
+        let is_still =
+            (video.as_ref()).is_some_and(|run| run.samples.last().is_none_or(|last| last.is_still));
+        let video = video.and_then(|run| self.remove_undecodable_pictures(run));
+        let is_still = is_still && self.entry_time.is_some();
         let [mut video, mut audio] =
             [video, take_run(&init.audio)].map(|run| run.filter(|run| !run.samples.is_empty()));
-        if video.is_none() && audio.is_none() {
+        if video.is_none() && audio.is_none() && !is_still {
             return Ok(None);
         }
         let get_timescale = |track: &Option<Track>| track.as_ref().map(|track| track.timescale);
@@ -301,6 +309,7 @@ impl FragmentAssembler {
             has_new_init: std::mem::take(&mut self.has_new_init),
             is_keyframe: std::mem::take(&mut self.is_keyframe_buffered),
             is_discontinuity,
+            is_still,
             time,
             sequence_number,
             source: (source, offset),

@@ -73,12 +73,21 @@ impl VideoAdapter {
         }
     }
 
-    /// Takes the pictures of a fragment and the time at which its audio ends, and returns the
-    /// pictures to append.
-    pub fn adapt_run(&mut self, run: Option<Run>, audio_end: Option<u64>) -> Option<Run> {
+    /// Takes the pictures of a fragment, whether the newest picture `is_still` and the time at which the
+    /// audio ends, and returns the pictures to append.
+    pub fn adapt_run(
+        &mut self,
+        run: Option<Run>,
+        is_still: bool,
+        audio_end: Option<u64>,
+    ) -> Option<Run> {
         let audio_end = audio_end.map_or(0, |end| end.min(MAX_TIME) as i64);
         if let Some(run) = run {
-            self.queue_run(run, audio_end);
+            self.queue_run(run);
+        }
+        if is_still {
+            let lead = audio_end - self.input_end - self.convert_ms(STILL_TIMEOUT_MS);
+            self.audio_lead = Some(lead.max(0));
         }
         let still_end = self.audio_lead.map(|lead| audio_end - lead);
         let mut ready = Vec::new();
@@ -112,8 +121,8 @@ impl VideoAdapter {
         (duration_ms * i64::from(self.timescale) / 1000).max(1)
     }
 
-    fn queue_run(&mut self, run: Run, audio_end: i64) {
-        let is_still = run.samples.last().is_some_and(|last| last.is_still);
+    fn queue_run(&mut self, run: Run) {
+        self.audio_lead = None;
         self.input_end = run.start.min(MAX_TIME) as i64;
         for sample in run.samples {
             let time = (self.input_end + i64::from(sample.composition_offset)).max(0);
@@ -123,8 +132,6 @@ impl VideoAdapter {
                 self.pending.push(Picture { sample, time });
             }
         }
-        let lead = audio_end - self.input_end - self.convert_ms(STILL_TIMEOUT_MS);
-        self.audio_lead = is_still.then_some(lead.max(0));
     }
 
     /// Returns the size of the first pending group, once no further picture is presented before it. A

@@ -1,19 +1,33 @@
 //! Cuts the samples of one video and one audio track into fragments.
+//!
+//! A fragment is complete once its last frame has arrived. The duration of that picture is then an estimate,
+//! and a later fragment reports if it turns out to be a still. `journal/part-length.md` has the alternatives.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::format::{AUDIO_TRACK_ID, TrackFormat, VIDEO_TRACK_ID};
+use super::frame::Codec;
 use super::picture::{Picture, PictureKind};
 use super::timing::{AudioClock, FallbackClock, VideoClock};
 use crate::mp4::{Run, Sample};
 
-/// The newest picture is published this long after its arrival, even if none has followed.
+/// The newest picture is a still once it has had no successor for this long.
 pub const STILL_TIMEOUT: Duration = Duration::from_millis(400);
 /// A fragment is cut early at this size: 200 ms at 160 Mbit/s.
 const MAX_PENDING_SIZE: usize = 4 << 20;
 /// The first fragment waits this long for a second track, so that a pipe declares it instead of a placeholder.
 const SECOND_TRACK_TIMEOUT_MS: u64 = 1000;
+/// It lasts at least this long, since readers align the tracks, and ffmpeg the reordered pictures, by it.
+const MIN_FIRST_DURATION_MS: u64 = 200;
+/// While pictures arrive, audio waits for the next one for at least this long, so that it needs no fragments of
+/// its own from 20 pictures a second on.
+const MIN_AUDIO_TIMEOUT_MS: u64 = 70;
+/// Timestamps and the frame duration are each rounded to 1 ms.
+const ROUNDING_MARGIN_MS: u64 = 2;
+/// A picture is taken to be whole once this many, and all, have come in one message each. It is taken to last as
+/// long as the shortest of them: a duration that is too long would hide from a browser that B-frames are to come.
+const STEP_COUNT: usize = 8;
 /// Audio decodes from any frame, but each keyframe chunk repeats the codec init.
 const AUDIO_ONLY_KEYFRAME_INTERVAL_MS: u64 = 1000;
 /// After this much audio without a picture, new viewers start with the audio alone.
@@ -26,6 +40,8 @@ pub(super) struct Cut {
     pub sequence_number: u32,
     pub video: Option<Run>,
     pub audio: Option<Run>,
+    /// A video run without samples: the last picture of an earlier cut is a still.
+    pub still_marker: Option<Run>,
     /// The formats change only at a keyframe.
     pub video_format: Option<TrackFormat>,
     pub audio_format: Option<TrackFormat>,
@@ -64,6 +80,12 @@ pub(super) struct Fragmenter {
     formats: [Option<TrackFormat>; 2],
     fragment_count: u64,
     last_picture_ms: Option<u64>,
+    /// When that picture arrived, until it is a still.
+    picture_received_at: Option<Instant>,
+    /// The intervals between the latest pictures.
+    recent_steps_ms: VecDeque<u64>,
+    /// The slices of some picture came in several messages.
+    has_split_picture: bool,
     last_keyframe_ms: Option<u64>,
     keyframe_interval_ms: u64,
     cuts: VecDeque<Cut>,
@@ -140,6 +162,7 @@ impl Fragmenter {
 
     /// Adds a picture. The first must be a sync picture.
     pub fn push_picture(&mut self, picture: Picture, time_ms: u64, offset_ms: i32, now: Instant) {
+        self.has_split_picture |= picture.kind == PictureKind::Continuation;
         if picture.kind == PictureKind::Continuation
             && self.video.extend_newest_sample(&picture.data)
         {
@@ -155,9 +178,9 @@ impl Fragmenter {
                 .assign_time(time_ms, offset_ms, is_bidirectional);
         let pending_ms = self.video.end_samples_at(time);
         let is_sync = matches!(picture.kind, PictureKind::Sync(_));
-        // Audio that precedes the first picture shares its fragment.
-        if (is_sync && self.has_picture())
-            || pending_ms >= self.get_cut_duration_ms()
+        // Audio without pictures shares the fragment of the next keyframe.
+        if (is_sync && !self.video.samples.is_empty())
+            || self.is_complete(pending_ms, self.video_clock.get_frame_duration())
             || self.video.is_full()
         {
             self.flush();
@@ -165,7 +188,11 @@ impl Fragmenter {
         if let PictureKind::Sync(format) = picture.kind {
             self.video.format = Some(format);
         }
-        self.last_picture_ms = Some(time);
+        self.picture_received_at = Some(now);
+        if let Some(previous_ms) = self.last_picture_ms.replace(time) {
+            self.recent_steps_ms.truncate(STEP_COUNT - 1);
+            self.recent_steps_ms.push_front(time - previous_ms);
+        }
         self.update_keyframe_interval(time, is_sync);
         let duration = self.video_clock.get_frame_duration() as u32;
         let sample = Sample {
@@ -198,35 +225,48 @@ impl Fragmenter {
             } else {
                 self.audio.end_samples_at(time) * 1000 / u64::from(sample_rate)
             };
-            // While pictures are pending, they drive the cuts.
-            let margin_ms = if self.video.samples.is_empty() {
-                0
-            } else {
-                self.fragment_duration_ms
-            };
-            if pending_ms >= self.get_cut_duration_ms() + margin_ms || self.audio.is_full() {
+            if pending_ms >= self.get_audio_timeout_ms() || self.audio.is_full() {
                 self.cut_before_newest_picture();
             }
             self.audio.push_sample(sample, time, now);
         }
     }
 
-    /// Emits the pending samples if a picture, or audio without pictures, has had no successor for
-    /// [`STILL_TIMEOUT`].
-    pub fn handle_timeout(&mut self, now: Instant) {
-        let is_overdue = |pending: &PendingSample| {
-            now.saturating_duration_since(pending.received_at) >= STILL_TIMEOUT
-        };
-        if self
-            .video
-            .samples
-            .last()
-            .or(self.audio.samples.last())
-            .is_some_and(is_overdue)
+    /// Emits the pending samples without waiting for the next frame, if that is expected to start a fragment.
+    pub fn cut_complete_fragment(&mut self) {
+        // A reader aligns the tracks by the first fragment that it gets, which should have both.
+        let is_keyframe = (self.video.samples.first()).is_some_and(|first| first.sample.is_sync);
+        if self.fragment_count == 0
+            || is_keyframe && self.audio.format.is_some() && self.audio.samples.is_empty()
         {
-            if let Some(newest) = self.video.samples.last_mut() {
-                newest.sample.is_still = true;
+            return;
+        }
+        if let Some(duration_ms) = self.estimate_picture_duration()
+            && let [first, ..] = &self.video.samples[..]
+            && let Some(end_ms) = self.last_picture_ms.map(|time_ms| time_ms + duration_ms)
+            && self.is_complete(end_ms - first.decode_time, duration_ms)
+        {
+            self.video.end_samples_at(end_ms);
+            self.flush();
+        } else if self.audio.measure_duration_ms() >= self.get_audio_timeout_ms() {
+            self.cut_before_newest_picture();
+        }
+    }
+
+    /// Reports a still, and emits the pending samples, if a picture, or audio without pictures, has had no
+    /// successor for [`STILL_TIMEOUT`].
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let is_overdue = |received_at| now.saturating_duration_since(received_at) >= STILL_TIMEOUT;
+        if let Some(received_at) = (self.picture_received_at).take_if(|at| is_overdue(*at)) {
+            let newest = self.video.samples.last_mut();
+            let is_pending = newest.map(|newest| newest.sample.is_still = true).is_some();
+            self.flush();
+            if !is_pending {
+                self.push_still_marker(received_at);
             }
+        } else if self.video.samples.is_empty()
+            && (self.audio.samples.last()).is_some_and(|newest| is_overdue(newest.received_at))
+        {
             self.flush();
         }
     }
@@ -235,16 +275,64 @@ impl Fragmenter {
         self.cut_fragment(self.video.samples.len());
     }
 
+    /// Returns whether pictures that last for `pending_ms` leave no room for one of `duration_ms`.
+    fn is_complete(&self, pending_ms: u64, duration_ms: u64) -> bool {
+        pending_ms > 0 && pending_ms + duration_ms > self.get_cut_duration_ms() + ROUNDING_MARGIN_MS
+    }
+
     fn get_cut_duration_ms(&self) -> u64 {
         let has_both_tracks = self.video.format.is_some() && self.audio.format.is_some();
-        match self.fragment_count == 0 && !has_both_tracks {
-            true => self.fragment_duration_ms.max(SECOND_TRACK_TIMEOUT_MS),
-            false => self.fragment_duration_ms,
+        self.fragment_duration_ms.max(match self.fragment_count {
+            0 if !has_both_tracks => SECOND_TRACK_TIMEOUT_MS,
+            0 => MIN_FIRST_DURATION_MS,
+            _ => 0,
+        })
+    }
+
+    /// Returns the duration of pending audio that is cut without a picture. While pictures arrive, they drive
+    /// the cuts.
+    fn get_audio_timeout_ms(&self) -> u64 {
+        let duration_ms = self.get_cut_duration_ms();
+        match self.picture_received_at {
+            Some(_) => (duration_ms + self.fragment_duration_ms).max(MIN_AUDIO_TIMEOUT_MS),
+            None => duration_ms,
         }
     }
 
-    /// The newest picture stays until its duration is known: after a picture whose duration is too
-    /// short, browsers discard video up to the next keyframe.
+    /// Returns how long the newest picture lasts, if it may be emitted before its successor arrives. Browsers can
+    /// repeat only a picture of H.264, so they must get any other together with the fact that it is a still.
+    fn estimate_picture_duration(&self) -> Option<u64> {
+        let codec = Codec(self.video.format.as_ref()?.appearance?.codec);
+        let is_final = codec == Codec::H264
+            && self.recent_steps_ms.len() == STEP_COUNT
+            && !self.has_split_picture;
+        let steps_ms = self.recent_steps_ms.iter().copied();
+        is_final.then(|| steps_ms.fold(self.video_clock.get_frame_duration(), u64::min))
+    }
+
+    /// Reports that the emitted picture that arrived at `received_at` is a still.
+    fn push_still_marker(&mut self, received_at: Instant) {
+        let picture_ms = self.last_picture_ms.unwrap_or(0);
+        let [video_format, audio_format] = self.formats.clone();
+        self.fragment_count += 1;
+        self.cuts.push_back(Cut {
+            sequence_number: self.fragment_count as u32,
+            video: None,
+            audio: None,
+            still_marker: Some(Run {
+                track_id: VIDEO_TRACK_ID,
+                start: picture_ms + self.video_clock.get_frame_duration(),
+                samples: Vec::new(),
+            }),
+            video_format,
+            audio_format,
+            is_keyframe: false,
+            captured_at: received_at + STILL_TIMEOUT,
+            media_time: Duration::from_millis(picture_ms) + STILL_TIMEOUT,
+        });
+    }
+
+    /// The newest pending picture may still get further slices, or turn out to be a still.
     fn cut_before_newest_picture(&mut self) {
         self.cut_fragment(self.video.samples.len().saturating_sub(1));
     }
@@ -282,6 +370,7 @@ impl Fragmenter {
             sequence_number: self.fragment_count as u32,
             video,
             audio,
+            still_marker: None,
             video_format,
             audio_format,
             is_keyframe,
@@ -360,6 +449,14 @@ impl PendingTrack {
     fn get_end(&self) -> Option<u64> {
         let newest = self.samples.last()?;
         Some(newest.decode_time + u64::from(newest.sample.duration))
+    }
+
+    fn measure_duration_ms(&self) -> u64 {
+        let span = self.samples.first().zip(self.get_end());
+        let timescale = self.format.as_ref().map_or(1, |format| format.timescale);
+        span.map_or(0, |(first, end)| {
+            (end - first.decode_time) * 1000 / u64::from(timescale)
+        })
     }
 
     /// Makes the newest sample last until `time`, and returns the duration of all pending samples.

@@ -118,7 +118,8 @@ struct Arrival {
 }
 
 impl Transmuxer {
-    /// Creates a transmuxer that cuts a fragment at each keyframe and after `fragment_duration`.
+    /// Creates a transmuxer that cuts a fragment before each keyframe, and as soon as another picture
+    /// would make it longer than `fragment_duration`.
     pub fn new(fragment_duration: Duration) -> Self {
         Self {
             fragmenter: Fragmenter::new(fragment_duration),
@@ -252,6 +253,10 @@ impl Transmuxer {
         // The successor of a delayed picture has already arrived.
         if self.interleaver.get_lagging_kind() != Some(TrackKind::Audio) {
             self.fragmenter.handle_timeout(now);
+        }
+        // Further tracks are matched to the exact span of each cut.
+        if !self.muxer.has_tracks() {
+            self.fragmenter.cut_complete_fragment();
         }
         self.encode_cuts(Some(now));
     }

@@ -40,7 +40,11 @@ const MARGIN_MS: u64 = 8;
 /// that a keyframe still waits for that of the main track.
 const PAUSE_DELAY_MS: u64 = 1000;
 /// Bounds what waits, in either direction, when input is faster than real time or one track leads.
-const MAX_WAITING_CUTS: usize = 64;
+const MAX_WAITING_DURATION: Duration = Duration::from_millis(12_800);
+/// Each cut counts toward that as at least the first and at most the second duration, which limits their
+/// number and disregards pauses.
+const CUT_DURATION_RANGE: (Duration, Duration) =
+    (Duration::from_millis(10), Duration::from_millis(200));
 const MAX_PENDING_SIZE: usize = 64 << 20;
 /// The main track and the audio take two renditions.
 pub(super) const MAX_SECONDARY_COUNT: usize = MAX_RENDITION_COUNT - 2;
@@ -169,6 +173,10 @@ impl RenditionMuxer {
             .is_some()
     }
 
+    pub fn has_tracks(&self) -> bool {
+        !self.tracks.is_empty()
+    }
+
     pub fn push_pictures(&mut self, source: TrackSource, pictures: Vec<TimedPicture>) {
         if let Some(track) = self.tracks.get_mut(&source) {
             for timed in pictures {
@@ -221,7 +229,19 @@ impl RenditionMuxer {
 
     /// Returns whether input should wait for the further tracks to catch up.
     pub fn is_backlogged(&self) -> bool {
-        self.cuts.len() >= MAX_WAITING_CUTS / 2
+        self.measure_waiting_duration() >= MAX_WAITING_DURATION / 2
+    }
+
+    fn measure_waiting_duration(&self) -> Duration {
+        let times = self.cuts.front().zip(self.cuts.back());
+        let duration = times.map_or(Duration::ZERO, |((first, _), (last, _))| {
+            last.media_time.saturating_sub(first.media_time)
+        });
+        let cut_count = self.cuts.len() as u32;
+        duration.clamp(
+            CUT_DURATION_RANGE.0 * cut_count,
+            CUT_DURATION_RANGE.1 * cut_count,
+        )
     }
 
     /// Encodes the cuts that every track has covered, or that have waited too long. Without `now`
@@ -244,6 +264,7 @@ impl RenditionMuxer {
                     Duration::from_millis(span.end_ms - span.last_ms) * REORDERED_PICTURE_COUNT;
                 let allowance = self.startup_delay.max(reorder_delay.min(timeout));
                 let waited = waited.max(lateness.saturating_sub(allowance));
+                let is_full = self.measure_waiting_duration() >= MAX_WAITING_DURATION;
                 for (source, track) in self
                     .tracks
                     .iter_mut()
@@ -256,7 +277,7 @@ impl RenditionMuxer {
                     } else {
                         1
                     };
-                    if waited < timeout * factor && self.cuts.len() < MAX_WAITING_CUTS {
+                    if waited < timeout * factor && !is_full {
                         return;
                     }
                     track.ignored_until_ms = span.end_ms + RETRY_INTERVAL_MS;
@@ -400,7 +421,7 @@ impl RenditionMuxer {
             }
         };
         let mut chunk = MediaChunk {
-            data: encode_runs(cut.video.as_ref()),
+            data: encode_runs(cut.video.as_ref().or(cut.still_marker.as_ref())),
             renditions: Vec::new(),
             init: encode_formats(cut.video_format.as_ref(), cut.audio_format.as_ref()),
             is_keyframe: cut.is_keyframe,

@@ -17,7 +17,7 @@ async fn start_gateway() -> (HlsGateway, SocketAddr) {
     serve_gateway(HlsGateway::default()).await
 }
 
-async fn serve_gateway(gateway: HlsGateway) -> (HlsGateway, SocketAddr) {
+pub async fn serve_gateway(gateway: HlsGateway) -> (HlsGateway, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(axum::serve(listener, gateway.build_router()).into_future());
@@ -31,6 +31,17 @@ fn push_clip(gateway: &mut HlsGateway, clip: &bytes::Bytes) {
 }
 
 async fn fetch_response(address: SocketAddr, path: &str) -> String {
+    String::from_utf8_lossy(&fetch_raw_response(address, path).await).into_owned()
+}
+
+/// Returns the body of the response.
+pub async fn fetch_bytes(address: SocketAddr, path: &str) -> Vec<u8> {
+    let mut response = fetch_raw_response(address, path).await;
+    let header_length = response.windows(4).position(|window| window == b"\r\n\r\n");
+    response.split_off(header_length.unwrap() + 4)
+}
+
+async fn fetch_raw_response(address: SocketAddr, path: &str) -> Vec<u8> {
     let mut socket = TcpStream::connect(address).await.unwrap();
     socket
         .write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())
@@ -38,7 +49,7 @@ async fn fetch_response(address: SocketAddr, path: &str) -> String {
         .unwrap();
     let mut response = Vec::new();
     socket.read_to_end(&mut response).await.unwrap();
-    String::from_utf8_lossy(&response).into_owned()
+    response
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,5 +14,6 @@ mod renditions;
 #[allow(dead_code, reason = "the tests of gust-ingest use the rest")]
 #[path = "../../../gust-ingest/tests/ingest/server.rs"]
 mod server;
+mod short_fragments;
 mod support;
 mod transmux;

@@ -193,7 +193,7 @@ fn a_wrong_file_or_option_gets_its_own_message() {
         (
             "publish --synthetic --part-duration 2s",
             2,
-            "between 20ms and 1s",
+            "between 10ms and 1s",
         ),
         (
             "key delegate --identity identity.key --valid-for 25h --output long.key",

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gust_log::{ChannelId, Link, Position};
 
+use crate::mp4::LastPicture;
 use crate::{Fragment, InitSegment};
 
 /// The target duration may never change, and the keyframe interval is unknown in advance, so long
@@ -35,6 +36,8 @@ pub(super) struct Playlist {
     /// Describes the segment that is being filled.
     open_info: SegmentInfo,
     open_data: Vec<u8>,
+    /// In `open_data`.
+    last_picture: Option<LastPicture>,
     /// The number of the first segment in the playlist.
     first_listed_number: u64,
     /// That of the newest fragment.
@@ -75,6 +78,12 @@ impl Playlist {
         let is_discontinuity = std::mem::take(&mut self.is_discontinuity_pending)
             || fragment.is_discontinuity
             || fragment.has_new_init;
+        if let Some((run, track)) = fragment.video.as_ref().zip(fragment.init.video.as_ref())
+            && let Some(last) = self.last_picture.take().filter(|_| !is_discontinuity)
+            && let Some((offset, field)) = last.compute_patch(run, track)
+        {
+            self.open_data[offset as usize..][..field.len()].copy_from_slice(&field);
+        }
         if is_discontinuity
             || (fragment.is_keyframe
                 && (self.open_info.duration >= MIN_SEGMENT_DURATION
@@ -96,6 +105,9 @@ impl Playlist {
         self.init = Some(fragment.init.clone());
         self.open_info.init = fragment.init.data.clone();
         self.open_info.duration += duration;
+        if let Some(run) = &fragment.video {
+            self.last_picture = LastPicture::locate(run, self.open_data.len() as u64);
+        }
         self.open_data.extend_from_slice(&data);
     }
 
@@ -175,6 +187,7 @@ impl Playlist {
             return;
         }
         let data = std::mem::take(&mut self.open_data);
+        self.last_picture = None;
         self.segments
             .push_back((self.open_info.clone(), data.into()));
         self.open_info.number += 1;

@@ -100,6 +100,7 @@ impl Playlist {
         let number = first.number;
         self.segments.retain(|(info, _)| info.number < number);
         self.open_data.clear();
+        self.last_picture = None;
         self.is_ended = false;
         let last = self
             .segments

@@ -38,7 +38,7 @@ pub struct InputOptions {
     /// Length of the --synthetic stream [default: until interrupted]
     #[arg(long, conflicts_with = "input", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
-    /// Media per signed part, from 20ms to 1s. Shorter parts lower the delay and cost relays more
+    /// Media per signed part, from 10ms to 1s. Shorter parts lower the delay and cost relays more
     #[arg(long, default_value = "200ms", value_name = "DURATION", value_parser = parse_part_duration)]
     part_duration: Duration,
 }
@@ -120,8 +120,8 @@ async fn check_renditions(heights: &[u16]) -> anyhow::Result<Vec<u16>> {
 fn parse_part_duration(text: &str) -> anyhow::Result<Duration> {
     let duration = humantime::parse_duration(text)?;
     ensure!(
-        (20..=1000).contains(&duration.as_millis()),
-        "a part lasts between 20ms and 1s"
+        (10..=1000).contains(&duration.as_millis()),
+        "a part lasts between 10ms and 1s"
     );
     Ok(duration)
 }
