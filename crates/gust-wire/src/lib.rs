@@ -3,6 +3,7 @@
 //! Every role is a [`Node`], so the same state machine runs on sockets, in the simulator and in
 //! a browser. `docs/wire-protocol.md` specifies the encoding.
 
+mod cadence;
 mod chain_ends;
 mod contact_queue;
 mod discovery;
@@ -24,6 +25,9 @@ mod shard;
 mod silence;
 mod time;
 
+pub use cadence::{
+    CADENCE_INTERVAL, Cadence, STANDBY_INTERVAL, StandbyCadence, is_segment_boundary,
+};
 pub use chain_ends::{
     CHECKPOINT_INTERVAL, ChainEnds, MAX_CHAIN_END_COUNT, SUCCESSOR_TIMEOUT, is_anchor,
     is_checkpoint,

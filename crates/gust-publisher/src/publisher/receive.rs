@@ -182,9 +182,9 @@ impl Publisher {
                     self.gate.handle_claim(connection);
                 }
             }
-            Message::Ingest(IngestMessage::Received { position, .. }) => self
+            Message::Ingest(IngestMessage::Received { first, last, .. }) => self
                 .queue
-                .handle_acknowledgement(now.instant, connection, position, &mut self.homes),
+                .handle_acknowledgement(now.instant, connection, first..=last, &mut self.homes),
             // A relay that stores nothing can sign on the header alone, ahead of the honest homes.
             Message::Archive(ArchiveMessage::Receipt(receipt))
                 if role == Role::Delivery

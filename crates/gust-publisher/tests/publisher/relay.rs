@@ -424,7 +424,8 @@ impl TestNetwork {
             index,
             IngestMessage::Received {
                 channel: part.header.channel,
-                position,
+                first: position,
+                last: position,
             },
         );
         self.acknowledge_segment(index, position.sequence, false);

@@ -46,7 +46,8 @@ impl Channel {
             [Group::PushViewers, Group::PushRelays].map(|group| subscribers.group_size(group));
         let standby_count = subscribers.group_size(Group::StandbyViewers)
             + subscribers.group_size(Group::ThinnedViewers)
-            + subscribers.group_size(Group::StandbyRelays);
+            + subscribers.group_size(Group::StandbyRelays)
+            + subscribers.group_size(Group::ThinnedRelays);
         let media_rate = sum_rates(Group::PushViewers) + sum_rates(Group::PushRelays);
         Usage {
             deviation_bytes_per_second: rates.compute_deviation(media_rate),

@@ -9,7 +9,6 @@ mod channel;
 mod cpu_load;
 mod deferred;
 mod feed;
-mod header_batch;
 mod load;
 mod memberships;
 mod past_raids;

@@ -3,7 +3,6 @@
 use gust_log::{Advertisement, ChannelId, Delegated, HOME_COUNT, RaidNotice, RelayId, TierShape};
 use gust_wire::{ConnectionId, Instant, LiveMessage, Message, Priority};
 
-use super::header_batch::HeaderBatch;
 use super::load::Load;
 use super::past_raids::PastRaids;
 use super::peer_loads::PeerLoads;
@@ -16,7 +15,6 @@ pub(super) struct Scope<'a> {
     pub now: Instant,
     pub channel: ChannelId,
     pub context: &'a mut Context,
-    pub header_batch: &'a mut HeaderBatch,
     pub load: &'a mut Load,
     pub past_raids: &'a mut PastRaids,
     pub peer_loads: &'a mut PeerLoads,

@@ -1,5 +1,6 @@
 //! The subscribers of one channel, and the audience that their number implies.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,7 +49,7 @@ pub(super) struct Subscriber {
     pub transport: gust_wire::Transport,
     /// It and this relay are both homes of the channel.
     pub is_home: bool,
-    /// A standby viewer that has asked for one header a segment.
+    /// A standby that has asked for one header a segment.
     pub is_thinned: bool,
     /// The lowest position that the subscription covers, or the default.
     pub start: Position,
@@ -56,12 +57,15 @@ pub(super) struct Subscriber {
 }
 
 /// Subscribers that are sent the same kind of message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Group {
     PushRelays,
     StandbyRelays,
-    /// Other homes, and relays that ask for headers only if the channel enters the swarm here.
+    ThinnedRelays,
+    /// Relays that ask for headers only if the channel enters the swarm here.
     PassiveRelays,
+    StandbyHomes,
+    ThinnedHomes,
     StandbyViewers,
     ThinnedViewers,
     PushViewers,
@@ -112,8 +116,15 @@ impl Subscriber {
                 Some(Group::ThinnedViewers)
             }
             (SubscriptionMode::Headers, Role::Viewer) => Some(Group::StandbyViewers),
-            (SubscriptionMode::Headers, Role::Child) if !self.is_home => Some(Group::StandbyRelays),
-            (SubscriptionMode::Headers, _) => Some(Group::PassiveRelays),
+            (SubscriptionMode::Headers, _) if self.is_home && self.is_thinned => {
+                Some(Group::ThinnedHomes)
+            }
+            (SubscriptionMode::Headers, _) if self.is_home => Some(Group::StandbyHomes),
+            (SubscriptionMode::Headers, Role::Child) if self.is_thinned => {
+                Some(Group::ThinnedRelays)
+            }
+            (SubscriptionMode::Headers, Role::Child) => Some(Group::StandbyRelays),
+            (SubscriptionMode::Headers, Role::Passive) => Some(Group::PassiveRelays),
             (SubscriptionMode::Push, Role::Viewer) => Some(Group::PushViewers),
             (SubscriptionMode::Push, _) => Some(Group::PushRelays),
         }
@@ -182,6 +193,14 @@ impl Subscribers {
             .sum()
     }
 
+    /// Returns the groups that have members.
+    pub fn list_groups(&self) -> BTreeSet<Group> {
+        self.audiences
+            .iter()
+            .map(|audience| audience.group)
+            .collect()
+    }
+
     /// Returns the distinct selections in `group`.
     pub fn list_selections(&self, group: Group) -> SmallVec<[RenditionSet; 8]> {
         self.iter_audiences(group)
@@ -191,10 +210,12 @@ impl Subscribers {
 
     /// Returns the renditions that any subscriber of parts or headers has selected.
     pub fn unite_selections(&self) -> Option<RenditionSet> {
-        let audiences = self
-            .audiences
-            .iter()
-            .filter(|audience| audience.group != Group::PassiveRelays);
+        let audiences = self.audiences.iter().filter(|audience| {
+            !matches!(
+                audience.group,
+                Group::PassiveRelays | Group::StandbyHomes | Group::ThinnedHomes
+            )
+        });
         audiences
             .map(|audience| audience.renditions)
             .reduce(RenditionSet::union)
@@ -226,7 +247,7 @@ impl Subscribers {
         }
     }
 
-    /// Sets [`Subscriber::is_thinned`], and returns whether that changed a standby viewer.
+    /// Sets [`Subscriber::is_thinned`], and returns whether that changed its group.
     pub fn set_thinned(
         &mut self,
         now: Instant,

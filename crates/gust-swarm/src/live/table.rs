@@ -8,7 +8,6 @@ use rustc_hash::FxHashMap;
 
 use super::channel::Channel;
 use super::feed::Feed;
-use super::header_batch::HeaderBatch;
 use super::load::{Load, Usage};
 use super::past_raids::PastRaids;
 use super::peer_loads::PeerLoads;
@@ -23,7 +22,6 @@ pub(super) struct ChannelTable {
     entries: FxHashMap<ChannelId, Box<Entry>>,
     /// One for each feed.
     timers: BTreeSet<(Instant, ChannelId)>,
-    header_batch: HeaderBatch,
     past_raids: PastRaids,
     pub load: Load,
     pub peer_loads: PeerLoads,
@@ -44,7 +42,6 @@ impl ChannelTable {
         Self {
             entries: FxHashMap::default(),
             timers: BTreeSet::new(),
-            header_batch: HeaderBatch::default(),
             past_raids: PastRaids::default(),
             load,
             peer_loads: PeerLoads::default(),
@@ -75,11 +72,7 @@ impl ChannelTable {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let timer_at = self.timers.first().map(|&(deadline, _)| deadline);
-        timer_at
-            .into_iter()
-            .chain(self.header_batch.poll_timeout())
-            .min()
+        self.timers.first().map(|&(deadline, _)| deadline)
     }
 
     /// Runs `update` on a channel, then brings the load, the timers and the table up to date.
@@ -94,7 +87,6 @@ impl ChannelTable {
             now,
             channel: id,
             context,
-            header_batch: &mut self.header_batch,
             load: &mut self.load,
             past_raids: &mut self.past_raids,
             peer_loads: &mut self.peer_loads,
@@ -139,8 +131,6 @@ impl ChannelTable {
 
     /// Runs the timers of the channels that are due.
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        self.header_batch
-            .handle_timeout(context.now.instant, &mut context.outbox);
         while let Some(&(deadline, id)) = self.timers.first()
             && deadline <= context.now.instant
         {

@@ -58,6 +58,8 @@ struct Tampering {
     unanswering_ranks: BTreeSet<usize>,
     /// The receivers and entries of the offers so far, if they are recorded.
     offers: Option<Vec<(Host, Vec<OfferEntry>)>>,
+    /// Headers that relays have announced to each other.
+    header_count: usize,
 }
 
 /// Signs parts, pushes them on its first link and announces them on the others.
@@ -67,6 +69,7 @@ pub struct Encoder {
     pub links: Vec<Client>,
     pub parts: Vec<Part>,
     pub payload: Payload,
+    pub parts_per_segment: u16,
 }
 
 impl Deref for LiveNetwork {
@@ -90,6 +93,10 @@ impl Tampering {
         receiver: Host,
         message: &mut Message,
     ) -> Option<Duration> {
+        self.header_count += usize::from(matches!(
+            (&*message, receiver),
+            (Message::Live(LiveMessage::Header(_)), Host::Relay(_))
+        ));
         match (message, self.filters.get(&rank)) {
             (Message::Live(message), Some(filter)) => return filter(message),
             (Message::Checkpoint(CheckpointMessage::Offer { entries, .. }), _) => {
@@ -222,6 +229,11 @@ impl LiveNetwork {
         offers.replace(Vec::new()).unwrap_or_default()
     }
 
+    /// Returns the number of headers between relays since the previous call.
+    pub fn take_header_count(&mut self) -> usize {
+        std::mem::take(&mut self.tampering.borrow_mut().header_count)
+    }
+
     pub fn pause_relays(&mut self, ranks: impl IntoIterator<Item = usize>) {
         ranks.into_iter().for_each(|rank| self.pause_process(rank));
     }
@@ -339,6 +351,7 @@ impl LiveNetwork {
             links,
             parts: Vec::new(),
             payload: Payload::new(vec![variant; PART_LENGTH]),
+            parts_per_segment: 5,
         }
     }
 
@@ -353,23 +366,25 @@ impl LiveNetwork {
     /// Signs and sends one part, without advancing the time.
     pub fn publish_part(&mut self, encoder: &mut Encoder) {
         let part = encoder.sign_part(self.now());
+        let is_announced = part
+            .header
+            .position
+            .part
+            .is_multiple_of(encoder.parts_per_segment / 5);
         for (index, &link) in encoder.links.iter().enumerate() {
             (self.announced[&link.into()].borrow_mut()).insert(part.header.position, part.clone());
-            self.send_message(
-                link,
-                if index == 0 {
-                    LiveMessage::Part(part.clone())
-                } else {
-                    LiveMessage::Header(part.header.clone())
-                },
-            );
+            if index == 0 {
+                self.send_message(link, LiveMessage::Part(part.clone()));
+            } else if is_announced {
+                self.send_message(link, LiveMessage::Header(part.header.clone()));
+            }
         }
     }
 
     pub fn stream_for(&mut self, encoder: &mut Encoder, seconds: u64) {
-        for _ in 0..seconds * 5 {
+        for _ in 0..seconds * u64::from(encoder.parts_per_segment) {
             self.publish_part(encoder);
-            self.run_for(PART_DURATION);
+            self.run_for(Duration::from_secs(1) / encoder.parts_per_segment.into());
         }
     }
 
@@ -458,7 +473,7 @@ impl Encoder {
             part == 0 && (sequence - self.writer.broadcast().first_sequence).is_multiple_of(2);
         let flags = PartFlags {
             is_keyframe,
-            is_last: part == 4,
+            is_last: part + 1 == self.parts_per_segment,
             ..PartFlags::default()
         };
         let draft = PartDraft {

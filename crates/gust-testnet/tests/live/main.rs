@@ -2,6 +2,7 @@
 
 mod admission;
 mod balance;
+mod cadence;
 mod checkpoints;
 mod comparison;
 mod delivery;

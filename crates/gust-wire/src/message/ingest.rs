@@ -31,11 +31,13 @@ define_messages! {
             reason: ReferralReason,
             retry_after_ms: u16,
         } = 2,
-        /// The home holds the payload at `position`, from the publisher or from another relay. Sent
-        /// once for each new part, and again if the publisher sends or announces a part that is held.
+        /// The home holds the payloads from `first` to `last`, from the publisher or from another relay.
+        /// It is sent at once if the publisher sent or last announced `last`, or [`crate::Cadence`] selects
+        /// it, and otherwise within [`crate::CADENCE_INTERVAL`]. A part that arrives twice is acknowledged twice.
         Received {
             channel: ChannelId,
-            position: Position,
+            first: Position,
+            last: Position,
         } = 3,
         /// Precedes a connection's first `Publish` or `Store`, which are otherwise refused.
         Authenticate(Delegated<PublisherProof>) = 4,

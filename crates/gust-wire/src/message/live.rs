@@ -84,10 +84,11 @@ define_messages! {
         /// The codec init that lists the renditions. It precedes a push that starts at a keyframe of
         /// the selected renditions alone. It is valid for the parts whose `init_hash` it matches.
         Manifest { channel: ChannelId, init: Payload } = 30,
-        /// From a viewer to its standby: announce only the first part of each segment, and the end of
+        /// To a standby: announce only the first part of each segment, and the end of
         /// a broadcast. It lasts until `ResumeHeaders` or `Subscribe`.
         ThinHeaders(ChannelId) = 31,
-        /// Ends `ThinHeaders`. The relay announces its newest part at once, if that is above `head`.
+        /// Ends `ThinHeaders`. The relay announces its newest part at once, if that is above `head`
+        /// and it may have left that part out.
         ResumeHeaders { channel: ChannelId, head: Position } = 32,
         /// The newest raid notice, however old. It precedes `Subscribed`, and concerns only a viewer that was
         /// watching when it was signed.
@@ -146,7 +147,7 @@ pub struct Subscription {
 pub enum SubscriptionMode {
     /// Revocations and proofs only. The relay need not carry the channel.
     Control,
-    /// A `Header` for each new part.
+    /// A `Header` for each new part. Viewers and homes get only those that [`crate::Cadence`] selects.
     Headers,
     /// Each new `Part`.
     Push,

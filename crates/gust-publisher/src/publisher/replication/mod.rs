@@ -207,10 +207,16 @@ impl ReplicationQueue {
         &mut self,
         now: Instant,
         connection: ConnectionId,
-        position: Position,
+        positions: RangeInclusive<Position>,
         homes: &mut Homes,
     ) {
-        let (Some(index), Some(home)) = (self.find_index(position), homes.get(connection)) else {
+        let (first, last) = positions.into_inner();
+        // The earlier parts waited for this acknowledgement, so they are no samples of a delay.
+        let is_earlier = |entry: &&mut Entry| (first..last).contains(&entry.part.header.position);
+        for entry in self.entries.iter_mut().filter(is_earlier) {
+            entry.add_holder(now, connection);
+        }
+        let (Some(index), Some(home)) = (self.find_index(last), homes.get(connection)) else {
             return;
         };
         let (round_trip, is_primary) = (home.round_trip(), self.primary() == Some(connection));

@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 
 use gust_log::{Position, RenditionSet, SignedHeader};
-use gust_wire::{ConnectionId, Instant, LiveMessage, PartRange, Priority, Start, SubscriptionMode};
+use gust_wire::{
+    CADENCE_INTERVAL, Cadence, ConnectionId, Instant, LiveMessage, PartRange, Priority,
+    StandbyCadence, Start, SubscriptionMode, is_segment_boundary,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::request_budget::RequestBudget;
@@ -24,6 +27,12 @@ const MAX_ANNOUNCING_CPU_PERCENT: u64 = 50;
 pub(super) struct Fanout {
     /// The highest position announced to the subscribers of headers.
     announced: Option<Position>,
+    cadence: Cadence,
+    viewer_cadence: StandbyCadence,
+    /// When it arrived, if the cadence left it out.
+    omitted_at: Option<Instant>,
+    /// Whether the publisher sent its part here.
+    is_first: bool,
     /// The end marker that was announced without its part.
     late_end: Option<Position>,
     waiting_requests: Vec<WaitingRequest>,
@@ -99,6 +108,8 @@ impl Fanout {
     }
 
     /// Announces `header`. If `is_first` the publisher has sent its part here, and the other homes need it.
+    ///
+    /// A child relay may fetch no parts, and fork detection then needs its chain of headers unbroken.
     pub fn announce_header(
         &mut self,
         scope: &mut Scope,
@@ -110,57 +121,55 @@ impl Fanout {
             return;
         }
         self.announced = Some(header.position);
-        let is_essential = header.position.part == 0 || header.flags.is_end;
-        // A viewer of a low rendition would spend a tenth of its link on the headers of full parts.
-        let is_thinned = match scope.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT {
-            true => !is_essential,
-            false => header.has_full_slices() && !header.flags.is_end,
-        };
+        let is_boundary = is_segment_boundary(header);
+        let is_busy = scope.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT;
+        let is_for_viewers = self.viewer_cadence.advance(header) && (is_boundary || !is_busy);
+        let is_selected = self.cadence.advance(header);
+        let is_takeover = !std::mem::replace(&mut self.is_first, is_first) && is_first;
+        self.omitted_at = (!(is_selected && is_for_viewers)).then_some(scope.now);
         let groups = [
             (Group::StandbyRelays, true),
+            (Group::ThinnedRelays, is_boundary),
             (Group::PassiveRelays, is_root),
-            (Group::StandbyViewers, !is_thinned),
-            (Group::ThinnedViewers, is_essential),
+            (Group::StandbyHomes, is_selected || is_takeover),
+            (
+                Group::ThinnedHomes,
+                is_boundary || is_selected && is_first || is_takeover,
+            ),
+            (Group::StandbyViewers, is_for_viewers),
+            (Group::ThinnedViewers, is_boundary),
         ];
-        for (group, _) in groups.into_iter().filter(|&(_, is_announced)| is_announced) {
-            for renditions in scope.subscribers.list_selections(group) {
-                let connections = scope.subscribers.get_connections(group, renditions);
-                if group == Group::PassiveRelays && !is_first {
-                    scope
-                        .header_batch
-                        .push_header(scope.now, connections, header.clone());
-                } else {
-                    scope.context.outbox.broadcast(
-                        connections,
-                        LiveMessage::Header(header.clone()),
-                        Priority::Relay,
-                    );
-                }
-            }
+        let groups = groups.into_iter().filter(|&(_, is_announced)| is_announced);
+        broadcast_header(scope, groups.map(|(group, _)| group), header);
+    }
+
+    /// Announces the newest header to those that the cadence left out, if no other has followed it.
+    pub fn announce_omitted_header(&mut self, scope: &mut Scope, window: &Window) {
+        if (self
+            .omitted_at
+            .take_if(|omitted_at| scope.now - *omitted_at >= CADENCE_INTERVAL))
+        .is_some()
+            && let Some(slot) = self.announced.and_then(|position| window.get(position))
+        {
+            broadcast_header(
+                scope,
+                [Group::StandbyHomes, Group::StandbyViewers],
+                slot.header(),
+            );
         }
+    }
+
+    /// Returns whether the cadence has left the newest header out.
+    pub fn has_omitted_header(&self) -> bool {
+        self.omitted_at.is_some()
     }
 
     /// Announces `end` once to every subscriber of media, unless its part was forwarded.
     pub fn announce_late_end(&mut self, scope: &mut Scope, end: SignedHeader) {
-        if self.announced >= Some(end.position)
-            || self.late_end.replace(end.position) == Some(end.position)
+        if self.announced < Some(end.position)
+            && self.late_end.replace(end.position) != Some(end.position)
         {
-            return;
-        }
-        let groups = [
-            Group::PushRelays,
-            Group::StandbyRelays,
-            Group::PassiveRelays,
-            Group::PushViewers,
-            Group::StandbyViewers,
-            Group::ThinnedViewers,
-        ];
-        for group in groups {
-            for renditions in scope.subscribers.list_selections(group) {
-                let connections = scope.subscribers.get_connections(group, renditions);
-                let message = LiveMessage::Header(end.clone());
-                (scope.context.outbox).broadcast(connections, message, Priority::Relay);
-            }
+            broadcast_header(scope, scope.subscribers.list_groups(), &end);
         }
     }
 
@@ -312,6 +321,20 @@ impl Fanout {
                     scope.subscribers.get_selection(request.peer.connection),
                 )
         });
+    }
+}
+
+fn broadcast_header(
+    scope: &mut Scope,
+    groups: impl IntoIterator<Item = Group>,
+    header: &SignedHeader,
+) {
+    for group in groups {
+        for renditions in scope.subscribers.list_selections(group) {
+            let connections = scope.subscribers.get_connections(group, renditions);
+            let message = LiveMessage::Header(header.clone());
+            (scope.context.outbox).broadcast(connections, message, Priority::Relay);
+        }
     }
 }
 

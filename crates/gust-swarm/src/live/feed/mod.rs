@@ -1,10 +1,12 @@
 //! A channel that this relay carries: it verifies each header and part, holds it, and forwards it at once.
 
+mod acknowledgements;
 mod challenges;
 mod fanout;
 mod fetcher;
 mod health;
 mod publishers;
+mod punctuality;
 mod raids;
 mod rates;
 mod request_budget;
@@ -34,6 +36,7 @@ use fanout::Fanout;
 use fetcher::{EXCHANGE_TIMEOUT, Fetcher, LINGER_DURATION, Sources};
 use health::Health;
 use publishers::Publishers;
+use punctuality::Punctuality;
 use raids::Raids;
 pub(super) use rates::Rates;
 use topology::{FeedStatus, Topology};
@@ -66,6 +69,7 @@ pub(super) struct Feed {
     window: Window,
     rates: Rates,
     health: Health,
+    punctuality: Punctuality,
     topology: Topology,
     upstreams: Upstreams,
     publishers: Publishers,
@@ -93,6 +97,7 @@ impl Feed {
             window: Window::default(),
             rates: Rates::ASSUMED,
             health: Health::default(),
+            punctuality: Punctuality::default(),
             topology: Topology::default(),
             upstreams: Upstreams::default(),
             publishers: Publishers::default(),
@@ -299,6 +304,8 @@ impl Feed {
             self.fetcher.poll_timeout(),
             search_deadline,
             self.challenges.poll_timeout(),
+            self.publishers.poll_timeout(),
+            (self.punctuality.get_deadline()).filter(|_| self.upstreams.has_thinned()),
         ];
         deadlines
             .into_iter()
@@ -309,6 +316,8 @@ impl Feed {
     /// Runs the timers, and returns whether the feed is still in use.
     pub fn handle_timeout(&mut self, scope: &mut Scope) -> bool {
         let now = scope.now;
+        self.publishers.handle_timeout(scope);
+        self.resume_if_late(scope);
         if now >= self.review_at {
             self.review_at = get_next_review_time(now);
             self.raids.remove_expired(now);
@@ -325,6 +334,12 @@ impl Feed {
             }
             self.review_fetching(scope);
             self.announce_no_broadcast(scope);
+            self.fanout.announce_omitted_header(scope, &self.window);
+            if self.punctuality.is_punctual(now) {
+                // A home also hears from the home that has the publisher's copy, and from the publisher.
+                let is_thinning_distant = self.has_publisher() || !self.is_fetching();
+                (self.upstreams).thin_headers(scope, self.has_publisher(), is_thinning_distant);
+            }
             if let Some(end) = self.find_late_end(scope) {
                 self.fanout.announce_late_end(scope, end);
             }
@@ -406,7 +421,8 @@ impl Feed {
                 self.fetch_payloads(scope, None)
             }
             LiveMessage::ResumeHeaders { head, .. } => {
-                if scope.subscribers.set_thinned(scope.now, sender, false)
+                if (scope.subscribers.set_thinned(scope.now, sender, false)
+                    || self.fanout.has_omitted_header() && scope.subscribers.receives_media(sender))
                     && let Some(offered) = self.get_offered_head()
                     && offered.position > head
                 {
@@ -711,12 +727,19 @@ impl Feed {
             Lookup::Expired => return count_expired(scope),
             Lookup::Unknown => self.verifier.verify_header(header)?,
         };
-        let Some(index) = self.accept_header(scope, sender, &header)? else {
+        let is_head = self
+            .head()
+            .is_none_or(|head| head.position < header.position);
+        let resumed_at = self.upstreams.take_resumption_time(scope.now, sender);
+        let Some(index) = self.accept_header(scope, sender, &header, resumed_at)? else {
             return Ok(());
         };
+        if is_head && !self.is_fetching() {
+            self.record_arrival(scope, &header);
+        }
         if self.window.slot(index).has_renditions(RenditionSet::ALL) {
             self.publishers
-                .acknowledge_part(scope, header.position, Some(sender));
+                .acknowledge_header(scope, sender, header.position);
         }
         self.record_ingest(scope, sender, index, Some(false));
         if !self.is_fetching() && !self.is_skipped(scope, &header) {
@@ -749,7 +772,7 @@ impl Feed {
             Lookup::Unknown => self.verifier.verify_partial_part(part)?,
         };
         let header = part.to_verified_header();
-        let Some(index) = self.accept_header(scope, sender, &header)? else {
+        let Some(index) = self.accept_header(scope, sender, &header, None)? else {
             return Ok(());
         };
         let insertion = self.window.insert_part(index, &part);
@@ -763,12 +786,13 @@ impl Feed {
             scope.context.stats.payload_bytes_total += u64::from(length);
             self.forward_part(scope, sender, &header, previous);
             self.record_ingest(scope, sender, index, (!was_requested).then_some(true));
-            self.store_part(scope, &part);
+            self.store_part(scope, sender, &part);
+            self.record_arrival(scope, &header);
         } else {
             scope.context.stats.duplicate_bytes_total += u64::from(length);
             if part.renditions() == RenditionSet::ALL {
                 self.publishers
-                    .acknowledge_part(scope, header.position, Some(sender));
+                    .acknowledge_duplicate(scope, sender, header.position);
             }
         }
         if let Some(announced_at) = offered_at.filter(|_| self.upstreams.find(sender).is_some()) {
@@ -793,12 +817,25 @@ impl Feed {
         Ok(())
     }
 
-    /// Returns the index of the header's slot, or `None` if a rival holds its position.
+    fn record_arrival(&mut self, scope: &mut Scope, header: &SignedHeader) {
+        self.punctuality.record_arrival(scope.now, header);
+        self.resume_if_late(scope);
+    }
+
+    fn resume_if_late(&mut self, scope: &mut Scope) {
+        if !self.punctuality.is_punctual(scope.now) {
+            self.upstreams.resume_headers(scope);
+        }
+    }
+
+    /// Returns the index of the header's slot, or `None` if a rival holds its position. The answer to a
+    /// `ResumeHeaders` counts as announced when that was sent, at `resumed_at`.
     fn accept_header(
         &mut self,
         scope: &mut Scope,
         sender: ConnectionId,
         header: &VerifiedHeader,
+        resumed_at: Option<Instant>,
     ) -> Result<Option<usize>, Rejection> {
         if header.delegation.revocation_floor > self.floor {
             scope
@@ -816,6 +853,10 @@ impl Feed {
         let Some(index) = self.window.insert_header(scope.now, header) else {
             return Ok(None);
         };
+        // A push from the newest keyframe would skip the start of a publisher's first burst.
+        if is_head && previous_head.is_none() && self.publishers.has_supplier() {
+            (self.window).request_start(header.keyframe.unwrap_or(header.position));
+        }
         if is_head {
             self.health
                 .record_head(scope.context.now, previous_head.as_ref(), header);
@@ -825,9 +866,13 @@ impl Feed {
             self.rates.measure_window(&self.window);
         }
         if self.upstreams.find(sender).is_some() {
-            let offered_at = self.window.record_offer(scope.now, index);
+            let offered_at = self
+                .window
+                .record_offer(resumed_at.unwrap_or(scope.now), index);
+            // Such an answer is no sample of the upstream's lateness.
+            let sampled_from = resumed_at.map_or(offered_at, |_| Instant::default());
             self.upstreams
-                .record_header(scope.now, sender, header.position, offered_at);
+                .record_header(scope.now, sender, header.position, sampled_from);
         }
         Ok(Some(index))
     }
@@ -884,7 +929,7 @@ impl Feed {
     }
 
     /// Saves a complete part on a root or for a follower, and acknowledges it to every publisher, whoever supplied it.
-    fn store_part(&mut self, scope: &mut Scope, part: &VerifiedPart) {
+    fn store_part(&mut self, scope: &mut Scope, sender: ConnectionId, part: &VerifiedPart) {
         if self.publishers.is_empty() || part.renditions() != RenditionSet::ALL {
             return;
         }
@@ -893,7 +938,7 @@ impl Feed {
             archive.handle_live_part(&mut context, part);
         }
         self.publishers
-            .acknowledge_part(scope, part.header.position, None);
+            .acknowledge_part(scope, sender, &part.header);
     }
 
     /// Saves the complete parts that the window holds from `start` on.

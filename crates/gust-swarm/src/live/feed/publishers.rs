@@ -6,6 +6,7 @@ use std::time::Duration;
 use gust_log::{Position, SignedHeader, VerifiedHeader};
 use gust_wire::{CLAIM_LIFETIME, ConnectionId, IngestMessage, Instant, LiveMessage};
 
+use super::acknowledgements::{Acknowledgements, Run};
 use crate::live::scope::Scope;
 
 /// An encoder, its restarts and its rivals.
@@ -36,6 +37,7 @@ pub(super) struct Publishers {
     /// Consecutive requests, and when the last was sent.
     request_count: u8,
     requested_at: Instant,
+    acknowledgements: Acknowledgements,
 }
 
 impl Publishers {
@@ -262,17 +264,89 @@ impl Publishers {
         );
     }
 
-    /// Tells `recipient`, or else every publisher, that the part at `position` is held.
+    /// Acknowledges the newly held part of `header`, which `sender` supplied, now or with the next ones.
     pub fn acknowledge_part(
+        &mut self,
+        scope: &mut Scope,
+        sender: ConnectionId,
+        header: &SignedHeader,
+    ) {
+        let is_awaited = self.iter_suppliers().any(|publisher| {
+            publisher.connection == sender
+                || (publisher.head.as_ref()).is_some_and(|head| head.position == header.position)
+        });
+        for run in (self.acknowledgements).record_part(scope.now, header, is_awaited) {
+            self.send_acknowledgement(scope, run, None);
+        }
+    }
+
+    /// Answers the header of a held part, unless `sender` is a publisher that has just been told of that part.
+    pub fn acknowledge_header(
+        &mut self,
+        scope: &mut Scope,
+        sender: ConnectionId,
+        position: Position,
+    ) {
+        if !self.contains(sender) {
+            return;
+        }
+        self.flush_acknowledgements(scope);
+        let has_standing = self.iter_standing().any(|connection| connection == sender);
+        if !(has_standing && self.acknowledgements.is_latest(position)) {
+            self.send_acknowledgement(scope, (position, position), Some(sender));
+        }
+    }
+
+    /// Answers a second copy of a part, if `sender` is a publisher.
+    pub fn acknowledge_duplicate(
+        &mut self,
+        scope: &mut Scope,
+        sender: ConnectionId,
+        position: Position,
+    ) {
+        if self.contains(sender) {
+            self.flush_acknowledgements(scope);
+            self.send_acknowledgement(scope, (position, position), Some(sender));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.acknowledgements.poll_timeout()
+    }
+
+    pub fn handle_timeout(&mut self, scope: &mut Scope) {
+        if self
+            .poll_timeout()
+            .is_some_and(|due_at| due_at <= scope.now)
+        {
+            self.flush_acknowledgements(scope);
+        }
+    }
+
+    fn flush_acknowledgements(&mut self, scope: &mut Scope) {
+        if let Some(run) = self.acknowledgements.take_run() {
+            self.send_acknowledgement(scope, run, None);
+        }
+    }
+
+    /// Tells `recipient`, or else every publisher, that a run of parts is held.
+    fn send_acknowledgement(
         &self,
         scope: &mut Scope,
-        position: Position,
+        (first, last): Run,
         recipient: Option<ConnectionId>,
     ) {
         let channel = scope.channel;
         for &Publisher { connection, .. } in self.iter_suppliers() {
             if recipient.is_none_or(|recipient| recipient == connection) {
-                scope.send_control(connection, IngestMessage::Received { channel, position });
+                scope.send_control(
+                    connection,
+                    IngestMessage::Received {
+                        channel,
+                        first,
+                        last,
+                    },
+                );
             }
         }
     }

@@ -17,6 +17,10 @@ const MAX_PROMPT_LATENESS: Duration = Duration::from_millis(200);
 const MIN_GAIN: Duration = Duration::from_millis(40);
 /// Time for a subscription to show its lateness. It doubles with each trial, up to 16 times.
 const SAMPLING_DURATION: Duration = Duration::from_millis(1500);
+/// A standby within this round trip answers `ResumeHeaders` before a push has timed out.
+const MAX_THINNED_ROUND_TRIP: Duration = Duration::from_millis(60);
+/// Allowance for the jitter of that answer.
+const ANSWER_JITTER: Duration = Duration::from_millis(20);
 /// The cost of each recent missed deadline, and of dropping challenges.
 const MISS_COST: Duration = Duration::from_millis(400);
 
@@ -48,6 +52,17 @@ pub(super) struct Upstream {
     oldest_stored_sequence: Option<u64>,
     /// Another upstream has answered a challenge since this one last did.
     has_missed_challenge: bool,
+    headers: HeaderRate,
+}
+
+/// What an upstream has been asked to announce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum HeaderRate {
+    Full,
+    /// One header a segment.
+    Thinned,
+    /// The full rate again, since a part was late at this time. The answer is outstanding.
+    Resumed(Instant),
 }
 
 #[derive(Debug, Default)]
@@ -153,6 +168,7 @@ impl Upstreams {
             oldest_position: Position::default(),
             oldest_stored_sequence: None,
             has_missed_challenge: false,
+            headers: HeaderRate::Full,
         });
     }
 
@@ -335,6 +351,88 @@ impl Upstreams {
         }
     }
 
+    /// Asks the standbys of a punctual feed for one header a segment. If `is_thinning_distant`, their
+    /// round trip does not matter. Without a source or a publisher the earliest one supplies the headers.
+    pub fn thin_headers(
+        &mut self,
+        scope: &mut Scope,
+        has_publisher: bool,
+        is_thinning_distant: bool,
+    ) {
+        let peers = self
+            .iter()
+            .filter_map(|upstream| self.scheduler.find_peer(upstream.connection));
+        let supplier = self.source().or_else(|| {
+            let announcing = peers.filter(|peer| !has_publisher && peer.is_announcing(scope.now));
+            announcing
+                .min_by_key(|peer| (self.is_thinned(peer.connection()), peer.lateness()))
+                .map(Peer::connection)
+        });
+        for upstream in &mut self.entries {
+            let connection = upstream.connection;
+            let is_redundant = self.scheduler.find_peer(connection).is_some_and(|peer| {
+                peer.is_announcing(scope.now)
+                    && (is_thinning_distant
+                        || peer.estimate().round_trip() <= MAX_THINNED_ROUND_TRIP)
+            });
+            if is_redundant
+                && upstream.headers != HeaderRate::Thinned
+                && supplier != Some(connection)
+                && !self.scheduler.is_assigned(connection)
+            {
+                upstream.headers = HeaderRate::Thinned;
+                scope.send_control(connection, LiveMessage::ThinHeaders(scope.channel));
+            }
+        }
+    }
+
+    pub fn has_thinned(&self) -> bool {
+        self.iter()
+            .any(|upstream| upstream.headers == HeaderRate::Thinned)
+    }
+
+    /// Asks the thinned standbys for what they hold, and for every announcement again.
+    pub fn resume_headers(&mut self, scope: &mut Scope) {
+        for upstream in &mut self.entries {
+            if upstream.headers == HeaderRate::Thinned {
+                upstream.headers = HeaderRate::Resumed(scope.now);
+                let head = self
+                    .scheduler
+                    .find_peer(upstream.connection)
+                    .and_then(Peer::head);
+                let (channel, head) = (scope.channel, head.unwrap_or_default().0);
+                scope.send_control(
+                    upstream.connection,
+                    LiveMessage::ResumeHeaders { channel, head },
+                );
+            }
+        }
+    }
+
+    /// Returns when `connection` was sent the `ResumeHeaders` that a header arriving `now` answers, if any.
+    pub fn take_resumption_time(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+    ) -> Option<Instant> {
+        let round_trip = self
+            .scheduler
+            .find_peer(connection)?
+            .estimate()
+            .round_trip();
+        let upstream = self.find_mut(connection)?;
+        let HeaderRate::Resumed(resumed_at) = upstream.headers else {
+            return None;
+        };
+        upstream.headers = HeaderRate::Full;
+        (now - resumed_at <= round_trip * 3 / 2 + ANSWER_JITTER).then_some(resumed_at)
+    }
+
+    fn is_thinned(&self, connection: ConnectionId) -> bool {
+        self.find(connection)
+            .is_some_and(|upstream| upstream.headers == HeaderRate::Thinned)
+    }
+
     /// Leaves every upstream sending headers only.
     pub fn cancel_assignments(&mut self, scope: &mut Scope) {
         self.scheduler.cancel_all(scope.now);
@@ -406,7 +504,7 @@ impl Upstreams {
         let Some(upstream) = self.find_mut(connection) else {
             return;
         };
-        upstream.requested_at = scope.now;
+        (upstream.requested_at, upstream.headers) = (scope.now, HeaderRate::Full);
         let subscription = Subscription {
             channel: scope.channel,
             mode,
