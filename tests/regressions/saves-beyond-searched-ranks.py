@@ -15,6 +15,7 @@ from network_harness import (
     log_message,
     require_condition,
     run_scenario,
+    wait_until,
 )
 
 
@@ -35,8 +36,9 @@ def run_partition() -> tuple[bool, str]:
         majority = [relay for relay in network.relays if relay not in minority]
         signal_relays(majority, signal.SIGSTOP)
         second = network.start_publisher(15, 20_000)
-        time.sleep(30)
-        require_condition(second.read_events("published"), "the second show did not start")
+        # The time until it finds the three running relays among 36 is random.
+        wait_until(second.list_saved, 120, "the second show is saved")
+        time.sleep(20)
         saved = second.list_saved()
         second.process.send_signal(signal.SIGSTOP)
         signal_relays(minority, signal.SIGSTOP)
@@ -44,7 +46,6 @@ def run_partition() -> tuple[bool, str]:
         time.sleep(5)
         result = network.fetch_payload()
         log_message(f"{len(saved)} segments are saved; the default fetch beyond the partition: {result}")
-        require_condition(saved, "the second show was not saved")
         if second.read_events("registered") or "not registered" not in second.log_path.read_text():
             return True, "the publisher did not say that its show is not registered"
         if result.exit_code == 0 and result.payload != first.payload:

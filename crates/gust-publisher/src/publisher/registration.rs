@@ -26,10 +26,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_WINDOW: Duration = Duration::from_secs(30);
 /// The streamer is told once a record has been unregistered for this long.
 const WARNING_DELAY: Duration = Duration::from_secs(10);
-/// An exit waits until this long after the last record was signed, which covers a round on a 400 ms path.
+/// An exit waits this long for the last record, which covers a round on a 400 ms path.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same after a failed round. It only hands the record to the homes, which flood it once they can.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Registration {
@@ -40,8 +38,6 @@ pub(super) struct Registration {
     clock: Option<BroadcastClock>,
     /// The round in progress, and the records that it registers.
     round: Option<(RegistrarRound, Vec<SignedBroadcastRecord>)>,
-    /// When the latest version was signed.
-    signed_at: Instant,
     next_round_at: Instant,
     backoff: Backoff,
     failure: Option<Failure>,
@@ -82,7 +78,6 @@ impl Registration {
             ),
             clock: None,
             round: None,
-            signed_at: Instant::default(),
             next_round_at: Instant::default(),
             backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_WINDOW),
             failure: None,
@@ -178,7 +173,7 @@ impl Registration {
         // A new version waits neither for an older one's round nor for its retry, since the relays in reach need it too.
         if (self.log).sign_versions(now, clock.to_unix_ms(now), &home_ids, is_open, output) {
             self.close_connections(now, output);
-            (self.signed_at, self.next_round_at) = (now, now);
+            self.next_round_at = now;
         }
         if self.round.is_some() || now < self.next_round_at {
             return;
@@ -209,18 +204,12 @@ impl Registration {
     /// Signs the last records, and returns whether the publisher may exit. Call it until it does.
     pub fn finish_show(&mut self, now: Instant, output: &mut Output) -> bool {
         if self.exit_deadline.is_none() {
-            // The last record has usually been under way while the last copies were made.
-            let started_at = if self.log.stop_show(now) {
-                now
-            } else {
-                self.signed_at
-            };
-            let timeout = if self.failure.is_some() {
-                HANDOVER_TIMEOUT
-            } else {
-                EXIT_TIMEOUT
-            };
-            self.exit_deadline = Some(started_at + timeout);
+            self.log.stop_show(now);
+            // The cause of a failure may have ended while the last copies were made.
+            if self.failure.is_some() {
+                self.close_connections(now, output);
+            }
+            self.exit_deadline = Some(now + EXIT_TIMEOUT);
             self.next_round_at = now;
         }
         let is_retry_pending = self.round.is_none() && now < self.next_round_at;

@@ -250,17 +250,14 @@ impl ShowLog {
         self.newest_broadcast = (self.entries.back()).map(|entry| entry.content.broadcast);
     }
 
-    /// Notes that this run signs no more parts and waits for no more receipts. Returns whether that needs a new version.
-    pub fn stop_show(&mut self, now: Instant) -> bool {
-        let mut has_unsettled = false;
+    /// Notes that this run signs no more parts and waits for no more receipts.
+    pub fn stop_show(&mut self, now: Instant) {
         for entry in self.entries.iter_mut().filter(|entry| !entry.is_recovered) {
             entry.close(now, BroadcastState::Aborted);
             if !entry.is_settled {
                 entry.schedule_version(now);
-                has_unsettled = true;
             }
         }
-        has_unsettled
     }
 
     /// Takes over an earlier run's broadcasts, given the holders' `findings` and the `records` of the relays in reach.

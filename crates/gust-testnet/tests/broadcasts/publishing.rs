@@ -317,6 +317,23 @@ fn a_show_that_ends_in_a_minority_exits_with_a_warning_and_floods_after_the_part
 }
 
 #[test]
+fn a_show_whose_partition_heals_during_the_last_copies_is_registered_at_the_exit() {
+    for delay_seconds in [6, 9, 12, 15] {
+        let mut network = start_network(10);
+        let zone = network.partition_hosts(0..4);
+        let publisher = start_with_identity(&mut network, Spool::default());
+        network.set_zone(publisher, zone);
+        network.run_for_seconds(40);
+        network.update_client(publisher, Streamer::finish_input);
+        network.run_for_seconds(delay_seconds);
+        network.heal_partitions();
+        network.wait_until_saved(publisher);
+        let state = (list_registered(&network, publisher).last()).map(|record| record.state);
+        assert_eq!(state, Some(Ended), "after {delay_seconds} s");
+    }
+}
+
+#[test]
 fn the_show_of_an_exported_key_is_closed_but_not_final_and_is_reported_once_revoked() {
     let mut network = start_network(5);
     let key = create_session_key(&create_channel(0).0, 5, START_SECONDS..=START_SECONDS + 600);
