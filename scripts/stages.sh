@@ -59,8 +59,20 @@ count_tests() {
 finish_stages() {
   local pid exit_code=0
   for pid in "${stage_pids[@]}"; do wait "$pid" || exit_code=1; done
-  [[ $STAGE_OWNER_PID != "$$" ]] || print_summary || exit_code=1
+  if [[ $STAGE_OWNER_PID == "$$" ]]; then
+    print_failures
+    print_summary || exit_code=1
+  fi
   exit "$exit_code"
+}
+
+# Repeats the end of each failed stage's log without its passed tests, for readers who see only the last lines.
+print_failures() {
+  local name
+  awk '$2 || $8 { print $1 }' "$STAGE_DIRECTORY/results" | while read -r name; do
+    echo "=== $name: failed"
+    sed -E '/^(passed|expected failure): |^ *(PASS|✔) /d' "$STAGE_DIRECTORY/$name.log" | tail -n 70 | cut -c -300
+  done
 }
 
 # A stage that fails without a failed test, such as a linter, counts as one failure.
