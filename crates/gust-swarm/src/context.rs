@@ -26,7 +26,7 @@ pub(crate) struct Context {
     pub rng: fastrand::Rng,
     pub is_draining: bool,
     /// Connections that sent what no honest peer would. They are closed when the call ends.
-    pub offenders: Vec<ConnectionId>,
+    pub offenders: Vec<(ConnectionId, Rejection)>,
     channel_policy: ChannelPolicy,
 }
 
@@ -217,7 +217,7 @@ impl Context {
         if let Err(reason) = result {
             self.stats.count_rejection(reason);
             if reason.is_misbehaviour() {
-                self.offenders.push(connection);
+                self.offenders.push((connection, reason));
             }
         }
     }

@@ -25,4 +25,4 @@ mod witness;
 pub use budget::{Budgets, WorkClass};
 pub use relay::{Relay, RelayEvent};
 pub use settings::{ChannelPolicy, RelaySettings};
-pub use stats::{ChannelStats, RelayStats};
+pub use stats::{ChannelStats, Offender, RelayStats};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{ChannelId, Position, Rejection};
+use gust_log::{Advertisement, ChannelId, Position, Rejection};
 
 /// A snapshot of a relay. Fields that end in `_total` only rise; the others are gauges.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,6 +57,21 @@ pub struct RelayStats {
     pub rate_limited_total: u64,
     /// Rejected messages, by [`Rejection::as_str`].
     pub rejections_total: BTreeMap<&'static str, u64>,
+    /// The latest 256 relays that sent a forged message, sorted by ID.
+    pub offenders: Vec<Offender>,
+}
+
+/// A certified relay that sent what no honest one would.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Offender {
+    /// Its roster entry.
+    pub relay: Advertisement,
+    /// The number of such messages.
+    pub offence_count: u64,
+    /// Why the latest was rejected.
+    pub last_reason: Rejection,
+    /// When it arrived.
+    pub last_unix_ms: u64,
 }
 
 /// A snapshot of one carried channel.

@@ -12,6 +12,7 @@ mod publish;
 mod recording;
 mod records;
 mod registration;
+mod relay_probe;
 mod revocations;
 mod roster_sample;
 mod shows;
@@ -34,6 +35,7 @@ pub use recording::{
 };
 pub use records::{query_membership, query_records, wait_for_running_relay};
 pub use registration::register_records;
+pub use relay_probe::{ProbeError, ProbeFinding, ProbeVerdict, probe_relays};
 pub use revocations::RevocationCache;
 pub use roster_sample::sample_roster;
 pub use shows::{ShowListing, ShowsError, query_shows};

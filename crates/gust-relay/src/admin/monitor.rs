@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use gust_log::{Advertisement, ChannelId, Position};
-use gust_swarm::ChannelStats;
+use gust_log::{Advertisement, ChannelId, Position, RelayId};
+use gust_swarm::{ChannelStats, Offender};
 
 use super::Snapshot;
 use crate::health::Problem;
@@ -24,6 +24,7 @@ pub(super) struct Traffic {
 #[derive(Default)]
 pub(super) struct Monitor {
     problems: Vec<Problem>,
+    offence_counts: HashMap<RelayId, u64>,
     /// The time of the latest sample, and the bytes sent and received until then.
     totals: Option<(Instant, [u64; 2])>,
     history: VecDeque<Traffic>,
@@ -39,6 +40,7 @@ impl Monitor {
         if self.totals.is_some() {
             self.log_changes(&snapshot.problems);
         }
+        self.log_offenders(&snapshot.stats.offenders);
         let transport = &snapshot.transport;
         let totals = [transport.sent_bytes.get(), transport.received_bytes.get()];
         if let Some((time, earlier)) = self.totals.replace((Instant::now(), totals)) {
@@ -87,6 +89,21 @@ impl Monitor {
     /// Returns the carried channels. One that delivered nothing in the last interval has no rate.
     pub fn channels(&self) -> &[ChannelStats] {
         &self.channels
+    }
+
+    /// Logs a relay's first offence, and again whenever their count has doubled.
+    fn log_offenders(&mut self, offenders: &[Offender]) {
+        let logged_counts = std::mem::take(&mut self.offence_counts);
+        for offender in offenders {
+            let (relay, count) = (&offender.relay, offender.offence_count);
+            let mut logged_count = logged_counts.get(&relay.id()).copied().unwrap_or(0);
+            if count >= 2 * logged_count {
+                logged_count = count;
+                let (address, reason) = (&relay.address, offender.last_reason.as_str());
+                tracing::warn!(relay = %relay.id(), ?address, reason, count, "a relay sent a forged message");
+            }
+            self.offence_counts.insert(relay.id(), logged_count);
+        }
     }
 
     fn log_changes(&mut self, problems: &[Problem]) {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use gust_swarm::ChannelStats;
+use gust_swarm::{ChannelStats, Offender};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::Snapshot;
@@ -45,6 +45,7 @@ pub(super) fn render_page(snapshot: &Snapshot, monitor: &Monitor) -> String {
                     section #health .wide .(class) { strong { (verdict) } (render_problems(&snapshot.problems)) }
                     (render_gauges(snapshot, monitor))
                     (render_traffic(monitor))
+                    (render_offenders(&snapshot.stats.offenders))
                     (render_channels(monitor.channels()))
                 }
                 footer {
@@ -120,6 +121,28 @@ fn render_traffic(monitor: &Monitor) -> Markup {
             svg viewBox=(format!("0 0 {SAMPLE_COUNT} 100")) preserveAspectRatio="none" aria-hidden="true" {
                 polyline .received points=(format_points(|traffic| traffic.received)) {}
                 polyline .sent points=(format_points(|traffic| traffic.sent)) {}
+            }
+        }
+    }
+}
+
+fn render_offenders(offenders: &[Offender]) -> Markup {
+    html! {
+        @if !offenders.is_empty() {
+            section #offenders .wide {
+                h2 { "Relays that sent forged messages" }
+                table {
+                    tr { @for title in ["ID", "Address", "Domain", "Messages", "Latest reason"] { th { (title) } } }
+                    @for offender in offenders {
+                        tr {
+                            td { code { (offender.relay.id()) } }
+                            td { (offender.relay.address) }
+                            td { (offender.relay.domain()) }
+                            td { (offender.offence_count) }
+                            td { (offender.last_reason.as_str()) }
+                        }
+                    }
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The relay: sessions, and the routing of input to the state machines that it composes.
 
+mod offenders;
 mod recent_revocations;
 mod sessions;
 
@@ -27,6 +28,7 @@ use crate::live::{Live, Peer};
 use crate::witness::{Witness, WitnessEvent};
 use crate::{ChannelStats, RelaySettings, RelayStats};
 
+use offenders::Offenders;
 use sessions::Sessions;
 
 /// Period of link probes, idle checks and retries.
@@ -59,6 +61,7 @@ pub enum RelayEvent {
 pub struct Relay {
     context: Context,
     sessions: Sessions,
+    offenders: Offenders,
     /// The failure domain that the connected peers know.
     announced_domain: Arc<str>,
     introduction_budget: TokenBucket,
@@ -89,6 +92,7 @@ impl Relay {
             directory: Directory::default(),
             context,
             sessions: Sessions::default(),
+            offenders: Offenders::default(),
             recent_revocations: Default::default(),
             introduction_budget: TokenBucket::new(CALM_INTRODUCTION_RATE, CALM_INTRODUCTION_RATE),
             live,
@@ -308,6 +312,7 @@ impl Relay {
                 has_all_broadcast_records: self.broadcasts.is_synchronized(),
                 connection_count: self.sessions.len(),
                 retries_total: self.context.budgets.retry_count(),
+                offenders: self.offenders.to_vec(),
                 ..self.context.stats.clone()
             },
         )
@@ -354,7 +359,7 @@ impl Relay {
         if let Some(header) = header {
             let environment = &mut self.context.borrow_for_witness();
             let result = handle_header(&mut self.witness, environment, connection, &header);
-            if !self.context.offenders.contains(&connection) {
+            if !(self.context.offenders.iter()).any(|offence| offence.0 == connection) {
                 self.context.record_result(connection, result);
             }
         }
@@ -579,6 +584,7 @@ impl Relay {
                 reason: CloseReason::InvalidFrame(reason),
             }) => {
                 context.stats.count_rejection(reason);
+                self.record_offence(connection, reason);
                 self.remove_connection(connection, LinkFailure::Misbehaviour);
             }
             Some(Input::Closed {
@@ -643,6 +649,18 @@ impl Relay {
         }
     }
 
+    /// Names the peer of `connection` if it is a certified relay. A viewer's address is never kept.
+    fn record_offence(&mut self, connection: ConnectionId, reason: Rejection) {
+        let peer =
+            (self.sessions.get_key(connection)).or(self.offenders.get_dialled_peer(connection));
+        let roster = self.context.control.records().roster();
+        if reason.is_misbehaviour()
+            && let Some(relay) = peer.and_then(|peer| roster.get(peer))
+        {
+            (self.offenders).record_offence(self.context.now.unix_ms, relay, reason);
+        }
+    }
+
     fn expel_relay(&mut self, relay: RelayId) {
         let connections = self
             .sessions
@@ -689,7 +707,8 @@ impl Relay {
                         self.live.notify_publishers(&mut self.context, header)
                     }
                 }
-            } else if let Some(connection) = self.context.offenders.pop() {
+            } else if let Some((connection, reason)) = self.context.offenders.pop() {
+                self.record_offence(connection, reason);
                 self.close_connection(connection, LinkFailure::Misbehaviour);
             } else {
                 return;
@@ -745,7 +764,10 @@ impl Relay {
             ControlEvent::WriteMarker(marker) => {
                 self.events.push_back(RelayEvent::WriteMarker(marker))
             }
-            ControlEvent::Rejected { reason, .. } => self.context.stats.count_rejection(reason),
+            ControlEvent::Rejected { connection, reason } => {
+                self.context.stats.count_rejection(reason);
+                self.record_offence(connection, reason);
+            }
             ControlEvent::ConnectionClosed(connection) => {
                 self.remove_connection(connection, LinkFailure::Unreachable)
             }
@@ -758,6 +780,8 @@ impl Node for Relay {
         self.advance_time(now);
         let health = self.context.budgets.health();
         (self.context.silent_relays).record_input(now.instant, health, &input);
+        self.offenders.record_input(&input);
+        let closed = matches!(input, Input::Closed { .. }).then(|| input.connection());
         match input {
             Input::Message {
                 connection,
@@ -766,6 +790,9 @@ impl Node for Relay {
             input => self.handle_connection_input(input),
         }
         self.process_events();
+        if let Some(connection) = closed {
+            self.offenders.remove_connection(connection);
+        }
     }
 
     fn handle_timeout(&mut self, now: Now) {
@@ -803,6 +830,7 @@ impl Node for Relay {
     fn poll_command(&mut self) -> Option<Command> {
         let command = self.context.outbox.poll_command()?;
         self.context.silent_relays.record_command(&command);
+        self.offenders.record_command(&command);
         if let Command::Send {
             connection,
             message,

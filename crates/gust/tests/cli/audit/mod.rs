@@ -10,6 +10,7 @@
 mod clocks;
 mod faults;
 mod keys;
+mod liars;
 mod partitions;
 mod record;
 mod renditions;

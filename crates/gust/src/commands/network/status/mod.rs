@@ -4,6 +4,7 @@ mod metrics;
 mod report;
 mod text;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -14,12 +15,12 @@ use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use clap::Args;
-use gust_net::client::query_network_status;
+use gust_net::client::{ProbeError, RelayState, probe_relays, query_network_status};
 use gust_relay::serve_http;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
-use crate::options::{NetworkOption, get_unix_ms};
+use crate::options::{ChannelArgument, NetworkOption, get_unix_ms};
 use metrics::render_metrics;
 use report::Report;
 
@@ -34,6 +35,12 @@ pub struct StatusArgs {
     /// List every relay, and not only those that need attention
     #[arg(long, conflicts_with = "listen")]
     all: bool,
+    /// Also watch and fetch video through each relay, and list those that alter or withhold it
+    #[arg(long, conflicts_with = "listen")]
+    probe: bool,
+    /// With --probe: a live channel or link to use [default: a temporary channel, if admission is open]
+    #[arg(long, requires = "probe")]
+    channel: Option<ChannelArgument>,
     /// Keep running, and serve Prometheus metrics at http://ADDRESS/metrics
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
@@ -48,7 +55,7 @@ pub async fn report_status(args: StatusArgs) -> anyhow::Result<()> {
     if let Some(address) = args.listen {
         match export_metrics(address, &args).await? {}
     }
-    let report = create_report(&args.network).await?;
+    let report = create_report(&args).await?;
     let mut output = io::BufWriter::new(io::stdout().lock());
     if args.json {
         serde_json::to_writer_pretty(&mut output, &report)?;
@@ -68,10 +75,21 @@ fn parse_interval(text: &str) -> anyhow::Result<Duration> {
     Ok(interval)
 }
 
-async fn create_report(network: &NetworkOption) -> anyhow::Result<Report> {
-    let relays = query_network_status(&network.discover_network().await?).await;
-    let relays = relays.context("cannot read the roster")?;
-    Ok(Report::new(get_unix_ms() / 1000, &relays))
+async fn create_report(args: &StatusArgs) -> anyhow::Result<Report> {
+    let network = args.network.discover_network().await?;
+    let relays = (query_network_status(&network).await).context("cannot read the roster")?;
+    let mut verdicts = BTreeMap::new();
+    if args.probe {
+        let targets = relays.iter().filter(|relay| relay.state == RelayState::Up);
+        let targets = Vec::from_iter(targets.map(|relay| relay.advertisement.clone()));
+        eprintln!("Probing {} relays, about 50 a minute", targets.len());
+        let channel = args.channel.as_ref().map(ChannelArgument::id);
+        verdicts = match probe_relays(&network, channel, &targets).await {
+            Err(error @ ProbeError::ChannelRequired) => anyhow::bail!("{error}: pass --channel"),
+            result => result?,
+        };
+    }
+    Ok(Report::new(get_unix_ms() / 1000, &relays, &verdicts))
 }
 
 /// A failed survey removes the figures, so that no dashboard shows old ones as current.
@@ -87,7 +105,7 @@ async fn export_metrics(address: SocketAddr, args: &StatusArgs) -> anyhow::Resul
     };
     let repeat_surveys = async {
         loop {
-            let result = create_report(&args.network).await;
+            let result = create_report(args).await;
             let report = result.inspect_err(|error| tracing::warn!("{error:#}")).ok();
             sender.send_replace(render_metrics(report.as_ref()));
             tokio::time::sleep(args.interval).await;

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gust_net::client::{RelayState, RelayStatus};
+use gust_log::RelayId;
+use gust_net::client::{ProbeVerdict, RelayState, RelayStatus};
 use gust_wire::RelayHealth;
 use serde::Serialize;
 
@@ -23,6 +24,7 @@ pub struct Summary {
     pub states: BTreeMap<&'static str, u64>,
     pub versions: BTreeMap<String, u64>,
     pub problems: BTreeMap<String, u64>,
+    pub probes: BTreeMap<&'static str, u64>,
     pub domain_count: usize,
     pub capacity_mbit: f64,
     pub browser_capacity_mbit: f64,
@@ -39,6 +41,7 @@ pub struct RelayRow {
     pub state: &'static str,
     pub version: Option<String>,
     pub problems: Vec<String>,
+    pub probe: Option<&'static str>,
     pub address: String,
     pub browser_url: Option<String>,
     pub weight_mbit: u32,
@@ -60,8 +63,14 @@ pub struct Load {
 }
 
 impl Report {
-    pub fn new(time_seconds: u64, relays: &[RelayStatus]) -> Self {
-        let relays = Vec::from_iter(relays.iter().map(RelayRow::new));
+    pub fn new(
+        time_seconds: u64,
+        relays: &[RelayStatus],
+        verdicts: &BTreeMap<RelayId, ProbeVerdict>,
+    ) -> Self {
+        let create_row =
+            |relay: &RelayStatus| RelayRow::new(relay, verdicts.get(&relay.advertisement.id()));
+        let relays = Vec::from_iter(relays.iter().map(create_row));
         Self {
             time_seconds,
             summary: Summary::new(&relays),
@@ -93,6 +102,9 @@ impl Summary {
         for problem in &relay.problems {
             *self.problems.entry(problem.clone()).or_default() += 1;
         }
+        if let Some(verdict) = relay.probe {
+            *self.probes.entry(verdict).or_default() += 1;
+        }
         let load = relay.load.as_ref();
         let capacity_mbit = load.map_or(relay.weight_mbit.into(), |load| load.capacity_mbit);
         self.capacity_mbit += capacity_mbit;
@@ -109,7 +121,11 @@ impl Summary {
 }
 
 impl RelayRow {
-    fn new(status: &RelayStatus) -> Self {
+    fn new(status: &RelayStatus, verdict: Option<&ProbeVerdict>) -> Self {
+        let mut problems = BTreeSet::from_iter(status.problems.iter().cloned());
+        if let Some(ProbeVerdict::Failed(findings)) = verdict {
+            problems.extend(findings.iter().map(|finding| finding.as_label().into()));
+        }
         let relay = &status.advertisement;
         let weight_mbit = relay.certificate.weight_mbit;
         Self {
@@ -117,7 +133,8 @@ impl RelayRow {
             domain: relay.domain().to_string(),
             state: status.state.as_label(),
             version: relay.software_version().map(|version| version.to_string()),
-            problems: Vec::from_iter(BTreeSet::from_iter(status.problems.iter().cloned())),
+            problems: Vec::from_iter(problems),
+            probe: verdict.map(ProbeVerdict::as_label),
             address: relay.address.to_string(),
             browser_url: relay.browser_url.as_deref().map(String::from),
             weight_mbit,

@@ -1,6 +1,7 @@
 //! The report of `gust network status` for a terminal.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io::{self, Write};
 
 use gust_net::client::RelayState;
@@ -33,6 +34,9 @@ pub fn write_report(output: &mut impl Write, report: &Report, has_all: bool) -> 
         DecimalBytes(summary.disk_limit_bytes)
     )?;
     writeln!(output, "Problems:  {}", format_counts(&summary.problems))?;
+    if !summary.probes.is_empty() {
+        writeln!(output, "Probe:     {}", format_counts(&summary.probes))?;
+    }
     let needs_attention = |relay: &RelayRow| {
         relay.state == RelayState::Unreachable.as_label()
             || relay.is_up() && !relay.problems.is_empty()
@@ -64,7 +68,7 @@ fn write_relay(output: &mut impl Write, relay: &RelayRow) -> io::Result<()> {
     writeln!(output, "{}", line.trim_end())
 }
 
-fn format_counts(counts: &BTreeMap<String, u64>) -> String {
+fn format_counts(counts: &BTreeMap<impl Display, u64>) -> String {
     let items = Vec::from_iter(
         counts
             .iter()
