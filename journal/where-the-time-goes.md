@@ -70,3 +70,8 @@ Shares of the relay machines' time, from `/proc` once a second. Sending is the r
 
 **A first attempt ran nothing, and cost 107 core-hours.** The programs had not reached six of the 132 machines, and the coordinator waits for all. The second attempt
 checked every machine first, and cost 64. The three runs at a tenth cost 7.
+
+## The whole target, simulated
+
+**Question.** The tenth runs beside other work, but `gusthaven` needs 32 idle cores and most of 64 GB. Does it fit in those and in 30 minutes, does it pass,
+and what fails at 6,000 relays that does not at 600? One separate machine of that size answers it.

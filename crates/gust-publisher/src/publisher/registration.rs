@@ -40,17 +40,19 @@ pub(super) struct Registration {
     round: Option<(RegistrarRound, Vec<SignedBroadcastRecord>)>,
     next_round_at: Instant,
     backoff: Backoff,
-    failure: Option<Failure>,
+    /// Why the latest round failed, unless one has succeeded since.
+    failure: Option<QuorumError>,
+    warning: Warning,
     exit_deadline: Option<Instant>,
     rng: Rng,
 }
 
-/// Rounds have failed since the last one that succeeded.
-#[derive(Debug)]
-struct Failure {
-    error: QuorumError,
-    /// `None` once the streamer has been told.
-    warning_at: Option<Instant>,
+/// The warning about the rounds since the last one that succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Warning {
+    NotNeeded,
+    DueAt(Instant),
+    Emitted,
 }
 
 impl Registration {
@@ -81,6 +83,7 @@ impl Registration {
             next_round_at: Instant::default(),
             backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_WINDOW),
             failure: None,
+            warning: Warning::NotNeeded,
             exit_deadline: None,
             rng: Rng::with_seed(u64::from_le_bytes(seed.as_chunks().0[0])),
         }
@@ -164,6 +167,11 @@ impl Registration {
             self.observe_event(now, event);
         }
         self.complete_round(now, output);
+        if matches!(self.warning, Warning::DueAt(due_at) if now >= due_at)
+            && self.exit_deadline.is_none()
+        {
+            self.emit_warning(output);
+        }
         let Some(clock) = self.clock else {
             return;
         };
@@ -182,9 +190,12 @@ impl Registration {
         if records.is_empty() {
             return;
         }
+        if self.warning == Warning::NotNeeded {
+            self.warning = Warning::DueAt(now + WARNING_DELAY);
+        }
         // In an outage, more dials would only delay those of the homes.
         if home_ids.is_empty() {
-            return self.record_failure(now, QuorumError::Unreachable, output);
+            return self.record_failure(now, QuorumError::Unreachable);
         }
         let bootstrap = (self.rng).choose_multiple(
             self.network.bootstrap.iter().cloned(),
@@ -216,9 +227,7 @@ impl Registration {
         let is_registered = self.log.is_registered(now) || self.clock.is_none();
         let is_finished = is_registered || is_retry_pending || Some(now) >= self.exit_deadline;
         if is_finished && !self.log.list_unregistered().is_empty() {
-            let error =
-                (self.failure.as_ref()).map_or(QuorumError::Unreachable, |failure| failure.error);
-            output.emit_warning(PublisherWarning::NotRegistered(error));
+            self.emit_warning(output);
         }
         is_finished
     }
@@ -240,7 +249,7 @@ impl Registration {
         };
         match result {
             Ok(()) => {
-                self.failure = None;
+                (self.failure, self.warning) = (None, Warning::NotNeeded);
                 self.backoff.reset();
                 self.log.mark_registered(&records);
                 // The holders flood a version that only names them. A round for each would add to the load of a failover.
@@ -250,21 +259,18 @@ impl Registration {
                     output.emit_event(PublisherEvent::Registered(record));
                 }
             }
-            Err(error) => self.record_failure(now, error, output),
+            Err(error) => self.record_failure(now, error),
         }
     }
 
-    fn record_failure(&mut self, now: Instant, error: QuorumError, output: &mut Output) {
+    fn record_failure(&mut self, now: Instant, error: QuorumError) {
         self.next_round_at = now + MIN_RETRY_DELAY + self.backoff.draw_delay(&mut self.rng);
-        let warning_at = Some(now + WARNING_DELAY);
-        let failure = self.failure.get_or_insert(Failure { error, warning_at });
-        failure.error = error;
-        if failure
-            .warning_at
-            .take_if(|instant| now >= *instant && self.exit_deadline.is_none())
-            .is_some()
-        {
-            output.emit_warning(PublisherWarning::NotRegistered(error));
-        }
+        self.failure = Some(error);
+    }
+
+    fn emit_warning(&mut self, output: &mut Output) {
+        self.warning = Warning::Emitted;
+        let error = self.failure.unwrap_or(QuorumError::Unreachable);
+        output.emit_warning(PublisherWarning::NotRegistered(error));
     }
 }

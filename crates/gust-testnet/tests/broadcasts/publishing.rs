@@ -300,6 +300,19 @@ fn a_publisher_in_a_minority_saves_and_warns_and_registers_after_the_partition()
 }
 
 #[test]
+fn a_publisher_warns_after_10_seconds_although_its_round_still_waits_for_silent_relays() {
+    let mut network = start_network(36);
+    let zone = network.partition_hosts(0..3);
+    let publisher = start_with_identity(&mut network, Spool::default());
+    network.set_zone(publisher, zone);
+    network.wait_until(120 * SECOND, |network| {
+        !network.get_client(publisher).list_parts().is_empty()
+    });
+    network.run_for_seconds(11);
+    assert_eq!(count_warnings(&network, publisher), 1);
+}
+
+#[test]
 fn a_show_that_ends_in_a_minority_exits_with_a_warning_and_floods_after_the_partition() {
     let mut network = start_network(10);
     let zone = network.partition_hosts(0..4);
