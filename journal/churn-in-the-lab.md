@@ -55,3 +55,18 @@ The scenario's healthy period is only the ten seconds before the first change.
 
 These were not traced. The slow fetches are by cold clients whose seed list dates from the start, so many of its relays are gone and a fifth collude. The reports do not
 show that every segment that missed its 10 s still existed. The model's `volunteers` family, which checks the disks and has no limit on bandwidth, lost none in ten seeds.
+
+## Why those fetches were slow
+
+No segment was lost: every fetch that the promise covers returned the right bytes, late. The traces showed one cause. Colluders never leave, so after six hours they are about half of the
+seeds that still answer. A fetch asked five seeds, and when those were dead or colluding it got an order of colluders, each of which claimed the segment and withheld it.
+It asked the other seeds only at its widest scope, once every claim had timed out. A viewer already asked them all at the first widening, after 1.6 s, and now a fetch does too, which deletes a condition.
+
+Simulated, with the six hours' replacements in two minutes, 300 cold fetches:
+
+| Seed | p90 before, after | Slowest before, after | Over 4 s before, after |
+|---|---|---|---|
+| 107 | 3.7, 2.1 s | 11.2, 2.7 s | 12 or more, 0 |
+| 108 | 1.3, 1.2 s | 6.9, 2.6 s | 4, 0 |
+
+Three fetches of seed 107 fail either way. The checker finds no honest relay that they can reach among their 16 seeds.

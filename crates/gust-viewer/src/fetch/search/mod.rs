@@ -681,8 +681,8 @@ impl Search {
             && self.redials.try_acquire(now)
     }
 
-    /// The first contacts may all come from one seed or cache, and collude. A viewer, which
-    /// reads no quorum, then needs those of every source to find the holders.
+    /// The first contacts may all have left or collude, above all those of an old seed list. Finding
+    /// the holders then needs those of every source.
     fn needs_introducer(&self, now: Instant) -> bool {
         let introducers = (self.holders.iter()).filter(|holder| holder.origin == Origin::Bootstrap);
         let usable = introducers.clone().filter(|holder| holder.is_usable());
@@ -690,8 +690,7 @@ impl Search {
             .clone()
             .filter(|holder| !holder.is_silent(now, self.holders.get_usual_delay()));
         usable.count() < self.width
-            || (self.scope == Scope::AllRanks
-                || self.scope == Scope::FirstRanks && self.config.mode == FetchMode::Playback)
+            || self.scope > Scope::Holders
                 && expected.count() < MAX_CONTACT_COUNT
                 && introducers.count() < MAX_RELAYS_PER_MESSAGE
     }
