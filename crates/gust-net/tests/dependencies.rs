@@ -23,6 +23,7 @@ fn client_library_does_not_depend_on_the_relay() {
         "redb",
         "axum",
         "rustls-acme",
+        "quinn",
     ] {
         assert!(!names.contains(&name), "gust-net depends on {name}");
     }

@@ -17,21 +17,25 @@ use rustls::sign::CertifiedKey;
 use rustls_acme::acme::LETS_ENCRYPT_PRODUCTION_DIRECTORY;
 use rustls_acme::caches::DirCache;
 use rustls_acme::{
-    AcmeConfig, AcmeState, EventError, EventOk, ResolvesServerCertAcme, is_tls_alpn_challenge,
+    AcmeConfig, AcmeState, CertEventError, CertEventOk, CertType, EventError, EventOk,
+    ResolvesServerCertAcme, is_tls_alpn_challenge,
 };
 use tokio::sync::watch;
 
 use crate::acme_cache::AcmeCache;
 use crate::certificate_expiry::CertificateExpiry;
 use crate::config::RelayConfig;
+use crate::identity::parse_ip_address;
 
 /// Limit on one order. Polling a challenge takes up to 31 s of it.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(180);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Let's Encrypt allows five failed validations an hour.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
+/// The only profile with which Let's Encrypt certifies an IP address. It lasts 160 hours.
+const IP_ADDRESS_PROFILE: &str = "shortlived";
 
-/// Keeps one domain's certificate current.
+/// Keeps the certificate of one domain or IP address current.
 pub(crate) struct AcmeClient {
     domain: String,
     directory_url: String,
@@ -79,7 +83,10 @@ impl AcmeClient {
         let directory_url = browser.acme_directory.as_deref();
         let email = browser.acme_email.as_ref();
         Ok(Self {
-            domain: domain.trim().to_ascii_lowercase(),
+            domain: parse_ip_address(domain).map_or_else(
+                || domain.trim().to_ascii_lowercase(),
+                |address| address.to_string(),
+            ),
             directory_url: directory_url
                 .map_or(LETS_ENCRYPT_PRODUCTION_DIRECTORY, str::trim)
                 .to_owned(),
@@ -128,16 +135,25 @@ impl AcmeClient {
             };
             match &result {
                 Ok(event) => tracing::info!(?event, "ACME"),
-                Err(error @ (EventError::Order(_) | EventError::NewCertParse(_))) => {
+                Err(
+                    error @ EventError::Cert(
+                        _,
+                        CertEventError::Order(_) | CertEventError::NewCertParse(_),
+                    ),
+                ) => {
                     return error.to_string();
                 }
                 Err(error) => tracing::warn!(error = ?error.to_string(), "ACME cache failed"),
             }
-            if let Ok(EventOk::DeployedCachedCert | EventOk::DeployedNewCert) = result {
+            if let Ok(EventOk::Cert(
+                _,
+                CertEventOk::DeployedCachedCert | CertEventOk::DeployedNewCert,
+            )) = result
+            {
                 self.resolvers
                     .send_modify(|resolvers| resolvers.certificate = Some(Arc::clone(&resolver)));
             }
-            if matches!(result, Ok(EventOk::DeployedNewCert)) {
+            if matches!(result, Ok(EventOk::Cert(_, CertEventOk::DeployedNewCert))) {
                 *retry_delay = MIN_RETRY_DELAY;
             }
             if self.is_deployed(&resolver) {
@@ -153,8 +169,13 @@ impl AcmeClient {
     }
 
     fn create_state(&self) -> AcmeState<io::Error> {
+        let certificate_type = match parse_ip_address(&self.domain) {
+            Some(_) => CertType::default().with_profile(IP_ADDRESS_PROFILE),
+            None => CertType::default(),
+        };
         AcmeConfig::new_with_client_config([&self.domain], Arc::clone(&self.client_config))
             .directory(&self.directory_url)
+            .certs([certificate_type])
             .contact(&self.contact)
             .cache(AcmeCache {
                 files: DirCache::new(self.cache_directory.clone()),
@@ -187,11 +208,11 @@ mod tests {
             order_timeout: Duration::from_millis(200),
             ..AcmeClient::new(&config, "localhost", client_config, expiry.clone()).unwrap()
         };
-        assert!(!expiry.get_lifetime(0).is_zero());
+        assert!(!expiry.is_expiring(0));
         tokio::spawn(client.maintain_certificate());
         let accept = || tokio::time::timeout(Duration::from_secs(30), listener.accept());
         let _silent_connection = accept().await.expect("no order was placed");
         accept().await.expect("the order was not retried").unwrap();
-        assert!(expiry.get_lifetime(0).is_zero());
+        assert!(expiry.is_expiring(0));
     }
 }

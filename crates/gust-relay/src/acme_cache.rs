@@ -8,7 +8,7 @@ use rustls::crypto::aws_lc_rs::sign::any_ecdsa_type;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls_acme::caches::DirCache;
-use rustls_acme::{AccountCache, CertCache};
+use rustls_acme::{AccountCache, CertCache, CertType};
 
 use super::certificate_expiry::CertificateExpiry;
 
@@ -30,14 +30,25 @@ impl AcmeCache {
 impl CertCache for AcmeCache {
     type EC = io::Error;
 
-    async fn load_cert(&self, domains: &[String], url: &str) -> io::Result<Option<Vec<u8>>> {
-        let pem = self.files.load_cert(domains, url).await?;
+    async fn load_cert(
+        &self,
+        domains: &[String],
+        url: &str,
+        kind: &CertType,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let pem = self.files.load_cert(domains, url, kind).await?;
         Ok(pem.inspect(|pem| self.record_expiry(pem)))
     }
 
-    async fn store_cert(&self, domains: &[String], url: &str, pem: &[u8]) -> io::Result<()> {
+    async fn store_cert(
+        &self,
+        domains: &[String],
+        url: &str,
+        kind: &CertType,
+        pem: &[u8],
+    ) -> io::Result<()> {
         self.record_expiry(pem);
-        self.files.store_cert(domains, url, pem).await
+        self.files.store_cert(domains, url, kind, pem).await
     }
 }
 

@@ -37,7 +37,7 @@ pub struct RelayConfig {
     pub limits: LimitsConfig,
     /// The channels to carry.
     pub channels: ChannelsConfig,
-    /// The WebSocket listener.
+    /// The listeners for browsers.
     pub browser: BrowserConfig,
 }
 
@@ -73,10 +73,12 @@ pub struct ChannelsConfig {
 }
 
 /// The `[browser]` table.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BrowserConfig {
-    /// Address of the WebSocket listener. Without it, browsers cannot reach the relay.
+    /// Whether to accept WebTransport sessions at the address of the TLS listener, over UDP.
+    pub webtransport: bool,
+    /// Address of the WebSocket listener. Without it, Safari and browsers without UDP cannot reach the relay.
     pub listen: Option<SocketAddr>,
     /// The URL that browsers open. The default is built from `acme_domain` or the bound address.
     pub url: Option<String>,
@@ -84,7 +86,7 @@ pub struct BrowserConfig {
     pub certificate_chain: Option<PathBuf>,
     /// PEM private key of `certificate_chain`.
     pub private_key: Option<PathBuf>,
-    /// The DNS name to obtain a certificate for, by ACME.
+    /// The DNS name or IP address to obtain a certificate for, by ACME.
     pub acme_domain: Option<String>,
     /// Contact address of the ACME account.
     pub acme_email: Option<String>,
@@ -108,6 +110,22 @@ impl Default for RelayConfig {
             limits: LimitsConfig::default(),
             channels: ChannelsConfig::default(),
             browser: BrowserConfig::default(),
+        }
+    }
+}
+
+impl Default for BrowserConfig {
+    fn default() -> Self {
+        Self {
+            webtransport: true,
+            listen: None,
+            url: None,
+            certificate_chain: None,
+            private_key: None,
+            acme_domain: None,
+            acme_email: None,
+            acme_directory: None,
+            acme_root_certificate: None,
         }
     }
 }

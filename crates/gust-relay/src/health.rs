@@ -9,7 +9,7 @@ use super::config::BYTES_PER_MB;
 pub(super) const SECONDS_PER_DAY: u64 = 86_400;
 /// An authority signs offline, so a renewal needs notice.
 pub(super) const CERTIFICATE_WARNING_DAYS: u64 = 30;
-/// ACME clients renew well before this.
+/// ACME clients renew well before this. A certificate that lasts only days is late in the last sixth of its validity.
 pub(super) const BROWSER_CERTIFICATE_WARNING_DAYS: u64 = 7;
 /// A relay that has no neighbour this long after its start is no longer merely starting.
 const START_UP_TIME: Duration = Duration::from_secs(5);
@@ -79,13 +79,17 @@ pub(super) enum Problem {
     #[error("the certificate expires within {CERTIFICATE_WARNING_DAYS} days; have it renewed")]
     CertificateExpiring,
     #[error(
-        "the browser certificate is missing, has expired, or will within {BROWSER_CERTIFICATE_WARNING_DAYS} days; check its order or renewal in the log"
+        "the browser certificate is missing, has expired, or is overdue for renewal; check its order or renewal in the log"
     )]
     BrowserCertificateExpiring,
+    #[error(
+        "no browser can reach it, because UDP does not arrive at its port; open or forward that port for UDP too, or set browser.webtransport = false"
+    )]
+    UdpUnreachable,
 }
 
 impl Problem {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::Denied,
         Self::Expired,
         Self::Leaving,
@@ -106,6 +110,7 @@ impl Problem {
         Self::AtCapacity,
         Self::CertificateExpiring,
         Self::BrowserCertificateExpiring,
+        Self::UdpUnreachable,
     ];
 
     /// Returns the name in metrics and in the body of `/readyz`.
@@ -131,6 +136,7 @@ impl Problem {
             Self::AtCapacity => "at_capacity",
             Self::CertificateExpiring => "certificate_expiring",
             Self::BrowserCertificateExpiring => "browser_certificate_expiring",
+            Self::UdpUnreachable => "udp_unreachable",
         }
     }
 
@@ -164,7 +170,9 @@ pub(super) struct HealthFacts {
     pub is_denied: bool,
     /// `None` once the certificate has expired.
     pub certificate_lifetime: Option<Duration>,
-    pub browser_certificate_lifetime: Duration,
+    pub is_browser_certificate_expiring: bool,
+    /// WebTransport is the only transport for browsers, and is not advertised.
+    pub is_udp_unreachable: bool,
     pub is_draining: bool,
     /// `None` unless the relay has departed.
     pub pending_handover_count: Option<usize>,
@@ -212,6 +220,7 @@ impl HealthFacts {
                 let lacks_address = self.lacks_address && self.uptime > START_UP_TIME;
                 is_member && !is_cut_off && (self.is_unreachable || lacks_address)
             }
+            Problem::UdpUnreachable => self.is_udp_unreachable,
             Problem::Draining => self.is_draining,
             Problem::Minority => is_without_quorum && !self.has_lost_state,
             Problem::StateLost => is_without_quorum && self.has_lost_state,
@@ -233,10 +242,7 @@ impl HealthFacts {
             Problem::CertificateExpiring => self.certificate_lifetime.is_some_and(|lifetime| {
                 lifetime.as_secs() < CERTIFICATE_WARNING_DAYS * SECONDS_PER_DAY
             }),
-            Problem::BrowserCertificateExpiring => {
-                self.browser_certificate_lifetime.as_secs()
-                    < BROWSER_CERTIFICATE_WARNING_DAYS * SECONDS_PER_DAY
-            }
+            Problem::BrowserCertificateExpiring => self.is_browser_certificate_expiring,
         };
         Problem::ALL.into_iter().filter(is_present).collect()
     }

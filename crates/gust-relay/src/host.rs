@@ -50,6 +50,7 @@ pub(super) struct HostStatus {
     pub started_at: Instant,
     pub limits: Limits,
     pub browser_expiry: CertificateExpiry,
+    pub is_webtransport_enabled: bool,
     pub is_draining: bool,
     /// Why the latest write of a segment failed, and the bytes that were stored then.
     pub write_failure: Option<(DiskError, u64)>,
@@ -65,6 +66,7 @@ impl HostStatus {
             started_at,
             limits,
             browser_expiry,
+            is_webtransport_enabled: false,
             is_draining: false,
             write_failure: None,
             has_control_write_failed: false,

@@ -1,16 +1,17 @@
 //! A relay's key, certificate and network, and the addresses that it advertises.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use gust_log::{RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed};
 use gust_swarm::RelaySettings;
 use gust_swarm::control::UNKNOWN_ADDRESS;
-use gust_wire::{Contact, Network, Transport};
+use gust_wire::{Contact, Network, Transport, format_webtransport_address};
 
 use super::limits::Limits;
 use super::policy_history::{ChannelLists, record_lists};
+use super::server::derive_webtransport_key;
 use super::{BrowserConfig, RelayAddresses, RelayConfig, RelayError};
 use gust_net::client::discover_peers;
 use gust_net::files::{RelayKeyFile, TomlFile};
@@ -84,8 +85,11 @@ impl RelayIdentity {
             address: addresses.address.clone(),
             browser_url: addresses.browser_url.clone(),
         };
-        let advertisement =
-            Signed::sign_with_fields(advertisement, gust_wire::describe_build(), &self.key);
+        let mut fields = gust_wire::describe_build();
+        if let Some(key) = &addresses.webtransport_key {
+            fields = fields.with_field(key);
+        }
+        let advertisement = Signed::sign_with_fields(advertisement, fields, &self.key);
         let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
         let limits = Limits::compute(&config.limits, self.certificate.weight_mbit);
         let lists = ChannelLists {
@@ -112,8 +116,12 @@ impl RelayConfig {
         let has_acme_option = browser.acme_email.is_some()
             || browser.acme_directory.is_some()
             || browser.acme_root_certificate.is_some();
+        let without_websocket = BrowserConfig {
+            webtransport: browser.webtransport,
+            ..BrowserConfig::default()
+        };
         let problem = match browser.listen {
-            None if *browser == BrowserConfig::default() => return Ok(()),
+            None if *browser == without_websocket => return Ok(()),
             None => "the [browser] table needs `listen`",
             _ if browser.certificate_chain.is_some() != browser.private_key.is_some() => {
                 "browser.certificate_chain and browser.private_key must be set together"
@@ -141,6 +149,34 @@ impl RelayConfig {
         }
     }
 
+    /// Reads the key file, and returns the relay's `wt://` address, unless it has none or learns its host.
+    pub fn read_webtransport_address(&self) -> Result<Option<Arc<str>>, RelayError> {
+        if !self.browser.webtransport || self.resolve_learned_port(self.listen).is_some() {
+            return Ok(None);
+        }
+        let key = derive_webtransport_key(&RelayKeyFile::read_file(&self.key)?.secret_key);
+        let address = self.resolve_public_address(self.listen)?;
+        Ok(Some(format_webtransport_address(&address, key)))
+    }
+
+    /// Says which browsers the configured listeners serve. It reads the key file.
+    pub fn describe_browser_access(&self) -> Result<String, RelayError> {
+        Ok(match (self.browser.listen, self.browser.webtransport) {
+            (Some(listen), _) => format!("every browser, at {}", self.browser.resolve_url(listen)?),
+            (None, true) => {
+                let port = (self.resolve_learned_port(self.listen)).unwrap_or(self.listen.port());
+                let location = (self.read_webtransport_address()?)
+                    .unwrap_or_else(|| format!("port {port}").into());
+                format!(
+                    "Chrome, Edge and Firefox, over UDP at {location}; Safari needs browser.listen with a certificate"
+                )
+            }
+            (None, false) => {
+                "none, since browser.webtransport is false and browser.listen is not set".into()
+            }
+        })
+    }
+
     /// Returns the `host:port` that a TLS listener bound to `bound` advertises until it learns another.
     pub fn resolve_public_address(&self, bound: SocketAddr) -> Result<Arc<str>, RelayError> {
         if self.resolve_learned_port(bound).is_some() {
@@ -163,7 +199,10 @@ impl BrowserConfig {
     /// Returns the advertised URL of a WebSocket listener bound to `bound`.
     pub fn resolve_url(&self, bound: SocketAddr) -> Result<Arc<str>, RelayError> {
         let default_url = match (&self.acme_domain, &self.certificate_chain) {
-            (Some(domain), _) => Some(format!("wss://{}", domain.trim())),
+            (Some(host), _) => Some(match parse_ip_address(host) {
+                Some(IpAddr::V6(address)) => format!("wss://[{address}]"),
+                _ => format!("wss://{}", host.trim()),
+            }),
             (None, Some(_)) => None,
             (None, None) => format_specific(bound).map(|address| format!("ws://{address}")),
         };
@@ -174,6 +213,11 @@ impl BrowserConfig {
             "wss://relay.example.org",
         )
     }
+}
+
+/// Returns the IP address that `host` is, with or without brackets.
+pub(super) fn parse_ip_address(host: &str) -> Option<IpAddr> {
+    host.trim().trim_matches(['[', ']']).parse().ok()
 }
 
 /// Formats `address` unless it is a wildcard, which nobody can dial.
@@ -194,10 +238,7 @@ fn parse_address(
     };
     let uri = text.trim().parse::<axum::http::Uri>().unwrap_or_default();
     let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-    if host
-        .parse()
-        .is_ok_and(|host: std::net::IpAddr| host.is_unspecified())
-    {
+    if host.parse().is_ok_and(|host: IpAddr| host.is_unspecified()) {
         return Err(RelayError::Config(format!(
             "{key} is {text:?}, a wildcard that nobody can dial; expected the form {example:?}"
         )));

@@ -22,6 +22,7 @@ mod reload;
 pub mod schedule;
 mod seeds;
 pub mod server;
+mod sockets;
 
 use std::io;
 use std::net::SocketAddr;
@@ -50,11 +51,11 @@ pub use init::initialize_relay;
 pub use leave::{LeaveError, leave_network};
 pub use limits::raise_connection_limit;
 
-use crate::server::{Listener, Server, ServerOptions};
+use crate::server::{Server, ServerOptions};
 use gust_net::files::FileError;
-use gust_transport::socket::bind_listener;
 use host::HostStatus;
 use reload::Reloader;
+use sockets::Sockets;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -111,6 +112,9 @@ pub struct RelayAddresses {
     pub admin_address: SocketAddr,
     /// The advertised WebSocket URL.
     pub browser_url: Option<Arc<str>>,
+    /// The advertised key of the WebTransport listener.
+    #[serde(skip)]
+    pub webtransport_key: Option<gust_log::WebTransportKey>,
 }
 
 /// What a relay takes from its machine. Tests replace parts of it to inject faults.
@@ -184,7 +188,7 @@ impl<N: RelayNode> RunningRelay<N> {
         config.validate()?;
         let identity = RelayIdentity::load(config)?;
         let mut tasks = JoinSet::new();
-        let sockets = Sockets::bind(config, &identity, &mut tasks)?;
+        let sockets = Sockets::bind(config, &identity, &environment.server_options, &mut tasks)?;
 
         let RelayEnvironment {
             mut server_options,
@@ -214,6 +218,7 @@ impl<N: RelayNode> RunningRelay<N> {
         seeds::apply_seeded_contacts(&mut settings.network, &seeded_contacts);
         server_options.limits = limits.to_server_limits();
         let mut status = HostStatus::new(now.instant, limits, sockets.browser_expiry);
+        status.is_webtransport_enabled = config.browser.webtransport;
         let relay = Relay::new(settings, records, recovered, now).with_broadcasts(broadcasts);
         status.write_failure = (free_bytes < health::MIN_FREE_BYTES)
             .then(|| (DiskError::Full, relay.archive_stats().stored_bytes));
@@ -249,6 +254,9 @@ impl<N: RelayNode> RunningRelay<N> {
         );
         tasks.spawn(seeds::watch_seeds(Arc::clone(&reloader), handle.clone()));
         tasks.spawn(reload::watch_certificate(Arc::clone(&reloader)));
+        if let Some(reachability) = sockets.udp_reachability {
+            tasks.spawn(reload::watch_udp_port(Arc::clone(&reloader), reachability));
+        }
         tasks.spawn(limits::release_freed_memory());
         tasks.spawn(admin::serve_requests(sockets.admin, handle));
         Ok(Self {
@@ -301,49 +309,5 @@ impl<N: RelayNode> RunningRelay<N> {
             .close()
             .await
             .map_err(RelayError::wrap_io("the relay failed"))
-    }
-}
-
-/// A relay's bound listeners.
-struct Sockets {
-    listeners: Vec<Listener>,
-    browser_expiry: certificate_expiry::CertificateExpiry,
-    admin: tokio::net::TcpListener,
-    addresses: RelayAddresses,
-}
-
-impl Sockets {
-    fn bind(
-        config: &RelayConfig,
-        identity: &RelayIdentity,
-        tasks: &mut JoinSet<()>,
-    ) -> Result<Self, RelayError> {
-        let native = Listener::bind_native(config.listen, &identity.key)
-            .map_err(RelayError::wrap_bind("listen", config.listen))?;
-        let (admin_address, admin) = bind_listener(config.admin_listen)
-            .and_then(|listener| Ok((listener.local_addr()?, listener.try_into()?)))
-            .map_err(RelayError::wrap_bind("admin_listen", config.admin_listen))?;
-        let mut addresses = RelayAddresses {
-            id: identity.certificate.relay,
-            address: config.resolve_public_address(native.local_address())?,
-            learned_port: config.resolve_learned_port(native.local_address()),
-            admin_address,
-            browser_url: None,
-        };
-        let mut listeners = vec![native];
-        let browser_expiry = certificate_expiry::CertificateExpiry::default();
-        if let Some(listen) = config.browser.listen {
-            let tls = browser_tls::start_browser_tls(config, browser_expiry.clone(), tasks)?;
-            let listener = Listener::bind(listen, tls, true)
-                .map_err(RelayError::wrap_bind("browser.listen", listen))?;
-            addresses.browser_url = Some(config.browser.resolve_url(listener.local_address())?);
-            listeners.push(listener);
-        }
-        Ok(Self {
-            listeners,
-            browser_expiry,
-            admin,
-            addresses,
-        })
     }
 }

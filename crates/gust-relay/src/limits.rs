@@ -25,6 +25,8 @@ const MIN_DEFAULT_SHARE_BYTES: u64 = 256 << 20;
 const MIN_MULTI_ARENA_BYTES: u64 = 512_000_000;
 /// An idle connection takes a little less than it may hold uncharged.
 const BYTES_PER_CONNECTION: u64 = 2 * UNCHARGED_BYTES_PER_CONNECTION as u64;
+/// The state of an idle QUIC connection and its session, with a full receive window.
+const BYTES_PER_SESSION: u64 = 64 << 10;
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +42,7 @@ pub(super) struct Limits {
     broadcast_bytes: usize,
     pub connection_count: usize,
     connections_per_address: usize,
+    session_count: usize,
 }
 
 impl Limits {
@@ -68,6 +71,7 @@ impl Limits {
             connection_count: (config.connections.get())
                 .min((share / BYTES_PER_CONNECTION) as usize)
                 .min(raise_connection_limit()),
+            session_count: (share / BYTES_PER_SESSION) as usize,
             connections_per_address: config.connections_per_address.get(),
         }
     }
@@ -80,6 +84,7 @@ impl Limits {
         ServerLimits {
             max_connections: self.connection_count,
             max_connections_per_address: self.connections_per_address,
+            max_sessions: self.session_count,
             max_buffered_bytes: self.buffered_bytes,
             max_broadcast_bytes: self.broadcast_bytes,
             egress_bytes_per_second: (self.is_bandwidth_capped)

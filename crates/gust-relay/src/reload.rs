@@ -7,12 +7,14 @@ use gust_wire::Contact;
 
 use super::seeds::{apply_seeded_contacts, cache_seeded_contacts};
 use super::{RelayAddresses, RelayConfig, RelayError, RelayHost, RelayIdentity, RelayNode};
-use crate::server::ServerHandle;
+use crate::server::{ServerHandle, UdpReachability};
 use gust_net::files::TomlFile;
 use gust_transport::{Clock, SystemClock};
 
 /// Period at which the certificate file is read again.
 const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// Period at which the advertisement follows the reachability of the UDP port.
+const UDP_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a running relay was last configured with.
 pub(super) struct Reloader<N> {
@@ -139,6 +141,31 @@ impl<N: RelayNode> Reloader<N> {
             return Ok(None);
         }
         self.apply_config(&self.config.clone()).map(Some)
+    }
+}
+
+/// Withdraws the WebTransport key while no datagram arrives. Browsers would waste their dials on the relay.
+pub(super) async fn watch_udp_port<N: RelayNode>(
+    reloader: Arc<Mutex<Reloader<N>>>,
+    reachability: UdpReachability,
+) {
+    let lock_reloader = || reloader.lock().unwrap_or_else(PoisonError::into_inner);
+    let key = lock_reloader().addresses.webtransport_key;
+    loop {
+        tokio::time::sleep(UDP_POLL_INTERVAL).await;
+        let reloader = &mut *lock_reloader();
+        let is_blocked = reachability.is_blocked(reloader.identity.network.lease.get_lifetime());
+        let advertised_key = key.filter(|_| !is_blocked);
+        if std::mem::replace(&mut reloader.addresses.webtransport_key, advertised_key)
+            != advertised_key
+            && let Err(error) = reloader.submit_settings(
+                &reloader.config,
+                &reloader.identity,
+                &reloader.seeded_contacts,
+            )
+        {
+            tracing::warn!("cannot update the advertisement: {error}");
+        }
     }
 }
 

@@ -68,8 +68,10 @@ pub struct Connection {
 enum Encryption {
     Handshaking(Box<Handshake>),
     Established(RecordLayer),
-    /// A WebSocket on loopback, or behind a proxy that terminates TLS.
+    /// A WebSocket on loopback or behind a proxy that terminates TLS, or a stream that QUIC encrypts.
     Disabled,
+    /// QUIC performs the handshake. The client's first byte shows that it has finished.
+    AwaitingPreface,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -111,6 +113,11 @@ impl Connection {
         })
     }
 
+    /// Starts an incoming connection on a WebTransport stream, which begins with one byte of no meaning.
+    pub fn accept_webtransport() -> Self {
+        Self::new(Encryption::AwaitingPreface)
+    }
+
     fn new(encryption: Encryption) -> Self {
         Self {
             encryption,
@@ -126,11 +133,13 @@ impl Connection {
 
     /// Whether every handshake has completed.
     pub fn is_established(&self) -> bool {
-        !matches!(self.encryption, Encryption::Handshaking(_))
-            && self
-                .websocket
-                .as_ref()
-                .is_none_or(|websocket| websocket.is_upgraded())
+        matches!(
+            self.encryption,
+            Encryption::Established(_) | Encryption::Disabled
+        ) && self
+            .websocket
+            .as_ref()
+            .is_none_or(|websocket| websocket.is_upgraded())
     }
 
     /// The relay key that the peer of an established connection proved.
@@ -198,6 +207,7 @@ impl Connection {
             .then_some(websocket::ERROR_MESSAGE);
         match &mut self.encryption {
             Encryption::Handshaking(handshake) => handshake.take_alert(),
+            Encryption::AwaitingPreface => None,
             _ if !self.unwritten.is_empty() || self.phase == Phase::Finished => None,
             Encryption::Disabled => message.map(Vec::from),
             Encryption::Established(records)
@@ -284,6 +294,9 @@ impl Connection {
         mut bytes: &mut [u8],
         messages: &mut Vec<Message>,
     ) -> Result<(), TransportError> {
+        if matches!(self.encryption, Encryption::AwaitingPreface) {
+            (self.encryption, bytes) = (Encryption::Disabled, &mut bytes[1..]);
+        }
         if matches!(self.encryption, Encryption::Disabled) {
             return self.handle_plaintext(bytes, messages);
         }
@@ -410,7 +423,9 @@ impl Encryption {
         match self {
             Self::Established(records) => records.seal(plaintext, output)?,
             Self::Disabled => output.extend_from_slice(plaintext),
-            Self::Handshaking(_) => return Err(rustls::Error::HandshakeNotComplete),
+            Self::Handshaking(_) | Self::AwaitingPreface => {
+                return Err(rustls::Error::HandshakeNotComplete);
+            }
         }
         Ok(())
     }

@@ -63,6 +63,17 @@ pub fn spawn_router(listener: TcpListener, router: axum::Router) -> std::io::Res
     Ok(url)
 }
 
+/// Like [`reserve_port`], for a port that is also free for UDP. That part cannot be reserved.
+pub fn reserve_relay_port() -> std::io::Result<TcpSocket> {
+    loop {
+        let socket = reserve_port()?;
+        match std::net::UdpSocket::bind(socket.local_addr()?) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+            result => return result.map(|_| socket),
+        }
+    }
+}
+
 /// Binds a free port without listening. A child can still listen on it, and the kernel gives it
 /// to nobody else, also while that child is down.
 pub fn reserve_port() -> std::io::Result<TcpSocket> {

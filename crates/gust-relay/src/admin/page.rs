@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use gust_swarm::{ChannelStats, Offender};
+use gust_wire::{Contact, Transport};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::Snapshot;
@@ -52,7 +53,7 @@ pub(super) fn render_page(snapshot: &Snapshot, monitor: &Monitor) -> String {
                     p { "Relays by version:" @for (version, count) in monitor.version_counts() { " " (version) " (" (count) ")" } }
                     p { "Relay ID " code { (advertisement.id()) } }
                     p {
-                        "Browser URL: " (advertisement.browser_url.as_deref().unwrap_or("none"))
+                        "Browser address: " (Contact::from_advertisement(advertisement, Transport::WebTransport).map_or("none".into(), |contact| contact.address))
                         " · " a href="metrics" { "All metrics" }
                     }
                 }

@@ -6,7 +6,7 @@ use gust_log::Advertisement;
 use gust_swarm::RelayStats;
 use gust_swarm::archive::ArchiveStats;
 use gust_swarm::control::UNKNOWN_ADDRESS;
-use gust_wire::{Now, RelayHealth};
+use gust_wire::{Now, RelayHealth, Transport};
 
 use crate::health::{HealthFacts, Problem, is_quota_exhausted};
 use crate::limits::Limits;
@@ -42,7 +42,9 @@ impl Snapshot {
             is_denied: relay.records().is_denied(id),
             certificate_lifetime: (!certificate.is_expired(now.unix_ms))
                 .then(|| expiry.saturating_sub(Duration::from_millis(now.unix_ms))),
-            browser_certificate_lifetime: status.browser_expiry.get_lifetime(now.unix_ms),
+            is_browser_certificate_expiring: status.browser_expiry.is_expiring(now.unix_ms),
+            is_udp_unreachable: status.is_webtransport_enabled
+                && !Transport::WebTransport.can_reach(&advertisement),
             is_draining: status.is_draining,
             pending_handover_count: relay.count_pending_handovers(now),
             is_serving: relay.is_ready(now),

@@ -11,12 +11,9 @@ use gust_swarm::control::UNKNOWN_ADDRESS;
 use gust_wire::{Contact, DialBackOutcome, Network, Transport};
 
 use super::browser_tls::CertificateFiles;
-use super::certificate_expiry::parse_validity;
+use super::certificate_expiry::{compute_warning_seconds, parse_validity};
 use super::config::BYTES_PER_MB;
-use super::health::{
-    BROWSER_CERTIFICATE_WARNING_DAYS, CERTIFICATE_WARNING_DAYS, Problem, SECONDS_PER_DAY,
-    is_quota_exhausted,
-};
+use super::health::{CERTIFICATE_WARNING_DAYS, Problem, SECONDS_PER_DAY, is_quota_exhausted};
 use super::limits::{Limits, convert_mb};
 use super::{RelayConfig, RelayError, RelayIdentity};
 use gust_net::client::query_records;
@@ -78,6 +75,8 @@ pub async fn diagnose_relay(config: &RelayConfig) -> Result<Vec<Finding>, RelayE
         check_membership(&identity),
         check_health(config, is_running),
     );
+    // The dial-backs have sent their datagrams by now.
+    let browsers = check_browsers(config, is_running).await;
     let expiry = identity.certificate.expires_at_seconds as i64;
     let outcomes = [
         (
@@ -92,6 +91,7 @@ pub async fn diagnose_relay(config: &RelayConfig) -> Result<Vec<Finding>, RelayE
             CertificateFiles::from_config(config).map(check_certificate_files),
         ),
         ("browser URL", browser_url),
+        ("browsers", Some(browsers?)),
         ("membership", membership),
         ("health", health),
         ("disk", Some(check_disk(config))),
@@ -131,8 +131,11 @@ fn check_certificate_files(files: CertificateFiles) -> Outcome {
         Ok(certificate) => certificate,
         Err(error) => return (Verdict::Failed, error.to_string()),
     };
-    match parse_validity(&certificate.cert).map(|validity| validity.end) {
-        Some(expiry) => check_expiry(expiry, BROWSER_CERTIFICATE_WARNING_DAYS),
+    match parse_validity(&certificate.cert) {
+        Some(validity) => check_expiry(
+            validity.end,
+            compute_warning_seconds(&validity).max(0) as u64 / SECONDS_PER_DAY,
+        ),
         _ => (
             Verdict::Failed,
             "browser.certificate_chain is not an X.509 certificate".into(),
@@ -231,6 +234,17 @@ async fn check_browser_url(config: &RelayConfig, is_running: bool) -> Option<Out
             Err(error) => (Verdict::Failed, format!("{url}: {error}")),
         },
     )
+}
+
+async fn check_browsers(config: &RelayConfig, is_running: bool) -> Result<Outcome, RelayError> {
+    let readiness = match is_running {
+        true => (probe::fetch_readiness(config.admin_listen).await).unwrap_or_default(),
+        false => String::new(),
+    };
+    if Problem::UdpUnreachable.is_listed_in(&readiness) {
+        return Ok((Verdict::Warning, Problem::UdpUnreachable.to_string()));
+    }
+    Ok((Verdict::Passed, config.describe_browser_access()?))
 }
 
 /// Returns the outcomes of the bootstrap check and, if any relay answered, the clock check.

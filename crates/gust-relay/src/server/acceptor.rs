@@ -1,59 +1,91 @@
 //! Takes connections from the listeners, within the server's limits.
 
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gust_log::SecretKey;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpListener;
 use mio::{Interest, Registry};
 use rustls::ServerConfig;
 use socket2::SockRef;
 
+use super::ServerOptions;
 use super::listen_backlog::ListenBacklog;
+use super::stream::Stream;
+use super::webtransport::{SessionListener, UdpReachability};
 use gust_transport::{Connection, TransportError, socket, tls};
 
 pub(super) const LISTENER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 /// Delay before accepting again after an error such as `EMFILE`.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Holds the first flight of any client.
-const FIRST_FLIGHT_LENGTH: usize = 4096;
 
 /// A bound socket and the protocol spoken on it.
 pub struct Listener {
-    socket: TcpListener,
-    backlog: ListenBacklog,
+    socket: ListeningSocket,
     address: SocketAddr,
-    tls: Option<Arc<ServerConfig>>,
-    is_websocket: bool,
+    protocol: Protocol,
     /// When the socket may have a connection to accept.
     accept_time: Option<Instant>,
+}
+
+enum ListeningSocket {
+    Tcp(TcpListener, ListenBacklog),
+    Udp(SessionListener),
+}
+
+#[derive(Clone)]
+enum Protocol {
+    Native(Arc<ServerConfig>),
+    WebSocket(Option<Arc<ServerConfig>>),
+    WebTransport,
 }
 
 impl Listener {
     /// Binds a listener for native clients and relays, authenticated by `key`.
     pub fn bind_native(address: SocketAddr, key: &SecretKey) -> io::Result<Self> {
-        Self::bind(address, Some(tls::build_relay_server_config(key)), false)
+        Self::bind_tcp(
+            address,
+            Protocol::Native(tls::build_relay_server_config(key)),
+        )
     }
 
     /// Binds a listener for unencrypted WebSocket connections.
     pub fn bind_websocket(address: SocketAddr) -> io::Result<Self> {
-        Self::bind(address, None, true)
+        Self::bind_websocket_with(address, None)
     }
 
-    pub(crate) fn bind(
+    /// Binds a listener for WebSocket connections, which are encrypted if there is a `tls` configuration.
+    pub fn bind_websocket_with(
         address: SocketAddr,
         tls: Option<Arc<ServerConfig>>,
-        is_websocket: bool,
     ) -> io::Result<Self> {
+        Self::bind_tcp(address, Protocol::WebSocket(tls))
+    }
+
+    /// Binds a UDP listener for WebTransport sessions, whose certificates follow from `key`.
+    pub fn bind_webtransport(
+        address: SocketAddr,
+        key: &SecretKey,
+        options: &ServerOptions,
+    ) -> io::Result<Self> {
+        let socket =
+            SessionListener::bind(address, key, Arc::clone(&options.clock), options.core_count)?;
+        Ok(Self {
+            address: socket.get_local_address()?,
+            socket: ListeningSocket::Udp(socket),
+            protocol: Protocol::WebTransport,
+            accept_time: None,
+        })
+    }
+
+    fn bind_tcp(address: SocketAddr, protocol: Protocol) -> io::Result<Self> {
         let socket = TcpListener::from_std(socket::bind_listener(address)?);
         Ok(Self {
             address: socket.local_addr()?,
-            socket,
-            backlog: ListenBacklog::new(Instant::now()),
-            tls,
-            is_websocket,
+            socket: ListeningSocket::Tcp(socket, ListenBacklog::new(Instant::now())),
+            protocol,
             accept_time: None,
         })
     }
@@ -63,36 +95,68 @@ impl Listener {
         self.address
     }
 
-    fn accept_stream(&mut self, now: Instant) -> Option<(TcpStream, SocketAddr)> {
+    /// What has reached a WebTransport listener.
+    pub fn reachability(&self) -> Option<&UdpReachability> {
+        self.as_session_listener()
+            .map(SessionListener::reachability)
+    }
+
+    fn as_session_listener(&self) -> Option<&SessionListener> {
+        match &self.socket {
+            ListeningSocket::Udp(listener) => Some(listener),
+            ListeningSocket::Tcp(..) => None,
+        }
+    }
+
+    fn accept_stream(&mut self, now: Instant) -> Option<(Stream, SocketAddr)> {
         self.accept_time.filter(|&time| time <= now)?;
-        match self.socket.accept() {
-            Ok(accepted) => {
-                self.backlog.record_accepted(now);
-                return Some(accepted);
-            }
-            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => return None,
+        match self.socket.accept_stream(now) {
+            Ok(accepted) => return Some(accepted),
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.accept_time = None,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 self.accept_time = Some(now + RETRY_DELAY);
             }
         }
-        self.backlog.record_empty();
         None
     }
 }
 
-/// A connection on which nothing has been read or allocated.
+impl ListeningSocket {
+    fn accept_stream(&mut self, now: Instant) -> io::Result<(Stream, SocketAddr)> {
+        match self {
+            Self::Tcp(socket, backlog) => {
+                let result = socket.accept();
+                match &result {
+                    Ok(_) => backlog.record_accepted(now),
+                    Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                    Err(_) => backlog.record_empty(),
+                }
+                result.map(|(stream, address)| (Stream::Tcp(stream), address))
+            }
+            Self::Udp(listener) => (listener.accept_stream())
+                .map(|(stream, address)| (Stream::WebTransport(Box::new(stream)), address)),
+        }
+    }
+}
+
+/// A connection that has had no handshake.
 pub(super) struct Incoming {
-    pub stream: TcpStream,
+    pub stream: Stream,
     pub address: IpAddr,
-    tls: Option<Arc<ServerConfig>>,
-    is_websocket: bool,
+    /// The listener's WebTransport sessions before this one, if it is one.
+    pub session_count: Option<usize>,
+    protocol: Protocol,
 }
 
 impl Incoming {
     pub fn create_connection(&self) -> Result<Connection, TransportError> {
-        Connection::accept(self.tls.clone(), self.is_websocket)
+        match self.protocol.clone() {
+            Protocol::Native(tls) => Connection::accept(Some(tls), false),
+            Protocol::WebSocket(tls) => Connection::accept(tls, true),
+            Protocol::WebTransport => Ok(Connection::accept_webtransport()),
+        }
     }
 }
 
@@ -105,7 +169,12 @@ pub(super) struct Acceptor {
 impl Acceptor {
     pub fn new(mut listeners: Vec<Listener>, registry: &Registry) -> io::Result<Self> {
         for listener in &mut listeners {
-            registry.register(&mut listener.socket, LISTENER_TOKEN, Interest::READABLE)?;
+            match &mut listener.socket {
+                ListeningSocket::Tcp(socket, _) => {
+                    registry.register(socket, LISTENER_TOKEN, Interest::READABLE)?
+                }
+                ListeningSocket::Udp(socket) => socket.register(registry, LISTENER_TOKEN)?,
+            }
         }
         Ok(Self { listeners })
     }
@@ -127,29 +196,32 @@ impl Acceptor {
         (0..self.listeners.len()).find_map(|_| {
             self.listeners.rotate_left(1);
             let listener = &mut self.listeners[0];
+            let session_count =
+                (listener.as_session_listener()).map(SessionListener::count_sessions);
             let (stream, address) = listener.accept_stream(now)?;
             Some(Incoming {
                 stream,
                 address: address.ip().to_canonical(),
-                tls: listener.tls.clone(),
-                is_websocket: listener.is_websocket,
+                session_count,
+                protocol: listener.protocol.clone(),
             })
         })
     }
 
+    pub fn find_session_listener(&self) -> Option<&SessionListener> {
+        self.listeners
+            .iter()
+            .find_map(Listener::as_session_listener)
+    }
+
     pub fn resize_backlogs(&mut self, now: Instant) -> io::Result<()> {
         for listener in &mut self.listeners {
-            if let Some(length) = listener.backlog.poll_length(now) {
-                SockRef::from(&listener.socket).listen(length)?;
+            if let ListeningSocket::Tcp(socket, backlog) = &mut listener.socket
+                && let Some(length) = backlog.poll_length(now)
+            {
+                SockRef::from(&*socket).listen(length)?;
             }
         }
         Ok(())
     }
-}
-
-/// Tells the client of `stream` to come back later, without any cryptography.
-pub(super) fn send_busy_response(stream: &mut TcpStream, response: &[u8]) {
-    // Closing with unread input would send a reset. The connection ends whatever these return.
-    let _ = stream.read(&mut [0; FIRST_FLIGHT_LENGTH]);
-    let _ = stream.write(response);
 }

@@ -139,6 +139,7 @@ impl BusyTimer {
 }
 
 /// The moving average of a [`BusyTimer`].
+#[derive(Default)]
 pub(super) struct LoadGauge {
     busy_nanos: Arc<AtomicU64>,
     busy_share: f64,
@@ -147,6 +148,11 @@ pub(super) struct LoadGauge {
 impl LoadGauge {
     pub fn get_share(&self) -> f64 {
         self.busy_share
+    }
+
+    /// Adds `time` to a gauge that has no timer.
+    pub fn record_busy_time(&self, time: Duration) {
+        self.busy_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
     /// Samples the `elapsed` time since the last call, and returns the average, from 0 to 1.

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use gust_wire::{ConnectionId, LiveMessage, Message, Priority, SubscriptionMode};
-use mio::net::TcpStream;
 
 use super::memory_budget::MemoryCharge;
 use super::rate_limit::MessageLimiter;
+use super::stream::Stream;
 use gust_transport::Connection;
 
 /// A client that gets no live media and sends again within this time is a newcomer: it is joining,
@@ -16,7 +16,7 @@ const NEWCOMER_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) struct Entry {
     pub id: ConnectionId,
     /// `None` while the TCP connection is being dialled.
-    pub stream: Option<TcpStream>,
+    pub stream: Option<Stream>,
     pub connection: Box<Connection>,
     /// When the handshake or the close times out.
     pub deadline: Option<Instant>,

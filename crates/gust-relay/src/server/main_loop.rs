@@ -13,10 +13,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use rustls::ClientConfig;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::acceptor::{Acceptor, Incoming, send_busy_response};
+use super::acceptor::{Acceptor, Incoming};
 use super::address_limit::AddressLimiter;
 use super::excess::{ExcessConnections, MAX_EXCESS_CONNECTION_COUNT};
 use super::pool::{WorkerIndex, WorkerPool};
+use super::stream::Stream;
+use super::webtransport::send_probe;
 use super::worker::{POLL_INTERVAL, TIME_SLICE, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
 use super::{
     Listener, ServedNode, ServerHandle, ServerLimits, ServerLoad, ServerOptions, TransportMetrics,
@@ -132,7 +134,10 @@ impl<N: ServedNode> MainLoop<N> {
                     Request::Dialled(id, stream) => {
                         self.route_to_worker(
                             id,
-                            WorkerCommand::Attach(id, stream.map(TcpStream::from_std)),
+                            WorkerCommand::Attach(
+                                id,
+                                stream.map(TcpStream::from_std).map(Stream::Tcp),
+                            ),
                         );
                     }
                     Request::SetLimits(limits) => {
@@ -175,8 +180,12 @@ impl<N: ServedNode> MainLoop<N> {
         let elapsed = self.load_sampled_at.elapsed();
         if elapsed >= LOAD_SAMPLE_INTERVAL {
             self.load_sampled_at += elapsed;
-            let percent = self.pool.update_cpu_load(elapsed) * 100.0;
-            self.metrics.cpu_load_percent.set(percent as usize);
+            let mut share = self.pool.update_cpu_load(elapsed);
+            if let Some(listener) = self.acceptor.find_session_listener() {
+                share = listener.update_cpu_load(elapsed, share);
+                (self.metrics.webtransport_sessions).set(listener.count_sessions());
+            }
+            self.metrics.cpu_load_percent.set((share * 100.0) as usize);
             (self.metrics.buffered_bytes).set(self.pool.local.get_buffered_bytes());
         }
         let now = self.options.clock.now();
@@ -274,7 +283,9 @@ impl<N: ServedNode> MainLoop<N> {
             match self.admit_connection(&incoming) {
                 Ok(id) => self.route_to_worker(id, WorkerCommand::Attach(id, Ok(incoming.stream))),
                 Err(reason) => {
-                    send_busy_response(&mut incoming.stream, &self.pool.local.get_busy_response());
+                    incoming
+                        .stream
+                        .send_busy_response(&self.pool.local.get_busy_response());
                     self.record_refusal(incoming.address, reason);
                 }
             }
@@ -285,7 +296,12 @@ impl<N: ServedNode> MainLoop<N> {
     fn admit_connection(&mut self, incoming: &Incoming) -> Result<ConnectionId, &'static str> {
         // The address of a proxy's client is known only after the handshake.
         let max_count = self.options.limits.max_connections;
-        let is_full = self.routes.len() >= max_count;
+        let session_surplus = (incoming.session_count)
+            .and_then(|count| count.checked_sub(self.options.limits.max_sessions));
+        if session_surplus >= Some(MAX_EXCESS_CONNECTION_COUNT) {
+            return Err("max_connections");
+        }
+        let is_full = self.routes.len() >= max_count || session_surplus.is_some();
         let may_displace_later =
             incoming.address.is_loopback() && self.address_limiter.has_surplus();
         let ordinary_count = self.routes.len() - self.excess_connections.len();
@@ -431,6 +447,11 @@ impl<N: ServedNode> MainLoop<N> {
             && route.uncertified_peer.take_if(is_certified).is_some()
         {
             (self.pool).dispatch_command(route.worker, WorkerCommand::Promote(id));
+            if let (Origin::Accepted(_), Some(listener)) =
+                (&route.origin, self.acceptor.find_session_listener())
+            {
+                listener.reachability().record_relay_dial();
+            }
         }
     }
 
@@ -574,10 +595,12 @@ impl<N: ServedNode> MainLoop<N> {
         };
         let (handle, dial) = (self.handle.clone(), (self.options.dialer)(address.clone()));
         let task = self.runtime.spawn(async move {
-            handle.send_request(Request::Dialled(
-                id,
-                dial.await.and_then(|stream| stream.into_std()),
-            ));
+            let stream = dial.await.and_then(|stream| stream.into_std());
+            if let Ok(stream) = &stream {
+                // The other relay tolerates lost probes.
+                let _ = stream.peer_addr().and_then(send_probe);
+            }
+            handle.send_request(Request::Dialled(id, stream));
         });
         let origin = Origin::Dialled {
             address,

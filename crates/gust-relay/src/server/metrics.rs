@@ -31,6 +31,8 @@ pub struct TransportMetrics {
     pub buffered_bytes: Counter,
     /// Open connections, in both directions.
     pub connections: Counter,
+    /// The WebTransport sessions among them.
+    pub webtransport_sessions: Counter,
     /// Completed handshakes, in both directions.
     pub handshakes: Counter,
     /// The recent share of time that established connections took, from 0 to 100.

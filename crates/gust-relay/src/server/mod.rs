@@ -24,6 +24,8 @@ mod metrics;
 mod pool;
 mod rate_limit;
 mod run_queues;
+mod stream;
+mod webtransport;
 mod worker;
 
 use std::io;
@@ -39,6 +41,7 @@ use tokio::sync::oneshot;
 pub use acceptor::Listener;
 pub(crate) use memory_budget::UNCHARGED_BYTES_PER_CONNECTION;
 pub use metrics::{Counter, CounterByReason, CounterByType, TransportMetrics};
+pub use webtransport::{UdpReachability, derive_webtransport_key};
 
 use gust_transport::socket;
 use gust_transport::{Clock, Dialer, SystemClock};
@@ -114,6 +117,8 @@ pub struct ServerLimits {
     pub max_connections: usize,
     /// The same, for one IPv4 address or IPv6 /64. Loopback is exempt.
     pub max_connections_per_address: usize,
+    /// The same, for WebTransport sessions, which take more memory.
+    pub max_sessions: usize,
     /// Cap on partial frames and unshared output, over all connections. Past it, those that have
     /// held the most for longest are closed.
     pub max_buffered_bytes: usize,
@@ -144,6 +149,7 @@ impl Default for ServerLimits {
         Self {
             max_connections: DEFAULT_MAX_CONNECTIONS,
             max_connections_per_address: DEFAULT_MAX_PER_ADDRESS,
+            max_sessions: DEFAULT_MAX_CONNECTIONS,
             max_buffered_bytes: 256 << 20,
             max_broadcast_bytes: 256 << 20,
             egress_bytes_per_second: None,

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::io::{self, Read, Write};
-use std::net::{IpAddr, Shutdown};
+use std::net::IpAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -14,19 +14,19 @@ use std::time::{Duration, Instant};
 use gust_log::{ControlRecord, RelayId};
 use gust_transport::format_busy_response;
 use gust_wire::{ConnectionId, LocalHealth, Message, Priority};
-use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Registry, Token};
+use mio::{Events, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::ServerLimits;
-use super::acceptor::{LISTENER_TOKEN, send_busy_response};
+use super::acceptor::LISTENER_TOKEN;
 use super::cpu_load::{BusyTimer, LoadGauge};
 use super::entry::{Entry, PeerKind, ReadState};
 use super::memory_budget::MemoryBudget;
 use super::metrics::TransportMetrics;
 use super::rate_limit::EgressLimiter;
 use super::run_queues::RunQueues;
+use super::stream::Stream;
 use crate::schedule::{CpuClass, CpuScheduler};
 use gust_transport::read_monotonic_clock;
 use gust_transport::{
@@ -56,7 +56,7 @@ const MEDIA_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) enum WorkerCommand {
     /// Adds a connection, whose socket follows in `Attach`.
     Add(ConnectionId, Box<Connection>),
-    Attach(ConnectionId, io::Result<TcpStream>),
+    Attach(ConnectionId, io::Result<Stream>),
     /// Adds a connection that another worker has released.
     Adopt(Box<Entry>),
     Send(ConnectionId, OutgoingFrame, Priority),
@@ -167,7 +167,7 @@ impl Worker {
     fn refuse_entry(&mut self, slot: usize, error: TransportError) {
         let response = self.get_busy_response();
         if let Some(stream) = &mut self.entries[slot].stream {
-            send_busy_response(stream, &response);
+            stream.send_busy_response(&response);
         }
         self.remove_entry(slot, error);
     }
@@ -360,7 +360,7 @@ impl Worker {
     pub fn release_entry(&mut self, id: ConnectionId) -> Option<Entry> {
         let slot = *self.slots.get(&id)?;
         let stream = self.entries[slot].stream.as_mut()?;
-        self.poll.registry().deregister(stream).ok()?;
+        stream.deregister(self.poll.registry()).ok()?;
         Some(self.take_entry(slot))
     }
 
@@ -407,7 +407,11 @@ impl Worker {
             entry.media_check_at = Some(time);
             self.timers.push(Reverse((time, slot)));
         }
-        let held_bytes = entry.connection.count_exclusive_bytes();
+        let held_bytes = entry.connection.count_exclusive_bytes()
+            + entry
+                .stream
+                .as_ref()
+                .map_or(0, Stream::count_buffered_bytes);
         self.memory
             .update_charge(&mut entry.memory_charge, held_bytes);
         if self.memory.is_above(100) {
@@ -450,7 +454,7 @@ impl Worker {
             && let Some(stream) = &entry.stream
         {
             // A reset discards the socket's unsent bytes, which would occupy the peer's slow link.
-            let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
+            stream.discard_on_close();
         }
         self.events.push((
             entry.id,
@@ -471,12 +475,8 @@ impl Worker {
         }
     }
 
-    fn attach_stream(&mut self, slot: usize, mut stream: TcpStream) -> Result<(), TransportError> {
-        self.registry().register(
-            &mut stream,
-            Token(slot),
-            Interest::READABLE | Interest::WRITABLE,
-        )?;
+    fn attach_stream(&mut self, slot: usize, mut stream: Stream) -> Result<(), TransportError> {
+        stream.register(self.registry(), Token(slot))?;
         self.entries[slot].stream = Some(stream);
         Ok(())
     }
@@ -695,7 +695,7 @@ impl Worker {
         if entry.connection.is_finished() {
             // Closing with unread input would send a reset that discards the data in flight, so
             // the socket stays open until the peer closes its side.
-            stream.shutdown(Shutdown::Write)?;
+            stream.shut_down_output()?;
         }
         Ok(())
     }

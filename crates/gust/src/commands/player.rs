@@ -7,7 +7,7 @@ use clap::Subcommand;
 use gust_log::Advertisement;
 use gust_net::client::query_leased_relays;
 use gust_net::files::{Overwrite, write_atomically};
-use gust_wire::{Network, SEED_LIST_NAME, format_seed_files};
+use gust_wire::{Network, SEED_LIST_NAME, Transport, format_seed_files};
 
 use super::watch::web::ASSETS;
 use crate::options::NetworkOption;
@@ -29,7 +29,7 @@ pub async fn run_player_command(command: PlayerCommand) -> anyhow::Result<()> {
     let network = network.discover_network().await?;
     let relays = export_player(&network, &output).await?;
     let browser_count = (relays.iter())
-        .filter(|relay| relay.browser_url.is_some())
+        .filter(|relay| Transport::WebTransport.can_reach(relay))
         .count();
     eprintln!(
         "Wrote the player to {}, with {} relays of which {browser_count} serve browsers.\n\
@@ -38,7 +38,14 @@ pub async fn run_player_command(command: PlayerCommand) -> anyhow::Result<()> {
         relays.len(),
     );
     if browser_count == 0 {
-        tracing::warn!("no relay has a [browser] listener, so the player cannot connect yet");
+        tracing::warn!("no relay serves browsers, so the player cannot connect yet");
+    } else if !relays
+        .iter()
+        .any(|relay| Transport::WebSocket.can_reach(relay))
+    {
+        tracing::warn!(
+            "no relay has a WebSocket listener, which Safari and browsers without UDP need"
+        );
     }
     Ok(())
 }

@@ -110,7 +110,12 @@ fn create_relay_files(options: InitOptions) -> anyhow::Result<()> {
         config.certificate.display(),
         config.network.display()
     );
-    eprintln!("  3. gust relay run --config {}", path.display());
+    eprintln!("  3. Open or forward its port for TCP and UDP.");
+    eprintln!("  4. gust relay run --config {}", path.display());
+    eprintln!(
+        "Browsers that can reach it: {}.",
+        config.describe_browser_access()?
+    );
     Ok(())
 }
 

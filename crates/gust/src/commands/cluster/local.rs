@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -18,7 +19,7 @@ use tokio::process::Child;
 
 use super::site::spawn_site;
 use crate::authority::{Authority, RelayTerms};
-use crate::listener::reserve_port;
+use crate::listener::{reserve_port, reserve_relay_port};
 use crate::process::create_child_command;
 
 /// Covers 1,000 relays starting on two cores.
@@ -27,6 +28,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Loopback has no link to fill, so admission control should not refuse viewers early.
 const WEIGHT_MBIT: u32 = 10_000;
 const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A listener for browsers.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+#[value(rename_all = "lower")]
+pub enum BrowserTransport {
+    WebSocket,
+    WebTransport,
+}
 
 /// Running relay processes, which are killed on drop.
 pub struct LocalCluster {
@@ -44,7 +53,8 @@ struct LocalRelay {
     domain: String,
     address: SocketAddr,
     admin_address: SocketAddr,
-    browser_url: String,
+    browser_url: Option<Arc<str>>,
+    webtransport_address: Option<Arc<str>>,
     pid: Option<u32>,
     config: PathBuf,
     data_directory: PathBuf,
@@ -60,6 +70,7 @@ impl LocalCluster {
         relay_count: usize,
         domain_count: usize,
         lease: LeaseDuration,
+        transports: &[BrowserTransport],
     ) -> anyhow::Result<Self> {
         let directory = std::path::absolute(directory)?;
         let directory_lock = lock_directory(&directory)?;
@@ -77,6 +88,7 @@ impl LocalCluster {
                     &directory.join(format!("relay-{index}")),
                     format!("d{}", index % domain_count),
                     &authority,
+                    transports,
                 )
             })
             .collect::<anyhow::Result<Vec<_>>>()?;
@@ -174,16 +186,19 @@ impl LocalRelay {
         directory: &Path,
         domain: String,
         authority: &Authority,
+        transports: &[BrowserTransport],
     ) -> anyhow::Result<Self> {
-        let reservations = [reserve_port()?, reserve_port()?, reserve_port()?];
-        let browser_address = reservations[2].local_addr()?;
+        let reservations = [reserve_relay_port()?, reserve_port()?, reserve_port()?];
+        let browser_address = Some(reservations[2].local_addr()?)
+            .filter(|_| transports.contains(&BrowserTransport::WebSocket));
         let mut config = RelayConfig {
             listen: reservations[0].local_addr()?,
             admin_listen: reservations[1].local_addr()?,
             network: Path::new("..").join(RELAY_NETWORK_FILE_NAME),
             ..RelayConfig::default()
         };
-        config.browser.listen = Some(browser_address);
+        config.browser.listen = browser_address;
+        config.browser.webtransport = transports.contains(&BrowserTransport::WebTransport);
         let config_path = directory.join("relay.toml");
         remove_stale_file(&config_path)?;
         let id = initialize_relay(&config_path, &config)?;
@@ -205,7 +220,8 @@ impl LocalRelay {
             domain,
             address: config.listen,
             admin_address: config.admin_listen,
-            browser_url: format!("ws://{browser_address}"),
+            browser_url: browser_address.map(|address| format!("ws://{address}").into()),
+            webtransport_address: RelayConfig::load(&config_path)?.read_webtransport_address()?,
             pid: None,
             config: config_path,
             data_directory: directory.join(&config.data_directory),
@@ -214,10 +230,17 @@ impl LocalRelay {
         })
     }
 
-    fn get_contacts(&self) -> [Contact; 2] {
-        [self.address.to_string(), self.browser_url.clone()].map(|address| Contact {
+    fn get_contacts(&self) -> impl Iterator<Item = Contact> {
+        let browser_address = self
+            .browser_url
+            .clone()
+            .or(self.webtransport_address.clone());
+        let addresses = [self.address.to_string().into()]
+            .into_iter()
+            .chain(browser_address);
+        addresses.map(|address| Contact {
             id: Some(self.id),
-            address: address.into(),
+            address,
         })
     }
 

@@ -11,7 +11,7 @@ use gust_log::LeaseDuration;
 use super::network::parse_lease;
 use crate::listener::bind_listener;
 use crate::shutdown::ShutdownSignal;
-pub use local::LocalCluster;
+pub use local::{BrowserTransport, LocalCluster};
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
@@ -38,6 +38,15 @@ pub struct UpArgs {
     /// in network.toml
     #[arg(long, value_name = "HOST:PORT")]
     web: Option<String>,
+    /// The listeners of each relay. Browsers prefer WebSocket where a relay has both
+    #[arg(
+        long,
+        value_name = "LIST",
+        value_delimiter = ',',
+        default_value = "websocket,webtransport",
+        ignore_case = true
+    )]
+    browser_transports: Vec<BrowserTransport>,
 }
 
 pub async fn run_cluster_command(ClusterCommand::Up(args): ClusterCommand) -> anyhow::Result<()> {
@@ -51,6 +60,7 @@ pub async fn run_cluster_command(ClusterCommand::Up(args): ClusterCommand) -> an
         args.relays.into(),
         args.domains.into(),
         args.lease,
+        &args.browser_transports,
     )?;
     let serve_cluster = async {
         cluster.wait_until_ready(site_listener).await?;

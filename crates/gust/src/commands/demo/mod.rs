@@ -18,7 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use self::video::TestPicture;
-use super::cluster::LocalCluster;
+use super::cluster::{BrowserTransport, LocalCluster};
 use super::watch::web::spawn_player_server;
 use crate::listener::EPHEMERAL_ADDRESS;
 use crate::options::create_share_link;
@@ -53,6 +53,7 @@ pub async fn run_demo(args: DemoArgs) -> anyhow::Result<()> {
         RELAY_COUNT,
         DOMAIN_COUNT,
         LeaseDuration::default(),
+        &[BrowserTransport::WebSocket, BrowserTransport::WebTransport],
     )?;
     let result = run_broadcast(
         &mut cluster,

@@ -1,0 +1,105 @@
+//! The byte stream of a connection, whichever transport carries it.
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::time::Duration;
+
+use mio::event::Source;
+use mio::net::TcpStream;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+
+use super::webtransport::SessionStream;
+
+/// Holds the first flight of any client.
+const FIRST_FLIGHT_LENGTH: usize = 4096;
+
+/// A non-blocking stream with edge-triggered readiness.
+pub(super) enum Stream {
+    Tcp(TcpStream),
+    WebTransport(Box<SessionStream>),
+}
+
+impl Stream {
+    /// Copies the client's first bytes without consuming them. A QUIC handshake shows none.
+    pub fn peek(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Tcp(stream) => stream.peek(buffer),
+            Self::WebTransport(_) => Ok(0),
+        }
+    }
+
+    /// Tells a client that has had no handshake to come back later. On TCP that takes no cryptography.
+    pub fn send_busy_response(&mut self, response: &[u8]) {
+        match self {
+            Self::Tcp(stream) => {
+                // Closing with unread input would send a reset. The connection ends whatever these return.
+                let _ = stream.read(&mut [0; FIRST_FLIGHT_LENGTH]);
+                let _ = stream.write(response);
+            }
+            Self::WebTransport(stream) => stream.refuse(),
+        }
+    }
+
+    /// Ends the output after the bytes that have been written.
+    pub fn shut_down_output(&mut self) -> io::Result<()> {
+        match self {
+            Self::Tcp(stream) => stream.shutdown(Shutdown::Write),
+            Self::WebTransport(stream) => stream.finish(),
+        }
+    }
+
+    /// Makes the close discard the unsent bytes, as that of a QUIC connection always does.
+    pub fn discard_on_close(&self) {
+        if let Self::Tcp(stream) = self {
+            let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
+        }
+    }
+
+    /// Returns the written bytes that this process, and not the kernel, holds until they are acknowledged.
+    pub fn count_buffered_bytes(&self) -> usize {
+        match self {
+            Self::Tcp(_) => 0,
+            Self::WebTransport(stream) => stream.count_unacknowledged_bytes(),
+        }
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.visit_source(|source| {
+            registry.register(source, token, Interest::READABLE | Interest::WRITABLE)
+        })
+    }
+
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.visit_source(|source| registry.deregister(source))
+    }
+
+    fn visit_source<T>(&mut self, visit: impl FnOnce(&mut dyn Source) -> T) -> T {
+        match self {
+            Self::Tcp(stream) => visit(stream),
+            Self::WebTransport(stream) => visit(&mut SourceFd(&stream.get_descriptor())),
+        }
+    }
+}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Tcp(stream) => stream.read(buffer),
+            Self::WebTransport(stream) => stream.read(buffer),
+        }
+    }
+}
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Self::Tcp(stream) => stream.write(bytes),
+            Self::WebTransport(stream) => stream.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
