@@ -3,6 +3,7 @@ import initializeWasm, * as wasm from "../generated/gust_wasm";
 import { BrowserViewer, type Output, type SessionStatus } from "../generated/gust_wasm";
 import { PlayerError, type Reason } from "./status";
 import { PAGE_KEY } from "./seeds";
+import { Connections, HAS_WEBTRANSPORT } from "./transport/connections";
 
 export type {
   FinalGap,
@@ -14,21 +15,12 @@ export type {
 } from "../generated/gust_wasm";
 export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" }>;
 
-interface Connection {
-  socket: WebSocket;
-  /** Frames to send once the socket is open; undefined from then on. */
-  pendingFrames?: Uint8Array<ArrayBuffer>[];
-}
-
 /** What to watch, and through which relays. */
 export interface SessionTarget {
   link: string;
   onlyRelay: string | null;
   seedLists: string[];
 }
-
-/** Above the frame limit. A longer message is truncated, so it cannot exhaust wasm memory. */
-const MAX_MESSAGE_SIZE = 1 << 20;
 
 let wasmLoad: Promise<unknown> | undefined;
 
@@ -66,18 +58,26 @@ function attributeErrors<Value>(reason: Reason, getValue: () => Value): Value {
   }
 }
 
-/** Connects the sans-IO viewer to WebSockets. `loadVerifier` must have resolved. */
+/** Connects the sans-IO viewer to relays. `loadVerifier` must have resolved. */
 export class Session {
   readonly #viewer: BrowserViewer;
   readonly #handleEvent: (event: SessionEvent) => void;
-  readonly #connections = new Map<number, Connection>();
+  readonly #connections = new Connections((input) => this.updateViewer(input));
   #isClosed = false;
 
   constructor(target: SessionTarget, handleEvent: (event: SessionEvent) => void) {
     const seed = crypto.getRandomValues(new Uint8Array(32));
     this.#viewer = attributeErrors(
       "invalid_link",
-      () => new BrowserViewer(target.link, target.onlyRelay, seed, target.seedLists, PAGE_KEY),
+      () =>
+        new BrowserViewer(
+          target.link,
+          target.onlyRelay,
+          seed,
+          target.seedLists,
+          PAGE_KEY,
+          HAS_WEBTRANSPORT,
+        ),
     );
     this.#handleEvent = handleEvent;
   }
@@ -99,9 +99,9 @@ export class Session {
     this.#viewer.handleTimeout();
     for (let output; !this.#isClosed && (output = this.#viewer.pollOutput());) {
       if (output.kind === "connect")
-        this.#openConnection(output.connection, output.url, output.protocol);
-      else if (output.kind === "send") this.#sendFrame(output.connection, output.frame);
-      else if (output.kind === "close") this.#closeConnection(output.connection);
+        this.#connections.open(output.connection, output.url, output.protocol);
+      else if (output.kind === "send") this.#connections.send(output.connection, output.frame);
+      else if (output.kind === "close") this.#connections.close(output.connection);
       else this.#handleEvent(output);
     }
   }
@@ -109,48 +109,6 @@ export class Session {
   /** The garbage collector frees the viewer. `free` would throw after a wasm trap. */
   close(): void {
     this.#isClosed = true;
-    for (const id of this.#connections.keys()) this.#closeConnection(id);
-  }
-
-  #openConnection(id: number, url: string, protocol: string): void {
-    let socket: WebSocket;
-    try {
-      socket = new WebSocket(url, protocol);
-    } catch {
-      // The URL is malformed, or is ws:// on an HTTPS page.
-      this.#viewer.handleClose(id, false);
-      return;
-    }
-    const connection: Connection = { socket, pendingFrames: [] };
-    this.#connections.set(id, connection);
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => {
-      connection.pendingFrames?.forEach((frame) => socket.send(frame));
-      connection.pendingFrames = undefined;
-      this.updateViewer((viewer) => viewer.handleOpen(id));
-    };
-    socket.onmessage = ({ data }) => {
-      // A text message becomes an empty frame, which the viewer rejects.
-      const frame = data instanceof ArrayBuffer ? new Uint8Array(data) : new Uint8Array();
-      this.updateViewer((viewer) => viewer.handleMessage(id, frame.subarray(0, MAX_MESSAGE_SIZE)));
-    };
-    socket.onclose = () => {
-      this.#connections.delete(id);
-      this.updateViewer((viewer) => viewer.handleClose(id, !connection.pendingFrames));
-    };
-  }
-
-  #sendFrame(id: number, frame: Uint8Array<ArrayBuffer>): void {
-    const connection = this.#connections.get(id);
-    if (connection?.pendingFrames) connection.pendingFrames.push(frame);
-    else connection?.socket.send(frame);
-  }
-
-  #closeConnection(id: number): void {
-    const socket = this.#connections.get(id)?.socket;
-    if (!socket) return;
-    this.#connections.delete(id);
-    socket.onopen = socket.onmessage = socket.onclose = null;
-    socket.close();
+    this.#connections.closeAll();
   }
 }

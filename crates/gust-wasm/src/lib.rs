@@ -5,6 +5,7 @@ mod media;
 mod output;
 mod peer_cache;
 mod record_store;
+mod relay_sources;
 mod seek;
 mod shows;
 
@@ -18,12 +19,13 @@ use gust_viewer::{
 };
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
-    Node, Now, PROTOCOL_NAME, SeedList, ShareLink, Transport, decode_frame, encode_frame,
+    Node, Now, PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame,
 };
 use wasm_bindgen::prelude::*;
 
 use media::MediaStream;
 use output::{Gap, Output, Range, SessionStatus};
+use relay_sources::RelaySources;
 use seek::{MAX_DISTANCE_MS, Seek, SeekStep};
 use shows::ShowList;
 
@@ -52,6 +54,8 @@ pub fn normalize_link(text: &str) -> Result<String, JsError> {
 pub struct BrowserViewer {
     link: ShareLink,
     viewer: Viewer,
+    /// `None` if the viewer is restricted to one relay.
+    relay_sources: Option<RelaySources>,
     media: MediaStream,
     seek: Option<Seek>,
     /// The target of a seek that has given no fragment at or after it.
@@ -84,38 +88,39 @@ impl BrowserViewer {
         seed: &[u8],
         seed_lists: Vec<String>,
         page_key: u8,
+        has_webtransport: bool,
     ) -> Result<Self, JsError> {
         let link: ShareLink = link.parse()?;
         let mut config = ViewerConfig::new(&link.network);
-        let seeded = seed_lists
-            .iter()
-            .map(|text| SeedList::parse(config.network_id, Transport::WebSocket, text));
-        config.known_peers = KnownPeers {
-            cached: peer_cache::load_peers(config.network_id),
-            seeded: seeded.filter(|list| !list.is_empty()).collect(),
+        let relay_sources = RelaySources {
+            network: link.network.clone(),
+            seed_lists,
             page_key,
         };
         if let Some(relay) = only_relay {
             config = config.with_only_relay(relay.parse()?);
         }
-        config.transport = Transport::WebSocket;
+        config.transport = match has_webtransport {
+            true => Transport::WebTransport,
+            false => Transport::WebSocket,
+        };
         config.playback = Playback::Reported;
         config.reports_headers = true;
-        let KnownPeers { cached, seeded, .. } = &config.known_peers;
-        if !(seeded.iter().flat_map(|list| list.iter()))
-            .chain(cached)
-            .chain(&config.bootstrap)
-            .any(|relay| relay.transport() == config.transport)
-        {
-            return Err(JsError::new(
-                "neither the link nor a seed list names a relay with a ws:// or wss:// URL; use `gust watch`",
-            ));
-        }
+        let is_dialable = |relay| config.transport.can_dial(relay);
+        let peers = match config.is_pinned {
+            true => (config.bootstrap.iter().any(is_dialable)).then(KnownPeers::default),
+            false => relay_sources.load_peers(config.transport),
+        };
+        config.known_peers = peers.ok_or_else(|| {
+            JsError::new("neither the link nor a seed list names a relay that this browser can reach; use another browser or `gust watch`")
+        })?;
+        let relay_sources = (!config.is_pinned).then_some(relay_sources);
         let mut viewer = Viewer::new(config, seed.try_into()?);
         start_session(&mut viewer, link.channel, StartAt::Live)?;
         Ok(Self {
             link,
             viewer,
+            relay_sources,
             media: MediaStream::new(),
             seek: None,
             landing_ms: None,
@@ -168,7 +173,22 @@ impl BrowserViewer {
         self.is_audio_removed = true;
     }
 
-    /// Reports that a WebSocket opened.
+    /// Turns to the relays that have WebSocket, because UDP seems blocked. Returns false if none is known.
+    #[wasm_bindgen(js_name = fallBackToWebSocket)]
+    pub fn fall_back_to_websocket(&mut self) -> bool {
+        self.restart_first_contact(Transport::WebSocket).is_some()
+    }
+
+    /// Undoes that. A viewer that `is_isolated` also dials new relays at once.
+    #[wasm_bindgen(js_name = resumeWebTransport)]
+    pub fn resume_webtransport(&mut self, is_isolated: bool) {
+        self.viewer.set_transport(Transport::WebTransport);
+        if is_isolated {
+            self.restart_first_contact(Transport::WebTransport);
+        }
+    }
+
+    /// Reports that a connection opened.
     #[wasm_bindgen(js_name = handleOpen)]
     pub fn handle_open(&mut self, id: u32) {
         let connection = ConnectionId(id.into());
@@ -181,7 +201,7 @@ impl BrowserViewer {
         );
     }
 
-    /// Processes a WebSocket message, which must be exactly one frame.
+    /// Processes a message, which must be exactly one frame.
     #[wasm_bindgen(js_name = handleMessage)]
     pub fn handle_message(&mut self, id: u32, data: &[u8]) {
         let connection = ConnectionId(id.into());
@@ -203,7 +223,7 @@ impl BrowserViewer {
         self.viewer.handle_input(read_clocks(), input);
     }
 
-    /// Reports that a WebSocket closed or failed to open.
+    /// Reports that a connection closed or failed to open.
     #[wasm_bindgen(js_name = handleClose)]
     pub fn handle_close(&mut self, id: u32, was_open: bool) {
         let connection = ConnectionId(id.into());
@@ -341,6 +361,18 @@ impl BrowserViewer {
 }
 
 impl BrowserViewer {
+    fn restart_first_contact(&mut self, transport: Transport) -> Option<()> {
+        let sources = self.relay_sources.as_ref()?;
+        let peers = sources.load_peers(transport)?;
+        self.viewer.set_transport(transport);
+        (self.viewer).restart_first_contact(
+            read_clocks(),
+            sources.network.bootstrap.clone(),
+            peers,
+        );
+        Some(())
+    }
+
     fn restart_session(&mut self, start: StartAt) -> Result<(), Rejection> {
         // Undelivered media of the previous session must not play in this one.
         while self.viewer.poll_event().is_some() {}

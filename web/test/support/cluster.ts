@@ -28,7 +28,10 @@ const clipCache = new Map<string, Promise<Buffer>>();
 export interface RelayEntry {
   pid: number;
   config: string;
+  address: string;
+  /** Null without a WebSocket listener. */
   browser_url: string;
+  webtransport_address: string;
   admin_address: string;
 }
 
@@ -77,11 +80,25 @@ export class Cluster {
   relays: RelayEntry[] = [];
   readonly #processes: BackgroundProcess[] = [];
 
-  async start(): Promise<void> {
-    this.spawnProcess("gust cluster up --relays 5 --domains 5 --directory .");
+  /** `options` are further ones of `gust cluster up`. */
+  async start(options = ""): Promise<void> {
+    this.spawnProcess(`gust cluster up --relays 5 --domains 5 --directory . ${options}`);
     const manifest = path.join(this.directory, "cluster.json");
     await waitUntil("cluster.json", () => existsSync(manifest));
     this.relays = (JSON.parse(readFileSync(manifest, "utf8")) as { relays: RelayEntry[] }).relays;
+  }
+
+  /** Replaces the relays, before any client has started, by ones with other `options`. */
+  async restart(options: string): Promise<void> {
+    await this.#processes.pop()!.stop("SIGTERM");
+    rmSync(path.join(this.directory, "cluster.json"));
+    await this.start(options);
+  }
+
+  /** Returns the value of the relay's metric `gust_NAME`. */
+  async readMetric({ admin_address }: RelayEntry, name: string): Promise<number> {
+    const text = await (await fetch(`http://${admin_address}/metrics`)).text();
+    return Number(new RegExp(`^gust_${name} (.*)$`, "m").exec(text)![1]);
   }
 
   async stop(): Promise<void> {

@@ -26,6 +26,7 @@ fn list_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Vec<Metric> {
         ("child_relays", "Relay subscriptions that receive payloads", stats.child_count as u64),
         ("channels", "Channels carried", stats.channel_count as u64),
         ("connections", "Open connections", transport.connections.get()),
+        ("webtransport_sessions", "WebTransport sessions among the open connections", transport.webtransport_sessions.get()),
         ("roster_relays", "Relays that have ranks", stats.roster_size as u64),
         ("unranked_relays", "Certified relays that have lapsed, are unreachable or have left", stats.unranked_count as u64),
         ("neighbours", "Established control overlay links", stats.neighbour_count as u64),

@@ -41,7 +41,7 @@ use tokio::sync::oneshot;
 pub use acceptor::Listener;
 pub(crate) use memory_budget::UNCHARGED_BYTES_PER_CONNECTION;
 pub use metrics::{Counter, CounterByReason, CounterByType, TransportMetrics};
-pub use webtransport::{UdpReachability, derive_webtransport_key};
+pub use webtransport::{UdpReachability, build_webtransport_certificate, derive_webtransport_key};
 
 use gust_transport::socket;
 use gust_transport::{Clock, Dialer, SystemClock};

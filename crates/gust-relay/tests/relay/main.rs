@@ -6,3 +6,4 @@ mod probe;
 mod shared_limits;
 mod transport;
 mod websocket;
+mod webtransport;

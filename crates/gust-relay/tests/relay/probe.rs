@@ -102,6 +102,7 @@ pub struct ProbeServer {
     pub server: Server<Probe>,
     pub contact: Contact,
     pub websocket_address: SocketAddr,
+    pub webtransport_address: SocketAddr,
 }
 
 impl ProbeServer {
@@ -118,11 +119,16 @@ impl ProbeServer {
             address: native.local_address().to_string().into(),
         };
         let websocket_address = websocket.local_address();
-        let server = Server::start(key, vec![native, websocket], options, |_| Probe::default());
+        let webtransport = Listener::bind_webtransport(loopback, key, &options).unwrap();
+        let webtransport_address = webtransport.local_address();
+        let server = Server::start(key, vec![native, websocket, webtransport], options, |_| {
+            Probe::default()
+        });
         Self {
             server: server.unwrap(),
             contact,
             websocket_address,
+            webtransport_address,
         }
     }
 

@@ -189,6 +189,24 @@ impl Viewer {
         self.pool.restart_introduction(peers);
     }
 
+    /// Sets the transport of later dials, requests and referrals. Connections stay.
+    pub fn set_transport(&mut self, transport: gust_wire::Transport) {
+        self.pool.config.transport = transport;
+    }
+
+    /// Starts the first contact again with only `bootstrap` and `peers`, and with the dial budget of a join.
+    pub fn restart_first_contact(
+        &mut self,
+        now: Now,
+        bootstrap: Vec<Contact>,
+        peers: gust_wire::KnownPeers,
+    ) {
+        let pool = &mut self.pool;
+        (pool.config.bootstrap, pool.config.known_peers) = (bootstrap, peers);
+        *pool.control_links = control_links::ControlLinks::new(&mut pool.config, &mut pool.rng);
+        pool.begin_session(now.instant);
+    }
+
     /// Ends the session and closes every connection. Revocation state is kept.
     pub fn leave(&mut self) {
         self.pool.close_all_links();

@@ -2,7 +2,7 @@
 //!
 //! Browsers limit such a certificate to 14 days, and check no signature in it. Each one here follows from the
 //! relay's [`WebTransportKey`] and the week, so the player computes its hash, and an address never expires.
-//! `web/src/certificate-hashes.ts` must build the same bytes.
+//! `web/src/transport/certificate-hashes.ts` must build the same bytes.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -22,6 +22,9 @@ const CURVE: &[u8] = b"\x06\x08\x2a\x86\x48\xce\x3d\x03\x01\x07";
 const SIGNATURE_ALGORITHM: &[u8] = b"\x30\x0a\x06\x08\x2a\x86\x48\xce\x3d\x04\x03\x02";
 /// `CN=gust`.
 const NAME: &[u8] = b"\x30\x0f\x31\x0d\x30\x0b\x06\x03\x55\x04\x03\x0c\x04gust";
+/// The alternative name `gust`. Chromium rejects a certificate without extensions.
+const EXTENSIONS: &[u8] =
+    b"\xa3\x13\x30\x11\x30\x0f\x06\x03\x55\x1d\x11\x04\x08\x30\x06\x82\x04gust";
 /// r = 1 and s = 1.
 const SIGNATURE: &[u8] = b"\x03\x09\x00\x30\x06\x02\x01\x01\x02\x01\x01";
 /// The length of the `SubjectPublicKeyInfo` of an uncompressed P-256 point, which ends with x and y.
@@ -37,6 +40,14 @@ pub(super) struct CertificateKey {
 /// Returns the public key of the WebTransport listener of the relay that has `relay_key`.
 pub fn derive_webtransport_key(relay_key: &SecretKey) -> WebTransportKey {
     CertificateKey::derive(relay_key).to_public_key()
+}
+
+/// Returns the certificate that this listener presents at `unix_seconds`.
+pub fn build_webtransport_certificate(
+    relay_key: &SecretKey,
+    unix_seconds: u64,
+) -> CertificateDer<'static> {
+    CertificateKey::derive(relay_key).build_certificate(unix_seconds)
 }
 
 /// Returns the secret of the relay that has `relay_key` for one `purpose`.
@@ -89,7 +100,7 @@ impl CertificateKey {
         let start = period * PERIOD_SECONDS;
         let parts = [
             // The two enclosing sequences, version 3, and a serial number that no other certificate has.
-            b"\x30\x81\xdd\x30\x81\xc3\xa0\x03\x02\x01\x02\x02\x0f\x01",
+            b"\x30\x81\xf2\x30\x81\xd8\xa0\x03\x02\x01\x02\x02\x0f\x01",
             &self.to_public_key().0[..12],
             &(period as u16).to_be_bytes(),
             SIGNATURE_ALGORITHM,
@@ -99,6 +110,7 @@ impl CertificateKey {
             &encode_time(start + PERIOD_SECONDS + MARGIN_SECONDS),
             NAME,
             &self.key_info,
+            EXTENSIONS,
             SIGNATURE_ALGORITHM,
             SIGNATURE,
         ];
@@ -140,14 +152,17 @@ mod tests {
     use super::*;
     use crate::certificate_expiry::parse_validity;
 
-    /// Links hold the key, and `web/test/certificate-hashes.test.ts` expects the same hash.
+    /// Links hold the key, and `web/test/webtransport.test.ts` expects the same hash.
     #[test]
     fn key_and_certificate_never_change() {
         let key = CertificateKey::derive(&SecretKey::from_seed([7; 32]));
         let address = gust_wire::format_webtransport_address("a:1", key.to_public_key());
         let certificate = key.build_certificate(1_800_000_000);
         let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &certificate);
-        assert_eq!(format!("{address} {digest:?}"), "VECTOR");
+        assert_eq!(
+            format!("{address} {digest:?}"),
+            "wt://a:1/ryjvg2oambj5pxqiavb5z432arcc5x6ivszwsukwbvldaoxrcjbq SHA256:16731f1c8c296da79153c17dc2946673b936c4473fad8724c4760c0570db268f"
+        );
     }
 
     #[test]

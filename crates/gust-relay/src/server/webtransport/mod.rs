@@ -31,7 +31,7 @@ use wtransport::quinn::{
     self, Endpoint, EndpointConfig, Runtime, TokioRuntime, TransportConfig, VarInt,
 };
 
-pub use certificate::derive_webtransport_key;
+pub use certificate::{build_webtransport_certificate, derive_webtransport_key};
 pub use reachability::UdpReachability;
 pub(super) use reachability::send_probe;
 pub(super) use session::SessionStream;

@@ -1,0 +1,130 @@
+import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import path from "node:path";
+import { test } from "node:test";
+import { computeCertificateHashes } from "../src/transport/certificate-hashes";
+import { DialLimiter } from "../src/transport/dial-limiter";
+import { FrameAssembler } from "../src/transport/webtransport";
+import { type Cluster, FRAME_RATE } from "./support/cluster";
+import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
+import { serveDirectory } from "./support/site";
+import { waitUntil } from "./support/wait";
+
+const KEY = "ryjvg2oambj5pxqiavb5z432arcc5x6ivszwsukwbvldaoxrcjbq";
+const DAY_MS = 86_400_000;
+
+describeSuite("webtransport", () => {
+  testInBothBrowsers(
+    "an HTTPS page plays, fails over and follows a raid without WebSocket",
+    async ({ cluster, player }) => {
+      await cluster.restart("--browser-transports webtransport");
+      const target = await cluster.generateIdentity("target.key");
+      const { rtmpUrl } = await cluster.startPublisher("--identity target.key");
+      cluster.startEncoder(await cluster.encodeClip({ clipId: 2 }), rtmpUrl);
+      const { link } = await cluster.startBroadcast();
+      assert.doesNotMatch(link, /wss?:/);
+      await cluster.runCommand(`openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes
+        -subj /CN=127.0.0.1 -keyout key.pem -out cert.pem`);
+      const readPem = (name: string) => readFileSync(path.join(cluster.directory, name));
+      const tls = { cert: readPem("cert.pem"), key: readPem("key.pem") };
+      await player.page.goto(`${await serveDirectory(await exportSite(cluster), tls)}#${link}`);
+      await player.waitForFrames();
+
+      const source = await waitUntil("a single source", async () => {
+        const readCount = (relay: Cluster["relays"][0]) => cluster.readMetric(relay, "viewers");
+        const counts = await Promise.all(cluster.relays.map(readCount));
+        const sources = cluster.relays.filter((_, index) => counts[index]! > 0);
+        return sources.length === 1 ? sources[0] : undefined;
+      });
+      assert.ok((await cluster.readMetric(source, "webtransport_sessions")) > 0);
+      await cluster.killRelay(source);
+      // More than the buffer holds.
+      await player.waitForFrames({ count: 3 * FRAME_RATE });
+
+      await cluster.runCommand(
+        `gust raid ${target} --network network.toml --identity identity.key`,
+      );
+      await player.waitForFrames({ clipId: 2 });
+      await player.assertFramesInOrder();
+    },
+  );
+
+  testPlayer("a browser without UDP turns to the WebSocket relays", async ({ cluster, player }) => {
+    const { link } = await cluster.startBroadcast();
+    const site = await exportSite(cluster);
+    // Silent relays whose capacity ranks them before the five that have WebSocket.
+    const dialledPorts = new Set<number>();
+    const lines = await Promise.all(
+      Array.from({ length: 100 }, async (_, index) => {
+        const socket = createSocket("udp4").unref();
+        await once(socket.bind(0, "127.0.0.1"), "listening");
+        const { port } = socket.address();
+        socket.on("message", () => dialledPorts.add(port));
+        return `wt://127.0.0.1:${port}/${KEY} ${index.toString(16)} 100\n`;
+      }),
+    );
+    const list = path.join(site, "seeds.txt");
+    writeFileSync(list, readFileSync(list, "utf8").replace(/ \d+$/gm, " 1") + lines.join(""));
+    const nativeLink = /^.*?&relay=[^&]*/.exec(link)![0];
+    await player.page.goto(`${await serveDirectory(site)}#${nativeLink}`);
+    await player.waitForFrames();
+    assert.ok(dialledPorts.size >= 1 && dialledPorts.size <= 5, `${dialledPorts.size} dials`);
+  });
+});
+
+async function exportSite(cluster: Cluster): Promise<string> {
+  await cluster.runCommand("gust player export --network network.toml --output site");
+  return path.join(cluster.directory, "site");
+}
+
+test("a key gives the relay's certificate hash on either side of a wrong clock", async () => {
+  for (const errorMs of [-3 * DAY_MS, 0, 3 * DAY_MS]) {
+    const hashes = await computeCertificateHashes(KEY, 1_800_000_000_000 + errorMs);
+    const expected = "16731f1c8c296da79153c17dc2946673b936c4473fad8724c4760c0570db268f";
+    assert.ok(hashes.some((hash) => Buffer.from(hash).toString("hex") === expected));
+  }
+});
+
+test("frames are the same wherever the stream is split, and a long one is not buffered", () => {
+  const frames = [
+    [2, 0, 0, 0, 7, 8],
+    [0, 0, 0, 0],
+    [1, 0, 0, 0, 9],
+    [255, 255, 255, 255],
+  ];
+  const bytes = Uint8Array.from(frames.flat());
+  for (let size = 1; size <= bytes.length; size++) {
+    const [assembler, output] = [new FrameAssembler(), [] as number[][]];
+    for (let offset = 0; offset < bytes.length; offset += size)
+      for (const frame of assembler.push(bytes.subarray(offset, offset + size)))
+        output.push([...frame]);
+    assert.deepEqual(output, frames);
+  }
+});
+
+test("an outage costs few dials, and a failed relay waits while others answer", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  context.mock.method(performance, "now", () => Date.now());
+  const [limiter, started] = [new DialLimiter(), [] as string[]];
+  const dialFor = async (
+    seconds: number,
+    getAddress: (index: number) => string,
+    hasInput: boolean,
+  ) => {
+    for (let index = 0; index < seconds * 10; index++) {
+      const address = getAddress(index);
+      const start = () => Promise.resolve(started.push(address) < 0);
+      const dial = { address, start, reject: () => undefined };
+      if (hasInput) limiter.recordInput();
+      limiter.add(dial);
+      for (let turn = 0; turn < 5; turn++) await Promise.resolve();
+      context.mock.timers.tick(100);
+      limiter.remove(dial);
+    }
+    return started.splice(0).length;
+  };
+  assert.equal(await dialFor(30, (index) => `relay-${index}`, false), 7);
+  assert.equal(await dialFor(300, () => "relay-0", true), 3);
+});
