@@ -47,8 +47,12 @@ fn create_seeds() -> Vec<String> {
     let (channel, mut network) = (FIXTURE.channel, FIXTURE.network.clone());
     network.bootstrap.truncate(1);
     network.bootstrap.extend(
-        ["[::1]:4100", "wss://relay.example/gust?a=1&b=2"]
-            .map(|text| text.parse::<Contact>().unwrap()),
+        [
+            "[::1]:4100",
+            "wss://relay.example/gust?a=1&b=2",
+            "wt://a:1/ryjvg2oambj5pxqiavb5z432arcc5x6ivszwsukwbvldaoxrcjbq",
+        ]
+        .map(|text| text.parse::<Contact>().unwrap()),
     );
     network.seeds = vec!["https://example.org/seeds.txt".parse().unwrap()];
     network.id = Some(gust_log::NetworkId([1; 32]));

@@ -248,3 +248,74 @@ fn a_list_with_many_pages_cannot_narrow_the_sample_of_another() {
         1
     );
 }
+
+/// Returns a relay that has WebTransport, and WebSocket too if `index` is a multiple of 100.
+fn create_browser_relay(index: u64) -> Advertisement {
+    let (key, relay) = create_relay(&derive_key("authority", 0), index, "d", 100);
+    let mut content = relay.content().clone();
+    content.browser_url =
+        (index.is_multiple_of(100)).then(|| format!("wss://{index}.example").into());
+    let fields =
+        gust_log::AddedFields::default().with_field(&gust_log::WebTransportKey([index as u8; 32]));
+    gust_log::Signed::sign_with_fields(content, fields, &key)
+}
+
+#[test]
+fn a_webtransport_address_survives_typing_and_proves_only_its_own_relay() {
+    let [dual, relay, other] = [0, 1, 2].map(create_browser_relay);
+    let find_contact = |relay| Contact::from_advertisement(relay, Transport::WebTransport).unwrap();
+    assert_eq!(&*find_contact(&dual).address, "wss://0.example");
+    assert_eq!(
+        Contact::from_advertisement(&relay, Transport::WebSocket),
+        None
+    );
+    let contact = find_contact(&relay);
+    let key = contact.address.rsplit('/').next().unwrap();
+    let typed = contact
+        .to_string()
+        .replace(key, &key.to_uppercase())
+        .replace("wt:", "WT:");
+    assert_eq!(typed.parse(), Ok(contact.clone()));
+    assert!(contact.is_advertised_by(&relay) && !contact.is_advertised_by(&other));
+    let other_key =
+        gust_wire::format_webtransport_address(&relay.address, other.webtransport_key().unwrap());
+    assert!(
+        !other_key
+            .parse::<Contact>()
+            .unwrap()
+            .is_advertised_by(&relay)
+    );
+    for text in [
+        "wt://a:1".into(),
+        format!("wt://a/{key}"),
+        format!("wt://a:1/{}", &key[1..]),
+    ] {
+        assert!(text.parse::<Contact>().is_err(), "{text}");
+    }
+}
+
+#[test]
+fn every_browser_page_names_websocket_relays_after_its_own() {
+    let roster = Vec::from_iter((0..1000).map(create_browser_relay));
+    let (id, rng) = (create_network().id(), &mut fastrand::Rng::with_seed(1));
+    let files = BTreeMap::from_iter(format_seed_files(id, &roster, rng));
+    let list = SeedList::parse(id, Transport::WebSocket, &files[SEED_LIST_NAME]);
+    assert_eq!(list.len(), 8);
+    for page_key in 0..4 {
+        let text = &files[&list.get_page_name(Transport::WebSocket, page_key).unwrap()];
+        assert!(SeedList::parse(id, Transport::WebSocket, text).len() >= 8);
+        let seeded = vec![SeedList::parse(id, Transport::WebTransport, text)];
+        let peers = KnownPeers {
+            seeded,
+            page_key,
+            cached: Vec::new(),
+        };
+        let key = peers.draw_sample_key(rng);
+        let mut ranked = roster.clone();
+        ranked.sort_by_key(|relay| key.compute_rank(relay.certificate.rank_salt, 100));
+        let contacts = peers.order_contacts_by_key(key, &[], Transport::WebTransport, rng);
+        assert!(
+            (contacts.iter().zip(&ranked)).all(|(contact, relay)| contact.is_advertised_by(relay))
+        );
+    }
+}

@@ -138,6 +138,15 @@ fn connect_tls(
     root: &CertificateDer<'static>,
     suites: &[SupportedCipherSuite],
 ) -> Option<TlsStream> {
+    connect_tls_to_host("localhost", address, root, suites)
+}
+
+fn connect_tls_to_host(
+    host: &'static str,
+    address: SocketAddr,
+    root: &CertificateDer<'static>,
+    suites: &[SupportedCipherSuite],
+) -> Option<TlsStream> {
     let mut roots = RootCertStore::empty();
     roots.add(root.clone()).unwrap();
     let mut provider = aws_lc_rs::default_provider();
@@ -148,8 +157,7 @@ fn connect_tls(
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
-    let mut connection =
-        ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
+    let mut connection = ClientConnection::new(Arc::new(config), host.try_into().unwrap()).unwrap();
     let mut stream = TcpStream::connect(address).ok()?;
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     connection.complete_io(&mut stream).ok()?;
@@ -286,15 +294,20 @@ async fn record_layer_follows_key_updates_of_rustls_with_every_cipher_suite() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acme_certificate_is_obtained_and_survives_a_restart() {
-    check_acme_certificate(false).await;
+    check_acme_certificate("localhost", false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn acme_certificate_is_obtained_for_an_ip_address() {
+    check_acme_certificate("127.0.0.1", false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn empty_acme_account_key_is_replaced() {
-    check_acme_certificate(true).await;
+    check_acme_certificate("localhost", true).await;
 }
 
-async fn check_acme_certificate(has_empty_account_key: bool) {
+async fn check_acme_certificate(host: &'static str, has_empty_account_key: bool) {
     let mut installation = Installation::create(0, &[]);
     let pebble_root = installation.issue_certificate();
     let address = installation.config.browser.listen.unwrap();
@@ -317,7 +330,7 @@ async fn check_acme_certificate(has_empty_account_key: bool) {
         CertificateDer::from_pem_slice(request_path(management, "/roots/0").1.as_bytes()).unwrap();
 
     let browser = &mut installation.config.browser;
-    browser.acme_domain = Some("localhost".into());
+    browser.acme_domain = Some(host.into());
     browser.acme_directory = Some(format!("https://localhost:{}/dir", acme_address.port()));
     browser.acme_root_certificate = Some(installation.directory.path().join("chain.pem"));
     let cache_directory = installation.config.data_directory.join("acme");
@@ -328,7 +341,16 @@ async fn check_acme_certificate(has_empty_account_key: bool) {
             .unwrap();
     }
     let relay = RunningRelay::start(&installation.config).unwrap();
-    assert_ping_is_answered(&mut connect_browser(address, &issuer_root));
+    assert_eq!(
+        relay.addresses().browser_url,
+        Some(format!("wss://{host}").into())
+    );
+    let connect_to_host = || {
+        open_websocket(retry_until_some(|| {
+            connect_tls_to_host(host, address, &issuer_root, ALL_CIPHER_SUITES)
+        }))
+    };
+    assert_ping_is_answered(&mut connect_to_host());
     let is_written = |entry: &fs::DirEntry| entry.metadata().unwrap().len() > 0;
     retry_until_some(|| {
         fs::read_dir(&cache_directory)
@@ -341,7 +363,7 @@ async fn check_acme_certificate(has_empty_account_key: bool) {
     drop(pebble);
     relay.close().await.unwrap();
     let _relay = RunningRelay::start(&installation.config).unwrap();
-    assert_ping_is_answered(&mut connect_browser(address, &issuer_root));
+    assert_ping_is_answered(&mut connect_to_host());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -491,6 +513,71 @@ async fn doctor_passes_a_working_relay_and_fails_a_wrong_address() {
 fn has_problem(relay: &RunningRelay, label: &str) -> bool {
     let stream = TcpStream::connect(relay.addresses().admin_address).unwrap();
     request_path(stream, "/readyz").1.contains(label)
+}
+
+/// Forwards TCP and no UDP from the returned address to `target`, as a router may.
+fn forward_tcp_port(target: SocketAddr) -> SocketAddr {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listener = socket.listen(64).unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut server = tokio::net::TcpStream::connect(target).await?;
+                tokio::io::copy_bidirectional(&mut client, &mut server).await
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn webtransport_is_advertised_only_while_udp_arrives() {
+    let first = Installation::create(0, &[]);
+    let bootstrap = RunningRelay::start(&first.config).unwrap();
+    // Each has its own loopback address, on which no other test takes its UDP port.
+    let [blocked, open] = [1, 2].map(|index| {
+        let mut installation = Installation::create(index, &[&bootstrap.addresses().address]);
+        let config = &mut installation.config;
+        config.listen = ([127, 0, 77, index as u8], reserve_address().port()).into();
+        (config.admin_listen, config.browser.listen) = (reserve_address(), None);
+        config.public_address = (index == 1).then(|| forward_tcp_port(config.listen).to_string());
+        (RunningRelay::start(config).unwrap(), installation)
+    });
+    let check_browsers = async |config| {
+        let mut findings = diagnose_relay(config).await.unwrap().into_iter();
+        findings
+            .find(|finding| finding.subject == "browsers")
+            .unwrap()
+    };
+    let start = Instant::now();
+    loop {
+        let finding = check_browsers(&open.1.config).await;
+        assert_eq!(finding.verdict, Verdict::Passed, "{finding:?}");
+        assert!(
+            finding
+                .detail
+                .contains("Firefox, over UDP at wt://127.0.77.2:"),
+            "{finding:?}"
+        );
+        if check_browsers(&blocked.1.config).await.verdict == Verdict::Warning {
+            break;
+        }
+        assert!(start.elapsed() < TIMEOUT);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    let is_advertised = async |relay: &RunningRelay| {
+        let handle = relay.server().handle();
+        let key = handle.query_node(|host, _| host.relay().advertisement().webtransport_key());
+        key.await.unwrap().is_some()
+    };
+    assert!(!is_advertised(&blocked.0).await && is_advertised(&open.0).await);
+
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.send_to(&[0], blocked.1.config.listen).unwrap();
+    retry_until_some(|| (!has_problem(&blocked.0, "udp_unreachable")).then_some(()));
+    assert!(is_advertised(&blocked.0).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

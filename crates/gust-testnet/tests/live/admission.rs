@@ -457,3 +457,53 @@ fn relay_whose_certificate_expires_refers_its_viewers() {
     let reason = network.get_referral(viewer).map(|(reason, _)| reason);
     assert_eq!(reason, Some(ReferralReason::Unsynchronized));
 }
+
+#[test]
+fn referral_names_only_relays_that_the_browser_can_reach() {
+    use gust_log::{Signed, WebTransportKey};
+    use gust_wire::Transport;
+    // A third of the relays have WebSocket, a third WebTransport, and a third neither.
+    let mut network = LiveNetwork::with_settings(30, |_, settings| {
+        let mut content = settings.advertisement.content().clone();
+        let mut fields = gust_wire::describe_build();
+        match content.certificate.rank_salt % 3 {
+            0 => content.browser_url = Some(format!("wss://{}", content.address).into()),
+            1 => fields = fields.with_field(&WebTransportKey([1; 32])),
+            _ => {}
+        }
+        settings.advertisement = Signed::sign_with_fields(content, fields, &settings.key);
+    });
+    let mut encoder = network.add_encoder(0..5, 0);
+    for (transport, expected_kinds) in [
+        (Transport::WebSocket, &[0][..]),
+        (Transport::WebTransport, &[0, 1]),
+    ] {
+        let mut kinds = std::collections::BTreeSet::new();
+        for rank in 20..30 {
+            let viewer = network.connect_client(rank);
+            let subscription = Subscription {
+                channel: network.channel,
+                mode: SubscriptionMode::Push,
+                start: Start::Keyframe,
+                is_insisting: false,
+                transport,
+            };
+            network.send_message(viewer, LiveMessage::Subscribe(subscription));
+            network.stream_for(&mut encoder, 1);
+            let ranks = network
+                .get_referral(viewer)
+                .into_iter()
+                .flat_map(|referral| referral.1);
+            kinds.extend(ranks.map(|rank| {
+                network
+                    .get_relay(rank)
+                    .advertisement()
+                    .certificate
+                    .rank_salt
+                    % 3
+            }));
+            network.close_client(viewer);
+        }
+        assert_eq!(Vec::from_iter(kinds), expected_kinds, "{transport:?}");
+    }
+}

@@ -32,6 +32,7 @@ fn status_shows_load_and_follows_a_relay_from_up_to_lapsed() {
     assert_eq!(summary["domain_count"], 3);
     assert!(summary["capacity_mbit"].as_f64() > Some(0.0));
     assert_eq!(summary["browser_capacity_mbit"], summary["capacity_mbit"]);
+    assert_eq!(summary["websocket_capacity_mbit"], summary["capacity_mbit"]);
 
     let [killed, denied] = [4, 5].map(|index| cluster.relays[index].id.as_str());
     let get_state = |id: &str| {

@@ -4,6 +4,7 @@
 //! packets are handled on other threads. See `journal/webtransport.md`.
 
 mod certificate;
+mod congestion;
 mod reachability;
 mod readiness;
 mod send_window;
@@ -25,7 +26,6 @@ use mio::{Interest, Registry, Token};
 use quinn_proto::HashedConnectionIdGenerator;
 use rustls::server::NoClientAuth;
 use socket2::{Domain, Socket, Type};
-use wtransport::quinn::congestion::BbrConfig;
 use wtransport::quinn::crypto::rustls::QuicServerConfig;
 use wtransport::quinn::{
     self, Endpoint, EndpointConfig, Runtime, TokioRuntime, TransportConfig, VarInt,
@@ -37,6 +37,7 @@ pub(super) use reachability::send_probe;
 pub(super) use session::SessionStream;
 
 use certificate::{CertificateKey, CertificateResolver, derive_secret};
+use congestion::BoundedBbrFactory;
 use reachability::ObservedSocket;
 use readiness::Readiness;
 use session::{Attempt, SessionContext};
@@ -51,8 +52,6 @@ const MAX_WAITING_COUNT: usize = 2048;
 const MAX_WAITING_BYTES: u64 = 8 << 10;
 /// Unread input of a session. A browser sends only requests.
 const RECEIVE_WINDOW_BYTES: u32 = 16 << 10;
-/// BBR's default of 240 kB would flood a slow link at each join.
-const INITIAL_WINDOW_BYTES: u64 = 32 * 1200;
 /// Below the 30 s after which browsers, and common NATs, forget an idle UDP flow.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const IDLE_TIMEOUT_MS: u32 = 60_000;
@@ -184,11 +183,9 @@ fn build_server_config(
     let certificates = Arc::new(CertificateResolver { key, clock });
     let tls = tls::build_server_config(certificates, Arc::new(NoClientAuth), &[b"h3"]);
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
-    let mut bbr = BbrConfig::default();
-    bbr.initial_window(INITIAL_WINDOW_BYTES);
     let mut transport = TransportConfig::default();
     transport
-        .congestion_controller_factory(Arc::new(bbr))
+        .congestion_controller_factory(Arc::new(BoundedBbrFactory))
         // The request and the session's stream.
         .max_concurrent_bidi_streams(VarInt::from_u32(2))
         // Three of HTTP/3, and one of a reserved type that a browser may open.

@@ -65,7 +65,7 @@ pub struct InitArgs {
     /// Where to write authority.key and network.toml
     #[arg(long, value_name = "DIR", default_value = ".")]
     directory: PathBuf,
-    /// A relay to contact first: HOST:PORT, or a wss:// URL for browsers. Repeat it, and
+    /// A relay to contact first: HOST:PORT, or a wss:// or wt:// address for browsers. Repeat it, and
     /// name five or more relays of different operators
     #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
     bootstrap: Vec<Contact>,

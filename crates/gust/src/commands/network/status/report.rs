@@ -28,6 +28,8 @@ pub struct Summary {
     pub domain_count: usize,
     pub capacity_mbit: f64,
     pub browser_capacity_mbit: f64,
+    /// The part of that which Safari and browsers without UDP can reach.
+    pub websocket_capacity_mbit: f64,
     pub sent_mbit: f64,
     pub viewer_count: u64,
     pub stored_bytes: u64,
@@ -44,6 +46,7 @@ pub struct RelayRow {
     pub probe: Option<&'static str>,
     pub address: String,
     pub browser_url: Option<String>,
+    pub webtransport_address: Option<String>,
     pub weight_mbit: u32,
     pub renewed_at_seconds: Option<u64>,
     pub expires_at_seconds: u64,
@@ -109,6 +112,9 @@ impl Summary {
         let capacity_mbit = load.map_or(relay.weight_mbit.into(), |load| load.capacity_mbit);
         self.capacity_mbit += capacity_mbit;
         if relay.browser_url.is_some() {
+            self.websocket_capacity_mbit += capacity_mbit;
+        }
+        if relay.browser_url.is_some() || relay.webtransport_address.is_some() {
             self.browser_capacity_mbit += capacity_mbit;
         }
         if let Some(load) = load {
@@ -137,6 +143,8 @@ impl RelayRow {
             probe: verdict.map(ProbeVerdict::as_label),
             address: relay.address.to_string(),
             browser_url: relay.browser_url.as_deref().map(String::from),
+            webtransport_address: (relay.webtransport_key())
+                .map(|key| gust_wire::format_webtransport_address(&relay.address, key).to_string()),
             weight_mbit,
             renewed_at_seconds: status.renewed_at_seconds,
             expires_at_seconds: relay.certificate.expires_at_seconds,

@@ -19,8 +19,8 @@ pub fn write_report(output: &mut impl Write, report: &Report, has_all: bool) -> 
     writeln!(output, "Versions:  {}", format_counts(&summary.versions))?;
     writeln!(
         output,
-        "Capacity:  {:.0} Mbit/s, of which {:.0} for browsers",
-        summary.capacity_mbit, summary.browser_capacity_mbit
+        "Capacity:  {:.0} Mbit/s, of which {:.0} for browsers, {:.0} for Safari and without UDP",
+        summary.capacity_mbit, summary.browser_capacity_mbit, summary.websocket_capacity_mbit
     )?;
     writeln!(
         output,
