@@ -82,7 +82,7 @@ async function exportSite(cluster: Cluster): Promise<string> {
 test("a key gives the relay's certificate hash on either side of a wrong clock", async () => {
   for (const errorMs of [-3 * DAY_MS, 0, 3 * DAY_MS]) {
     const hashes = await computeCertificateHashes(KEY, 1_800_000_000_000 + errorMs);
-    const expected = "16731f1c8c296da79153c17dc2946673b936c4473fad8724c4760c0570db268f";
+    const expected = "9c5193b9fb74c566c38c95fc7703dfd0df847239cbcae198f70e2589f279ea77";
     assert.ok(hashes.some((hash) => Buffer.from(hash).toString("hex") === expected));
   }
 });

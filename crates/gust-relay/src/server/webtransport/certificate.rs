@@ -161,7 +161,7 @@ mod tests {
         let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &certificate);
         assert_eq!(
             format!("{address} {digest:?}"),
-            "wt://a:1/ryjvg2oambj5pxqiavb5z432arcc5x6ivszwsukwbvldaoxrcjbq SHA256:16731f1c8c296da79153c17dc2946673b936c4473fad8724c4760c0570db268f"
+            "wt://a:1/ryjvg2oambj5pxqiavb5z432arcc5x6ivszwsukwbvldaoxrcjbq SHA256:9c5193b9fb74c566c38c95fc7703dfd0df847239cbcae198f70e2589f279ea77"
         );
     }
 
