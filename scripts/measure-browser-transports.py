@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares WebSocket and WebTransport on a direct, a lossy and a narrow path. Run it with `unshare --net`."""
+"""Compares WebSocket and WebTransport on an emulated path. Run it with `unshare --net`."""
 
 import argparse
 import fcntl

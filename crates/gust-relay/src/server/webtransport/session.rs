@@ -21,7 +21,7 @@ use super::threads::QuicThreads;
 
 /// Refusals a second that first complete the handshake, which takes up to a tenth of a core. For five minutes after
 /// each failed handshake, Chromium doubles its delay before every other dial of that page.
-const COMPLETED_REFUSAL_RATE: u64 = 200;
+const COMPLETED_REFUSAL_RATE: u64 = 100;
 /// Limit on the handshake of such a refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
