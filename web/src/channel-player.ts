@@ -1,5 +1,6 @@
-import { MediaBuffer } from "./media-buffer";
-import { Playback } from "./playback";
+import { MediaBuffer } from "./playback/media-buffer";
+import { Playback } from "./playback/playback";
+import type { Surface } from "./playback/renderer";
 import {
   type Fragment,
   Session,
@@ -34,7 +35,7 @@ interface Intent {
   isAfterRevocation?: boolean;
 }
 
-/** Plays one share link in a video element: joins the verifying session to playback. */
+/** Plays one share link: joins the verifying session to playback. */
 export class ChannelPlayer implements Player {
   readonly #listener: ChannelListener;
   readonly #session: Session;
@@ -52,17 +53,22 @@ export class ChannelPlayer implements Player {
   /** The qualities whose video this browser cannot decode. */
   #undecodableRenditions: string[] = [];
   #isBackPressured = false;
+  #usesWebCodecs: boolean;
+  #needsVideoElement = false;
 
-  constructor(video: HTMLVideoElement, target: SessionTarget, listener: ChannelListener) {
+  constructor(surface: Surface, target: SessionTarget, listener: ChannelListener) {
     this.#listener = listener;
     this.#session = new Session(target, (event) => this.#handleEvent(event));
-    this.#playback = new Playback(video, {
+    this.#playback = new Playback(surface, {
       handleDisplayed: (captureTimeMs, sequence) => {
         [this.#displayedSeconds, this.#displayedSequence] = [captureTimeMs / 1000, sequence];
         this.#session.updateViewer((viewer) => viewer.handleDisplayed(captureTimeMs));
       },
       handleGap: ({ seconds, reason }) => this.#reportGap(seconds, reason),
-    });
+    }, () => this.#selectDecoding());
+    const { hasWebCodecs } = this.#playback;
+    this.#usesWebCodecs = hasWebCodecs;
+    this.#session.updateViewer((viewer) => viewer.selectLiveDecoding(hasWebCodecs));
   }
 
   /** The share link of the current channel, which changes on a raid. */
@@ -72,19 +78,19 @@ export class ChannelPlayer implements Player {
 
   updateStatus(): PlayerStatus {
     const playback = this.#playback;
-    playback.checkSuspension();
+    playback.renderer.reportSkips();
     this.#trackPause();
     this.#applyBackPressure();
     this.#session.updateViewer();
     let session = this.#session.getStatus();
     if (this.#skipShowWithoutVideo(session)) session = this.#session.getStatus();
     const hasEnded = session.state === "ended";
-    if (hasEnded) playback.endStream();
-    if (!session.isSeeking || hasEnded) playback.updatePosition();
+    if (hasEnded) playback.renderer.endStream();
+    if (!session.isSeeking || hasEnded) playback.renderer.updatePosition();
     const [state, reason] = this.#deriveState(session);
     if (state === "ended") this.#reportFinalGap();
     const isDenied = reason === "not_admitted";
-    if (isDenied && playback.hasMedia) playback.interruptMedia("unavailable");
+    if (isDenied && playback.renderer.hasMedia) playback.interruptMedia("unavailable");
     // The next broadcast starts live.
     if (state === "ended" && session.range?.hasEnded) this.#setIntent(undefined);
     const show = this.#findShow(session);
@@ -99,14 +105,15 @@ export class ChannelPlayer implements Player {
       name: isDenied ? undefined : session.name,
       title: isDenied ? undefined : title,
       renditions: session.renditions.filter((name) => !this.#undecodableRenditions.includes(name)),
-      rendition: playback.rendition,
+      rendition: playback.log.entries[0]?.rendition,
+      caption: playback.log.entries[0]?.caption,
       selectedRendition: this.#getAvailableSelection(),
       delayMs: session.range?.hasEnded ? undefined : session.lagMs,
-      hasMedia: playback.hasMedia,
-      isAudioOnly: playback.isAudioOnly,
+      hasMedia: playback.renderer.hasMedia,
+      isAudioOnly: playback.renderer.isAudioOnly,
       isPaused: state === "paused",
       isRewound: this.#intent.target !== undefined && !session.range?.hasEnded,
-      targetBufferSeconds: playback.targetBufferSeconds,
+      targetBufferSeconds: playback.renderer.targetBufferSeconds,
       timeline: this.#getTimeline(session),
       shows: isDenied ? [] : session.shows,
     };
@@ -164,6 +171,12 @@ export class ChannelPlayer implements Player {
     this.#listener.handleRaid();
   }
 
+  /** Plays live video in the video element while `isNeeded`, as picture-in-picture requires. */
+  requireVideoElement(isNeeded: boolean): void {
+    this.#needsVideoElement = isNeeded;
+    this.#selectDecoding();
+  }
+
   close(): void {
     this.#playback.close();
     this.#session.close();
@@ -174,19 +187,19 @@ export class ChannelPlayer implements Player {
     if (reason === "retired") return ["revoked", reason];
     const isReplay = this.#intent.target !== undefined;
     // The verifier reads ahead of a replay, so it reaches an end or revoked video before playback.
-    const isBehind = isReplay && this.#playback.hasUnplayedMedia;
+    const isBehind = isReplay && this.#playback.renderer.hasUnplayedMedia;
     const hasVerdict = (verdict: string) =>
-      state === verdict || (reason === verdict && !this.#playback.hasPlayed);
+      state === verdict || (reason === verdict && !this.#playback.renderer.hasPlayed);
     if (hasVerdict("compromised")) return ["compromised"];
     if (hasVerdict("revoked") && !isBehind) return ["revoked"];
     if (this.#unsupportedType) return ["error", "unsupported_codec"];
     if (reason === "not_video") return ["error", reason];
     if (reason === "not_admitted") return ["stalled", reason];
     if (this.#playback.isPaused) return ["paused"];
-    if (isReplay && this.#playback.isAdvancing) return ["rewind"];
+    if (isReplay && this.#playback.renderer.isAdvancing) return ["rewind"];
     if (!isReplay && state === "live") return ["live"];
     const isRecent = performance.now() - this.#intent.startMs < SEEK_TIMEOUT_MS;
-    if (isReplay && isRecent && !this.#playback.hasPlayed)
+    if (isReplay && isRecent && !this.#playback.renderer.hasPlayed)
       return [this.#intent.isAfterRevocation ? "revoked" : "starting"];
     if ((state === "ended" && !isBehind) || (reason === "ended" && !isReplay)) return ["ended"];
     const isCause = reason !== undefined && !["paused", "ended", "revoked"].includes(reason);
@@ -246,6 +259,19 @@ export class ChannelPlayer implements Player {
     this.#playback.isFollowingEdge = target === undefined;
   }
 
+  /** The other decoder needs a keyframe, so a change at the live edge joins again. */
+  #selectDecoding(): void {
+    const usesWebCodecs = this.#playback.hasWebCodecs && !this.#needsVideoElement;
+    if (usesWebCodecs === this.#usesWebCodecs) return;
+    this.#usesWebCodecs = usesWebCodecs;
+    this.#session.updateViewer((viewer) => {
+      viewer.selectLiveDecoding(usesWebCodecs);
+      if (this.#intent.target !== undefined) return;
+      this.#playback.interruptMedia("late");
+      viewer.watchChannel(viewer.getStatus().channel);
+    });
+  }
+
   #watchChannel(channel: string): void {
     this.#resetPlayback(undefined);
     this.#playback.setPaused(false);
@@ -276,7 +302,7 @@ export class ChannelPlayer implements Player {
   }
 
   #applyBackPressure(): void {
-    if (this.#isBackPressured === this.#playback.isBufferFull) return;
+    if (this.#isBackPressured === this.#playback.renderer.isBufferFull) return;
     this.#isBackPressured = !this.#isBackPressured;
     this.#session.updateViewer((viewer) => viewer.setPaused(this.#isBackPressured));
   }
@@ -299,12 +325,12 @@ export class ChannelPlayer implements Player {
     this.#pauseStartMs = undefined;
     if (pauseMs < MAX_RESUMABLE_PAUSE_MS || this.#intent.target !== undefined) return;
     const { channel, range } = this.#session.getStatus();
-    if (range?.hasEnded && this.#displayedSeconds && this.#playback.hasUnplayedMedia) {
+    if (range?.hasEnded && this.#displayedSeconds && this.#playback.renderer.hasUnplayedMedia) {
       // The show ended during the pause, so there is no live edge to return to.
       this.#setIntent(this.#displayedSeconds);
       return this.#restartReplay();
     }
-    if (this.#playback.hasPlayed) this.#reportGap(pauseMs / 1000, "late");
+    if (this.#playback.renderer.hasPlayed) this.#reportGap(pauseMs / 1000, "late");
     this.#watchChannel(channel);
   }
 
@@ -349,7 +375,7 @@ export class ChannelPlayer implements Player {
     if (MediaBuffer.isSupported(mimeType)) return this.#playback.pushFragment(fragment);
     if (!isVideoSupported(mimeType)) {
       this.#unsupportedType = mimeType;
-    } else if (fragment.init) {
+    } else if (fragment.isKeyframe) {
       this.#listener.handleNotice("This browser cannot decode the stream's sound");
       this.#session.updateViewer((viewer) => viewer.removeAudio());
     }

@@ -12,3 +12,8 @@ interface Window {
   /** The only kind of MediaSource on an iPhone. */
   ManagedMediaSource?: typeof MediaSource;
 }
+
+interface Navigator {
+  /** Only in Firefox. */
+  getAutoplayPolicy?(type: "mediaelement"): "allowed" | "allowed-muted" | "disallowed";
+}

@@ -135,7 +135,7 @@ export class GustPlayerElement extends HTMLElement {
     ]);
     return () =>
       new ChannelPlayer(
-        this.#view.video,
+        this.#view,
         { link, onlyRelay, seedLists },
         {
           handleNotice: (notice) => this.#view.showNotice(notice),

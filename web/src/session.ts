@@ -8,9 +8,12 @@ import { Connections, HAS_WEBTRANSPORT } from "./transport/connections";
 export type {
   FinalGap,
   Fragment,
+  Frame,
   Gap,
+  Media,
   SessionStatus,
   ShowSpan,
+  Track,
   VerifiedFile,
 } from "../generated/gust_wasm";
 export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" }>;

@@ -68,12 +68,15 @@ export interface PlayerStatus {
   hasMedia?: boolean;
   isAudioOnly?: boolean;
   isPaused?: boolean;
+  /** The lines of the closed captions, which may be none. Undefined if the stream has had no captions. */
+  caption?: string;
   /** The user has left the live edge of a broadcast that has not ended. */
   isRewound?: boolean;
   /** Gaps in the stream and jumps to the live edge. */
   gapCount?: number;
   /** Messages from relays that failed verification. */
   rejectedCount?: number;
+  /** The delay that the player adds against jitter. */
   targetBufferSeconds?: number;
   /** For a channel, that of the show on display. */
   timeline?: Timeline;

@@ -1,5 +1,6 @@
 import styles from "./player.css";
 import template from "./player.html";
+import type { Surface } from "./playback/renderer";
 import { Sound } from "./sound";
 import type { PlayerStatus } from "./status";
 import {
@@ -32,8 +33,9 @@ export interface ViewListener {
 }
 
 /** The shadow DOM of `<gust-player>`. Text from links and relays is set only as `textContent`. */
-export class View {
+export class View implements Surface {
   readonly video: HTMLVideoElement;
+  readonly canvas: HTMLCanvasElement;
   readonly sound: Sound;
   readonly #host: HTMLElement;
   readonly #root: ShadowRoot;
@@ -54,6 +56,7 @@ export class View {
     styleSheet.replaceSync(styles);
     this.#root.adoptedStyleSheets = [styleSheet];
     this.video = this.#getElement("video");
+    this.canvas = this.#getElement("picture");
     this.sound = new Sound(this.video);
     this.#slider = this.#getElement("timeline");
     this.#bindControls();
@@ -95,6 +98,10 @@ export class View {
     this.#getElement("frame").classList.toggle("inactive", isInactive);
   }
 
+  blockSound(): void {
+    this.video.muted = true;
+  }
+
   showNotice(text: string): void {
     this.#setText("notice", text);
     clearTimeout(this.#noticeTimer);
@@ -106,6 +113,7 @@ export class View {
     const clickHandlers: Record<string, () => void> = {
       pause: () => this.#togglePause(),
       video: () => this.#togglePause(),
+      picture: () => this.#togglePause(),
       overlay: () => this.#status.isPaused && this.#togglePause(),
       rewind: () => this.#seekBy(-SEEK_STEP_SECONDS),
       live: () => listener.seekTo(),
@@ -118,7 +126,7 @@ export class View {
     };
     for (const [id, handler] of Object.entries(clickHandlers))
       this.#getElement(id).addEventListener("click", handler);
-    this.video.ondblclick = () => this.#toggleFullscreen();
+    this.video.ondblclick = this.canvas.ondblclick = () => this.#toggleFullscreen();
     // An iPhone offers full screen only for a bare video, which would hide the verification state.
     this.#getElement("fullscreen").hidden = !document.fullscreenEnabled;
 

@@ -80,7 +80,7 @@ describeSuite("embedding", () => {
     assert.deepEqual(await assertControlsFit(page), [[844, 390]]);
     await page.keyboard.press("Space");
     await player.waitForState("paused");
-    await page.click("video");
+    await page.click("#stage");
     await player.waitForState("live");
     await page.keyboard.press("f");
     const readOpacity = () =>

@@ -48,11 +48,8 @@ describeSuite("geometry", () => {
 });
 
 async function waitForAspectRatio({ player }: Fixture, expected: number): Promise<void> {
-  const video = player.page.locator("video").first();
   await waitUntil(`the aspect ratio ${expected}`, async () => {
-    const ratio = await video.evaluate(
-      ({ videoWidth, videoHeight }: HTMLVideoElement) => videoWidth / videoHeight,
-    );
-    return Math.abs(ratio - expected) < 0.02;
+    const { width, height } = await player.page.evaluate(() => window.readBarcode());
+    return Math.abs(width / height - expected) < 0.02;
   });
 }

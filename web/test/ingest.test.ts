@@ -86,7 +86,13 @@ async function endShow(
   const audioByteCount = await player.page
     .locator("video")
     .evaluate((video) => (video as unknown as Record<string, number>).webkitAudioDecodedByteCount!);
-  assert.ok(audioByteCount > 50_000, `${audioByteCount} bytes of audio were decoded`);
+  const { soundTimes } = await player.readRecording();
+  const soundMs = soundTimes.at(-1)! - soundTimes[0]!;
+  // Either amounts to about 6 s. Web Audio does not see the sound of a video element.
+  assert.ok(
+    soundMs > 6000 || audioByteCount > 50_000,
+    `${soundMs} ms of sound were played, and ${audioByteCount} bytes decoded`,
+  );
   await publisher.stop("SIGINT");
   await viewer.exited;
   await waitUntil("the last frame", async () => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { LatencyController } from "../src/latency-controller";
+import { LatencyController } from "../src/playback/latency-controller";
 
 test("the buffer converges on the target from both sides, then plays at normal speed", () => {
   for (let bufferedSeconds of [0.1, 1.2]) {

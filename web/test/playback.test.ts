@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
+import { describeSuite, testInBothBrowsers, testPlayer, testWithBothDecoders } from "./support/fixture";
 import { waitUntil } from "./support/wait";
 
 describeSuite("playback", () => {
@@ -51,7 +51,7 @@ describeSuite("playback", () => {
     });
   });
 
-  testPlayer(
+  testWithBothDecoders(
     "joins at the live edge when the last keyframe is older than 5 s",
     async ({ cluster, player, openLink }) => {
       const { link } = await cluster.startBroadcast({ options: "-g 250" });
@@ -60,6 +60,7 @@ describeSuite("playback", () => {
       await player.waitForFrames();
       const { frames } = await player.readRecording();
       assert.ok(frames[0]!.index > 4 * FRAME_RATE, `the first frame has index ${frames[0]!.index}`);
+      if (frames[0]!.element !== "video") return;
       const isSeekClamped = await player.page
         .locator("video")
         .evaluate(({ seekable, buffered }: HTMLVideoElement) => seekable.end(0) <= buffered.end(0));
@@ -221,10 +222,11 @@ describeSuite("playback", () => {
     },
   );
 
-  testPlayer(
+  testWithBothDecoders(
     "starts at the live edge after blocked autoplay",
     async ({ cluster, player, openLink }) => {
       await player.page.addInitScript(`{
+    navigator.getAutoplayPolicy = () => "disallowed";
     const { play } = HTMLMediaElement.prototype;
     HTMLMediaElement.prototype.play = () => Promise.reject(new DOMException("", "NotAllowedError"));
     addEventListener("click", () => (HTMLMediaElement.prototype.play = play), true);

@@ -112,6 +112,7 @@ describeSuite("reasons for no video", () => {
     assert.equal(await player.page.textContent("#title"), "");
     const hasPicture = (video: HTMLVideoElement) => video.readyState >= video.HAVE_CURRENT_DATA;
     assert.equal(await player.page.locator("video").evaluate(hasPicture), false);
+    assert.ok(await player.page.locator("#picture").isHidden());
     await publisher.stop("SIGKILL");
     await cluster.runCommand(`${deny} --undo`);
     const restarted = await cluster.startPublisher(options);

@@ -25,4 +25,7 @@ pub mod transmux;
 pub use mp4::{InitSegment, Mp4Error};
 #[cfg(not(target_arch = "wasm32"))]
 pub use output::{OutputAssembler, OutputError, OutputWriter};
-pub use playback::{Fragment, FragmentAssembler, PlayedPart, PlayerAdapter};
+pub use playback::{
+    CaptionDecoder, EncodedFrame, Fragment, FragmentAssembler, FrameFormat, PlayedPart,
+    PlayerAdapter, TrackFrames,
+};

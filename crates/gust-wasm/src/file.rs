@@ -9,9 +9,15 @@ use gust_viewer::GapReason;
 use gust_viewer::fetch::{RecordingContents, RecordingReader, read_claimed_channel};
 use wasm_bindgen::prelude::*;
 
-use crate::media::MediaStream;
+use crate::media::{Decoding, MediaStream};
 use crate::output::{FileSection, Gap, VerifiedFile};
 use crate::record_store;
+
+/// Each has its playback time in seconds.
+struct Events {
+    gaps: Vec<(f64, Gap)>,
+    captions: Vec<(f64, String)>,
+}
 
 /// Verifies `file` against the channel that it names, and the revocations that this browser knows.
 #[wasm_bindgen(js_name = verifyFile, unchecked_return_type = "VerifiedFile")]
@@ -23,7 +29,7 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
     }
     let is_clip = is_mp4(&file);
     let channel = read_claimed_channel(open_file(&file)?)?;
-    let (mut contents, gaps) = read_gaps(open_file(&file)?, channel)?;
+    let (mut contents, Events { gaps, captions }) = read_events(open_file(&file)?, channel)?;
     for record in record_store::load_control(channel).to_records() {
         contents.control.apply_record(&record)?;
     }
@@ -53,6 +59,7 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
         is_clip,
         is_whole_show: contents.find_whole_show().is_some(),
         gaps,
+        captions,
         media_error,
         movie: movie.into(),
         sections,
@@ -83,14 +90,15 @@ fn open_file(file: &[u8]) -> Result<Box<dyn Read + '_>, ClipError> {
     })
 }
 
-/// Verifies the signatures of `recording`. Returns the gaps that a replay of it reports, each with its
-/// playback time in seconds.
-fn read_gaps(
+/// Verifies the signatures of `recording`, and returns what a replay of it reports.
+fn read_events(
     recording: impl Read,
     channel: ChannelId,
-) -> Result<(RecordingContents, Vec<(f64, Gap)>), ClipError> {
+) -> Result<(RecordingContents, Events), ClipError> {
     let mut reader = RecordingReader::new(recording, channel)?;
-    let (mut media, mut gaps, mut next_position) = (MediaStream::new(), Vec::new(), None);
+    let (mut media, mut gaps, mut next_position) =
+        (MediaStream::new(Decoding::MediaSource), Vec::new(), None);
+    let mut captions: Vec<(f64, String)> = Vec::new();
     let (mut manifest, mut omission_index) = (None, None);
     // A playback time inside the last fragment, and the capture time at its end.
     let mut last_times = None;
@@ -123,8 +131,13 @@ fn read_gaps(
                 (header.capture_time_ms).saturating_add((duration_seconds * 1000.0) as u64);
             last_times = Some((fragment.start_seconds + duration_seconds / 2.0, end_ms));
             omission_index = None;
+            if let Some(text) = fragment.caption
+                && captions.last().is_none_or(|(_, last)| *last != text)
+            {
+                captions.push((fragment.start_seconds, text));
+            }
             gaps.extend(fragment.gap.map(|gap| (fragment.start_seconds, gap)));
         }
     }
-    Ok((reader.into_contents(), gaps))
+    Ok((reader.into_contents(), Events { gaps, captions }))
 }

@@ -23,7 +23,7 @@ use gust_wire::{
 };
 use wasm_bindgen::prelude::*;
 
-use media::MediaStream;
+use media::{Decoding, MediaStream};
 use output::{Gap, Output, Range, SessionStatus};
 use relay_sources::RelaySources;
 use seek::{MAX_DISTANCE_MS, Seek, SeekStep};
@@ -57,6 +57,8 @@ pub struct BrowserViewer {
     /// `None` if the viewer is restricted to one relay.
     relay_sources: Option<RelaySources>,
     media: MediaStream,
+    /// That of the live edge. Replays use Media Source Extensions.
+    live_decoding: Decoding,
     seek: Option<Seek>,
     /// The target of a seek that has given no fragment at or after it.
     landing_ms: Option<u64>,
@@ -121,7 +123,8 @@ impl BrowserViewer {
             link,
             viewer,
             relay_sources,
-            media: MediaStream::new(),
+            media: MediaStream::new(Decoding::MediaSource),
+            live_decoding: Decoding::MediaSource,
             seek: None,
             landing_ms: None,
             shows: ShowList::default(),
@@ -165,6 +168,19 @@ impl BrowserViewer {
             (choice, _) => choice,
         };
         self.viewer.set_rendition(read_clocks(), choice);
+    }
+
+    /// Selects WebCodecs or Media Source Extensions for live video. After the first fragment it takes
+    /// effect with `watchChannel`.
+    #[wasm_bindgen(js_name = selectLiveDecoding)]
+    pub fn select_live_decoding(&mut self, uses_web_codecs: bool) {
+        self.live_decoding = match uses_web_codecs {
+            true => Decoding::WebCodecs,
+            false => Decoding::MediaSource,
+        };
+        if self.passed.is_none() && self.landing_ms.is_none() {
+            self.media = MediaStream::new(self.live_decoding);
+        }
     }
 
     /// Omits the audio from the next keyframe on.
@@ -379,7 +395,10 @@ impl BrowserViewer {
         self.outputs
             .retain(|output| !matches!(output, Output::Fragment { .. }));
         self.outputs.push_back(Output::Flush { reason: None });
-        self.media = MediaStream::new();
+        self.media = MediaStream::new(match start {
+            StartAt::Live => self.live_decoding,
+            _ => Decoding::MediaSource,
+        });
         (self.landing_ms, self.passed) = (self.seek.as_ref().map(Seek::target_ms), None);
         start_session(&mut self.viewer, self.link.channel, start)?;
         self.update_shows();
@@ -437,7 +456,7 @@ impl BrowserViewer {
             }
             ViewerEvent::Shows => self.update_shows(),
             ViewerEvent::Flush => {
-                self.media = MediaStream::new();
+                self.media = MediaStream::new(self.media.decoding());
                 let reason = Some(match self.viewer.state() {
                     ViewerState::Compromised => "compromised",
                     _ => "revoked",
@@ -528,7 +547,9 @@ impl BrowserViewer {
                     fragment.rendition = (play.rendition.as_ref())
                         .map(|played| played.get_description().name.clone());
                     self.is_video = true;
-                    self.outputs.push_back(Output::Fragment { fragment });
+                    self.outputs.push_back(Output::Fragment {
+                        fragment: Box::new(fragment),
+                    });
                 }
             }
             Err(_) => self.is_video = false,

@@ -1,10 +1,10 @@
-//! Turns the parts that a session plays into fragments for Media Source Extensions.
+//! Turns the parts that a session plays into fragments for Media Source Extensions or WebCodecs.
 
-use gust_media::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
+use gust_media::{CaptionDecoder, FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
 use gust_viewer::GapReason;
 use wasm_bindgen::prelude::wasm_bindgen;
 
-use crate::output::{FinalGap, Fragment, Gap};
+use crate::output::{FinalGap, Fragment, Gap, Media};
 
 /// Media that is further behind the headers has a delivery problem.
 const MAX_BACKLOG_MS: u64 = 3000;
@@ -17,7 +17,16 @@ extern "C" {
     static USER_AGENT: String;
 }
 
+/// The browser interface that decodes a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Decoding {
+    MediaSource,
+    WebCodecs,
+}
+
 pub struct MediaStream {
+    decoding: Decoding,
+    captions: CaptionDecoder,
     assembler: FragmentAssembler,
     adapter: PlayerAdapter,
     /// The newest media that a verified header announces.
@@ -33,16 +42,27 @@ pub struct MediaStream {
 }
 
 impl MediaStream {
-    pub fn new() -> Self {
+    pub fn new(decoding: Decoding) -> Self {
         Self {
+            decoding,
+            captions: CaptionDecoder::default(),
             assembler: FragmentAssembler::default(),
-            adapter: PlayerAdapter::for_browser(USER_AGENT.with(|agent| agent.contains("Chrome/"))),
+            adapter: match decoding {
+                Decoding::MediaSource => {
+                    PlayerAdapter::for_browser(USER_AGENT.with(|agent| agent.contains("Chrome/")))
+                }
+                Decoding::WebCodecs => PlayerAdapter::for_decoders(),
+            },
             head_capture_time_ms: 0,
             end_capture_time_ms: None,
             gap_reason: None,
             missing_until_ms: None,
             undisplayed_time_ms: None,
         }
+    }
+
+    pub fn decoding(&self) -> Decoding {
+        self.decoding
     }
 
     pub fn handle_header(&mut self, capture_time_ms: u64) {
@@ -109,6 +129,7 @@ impl MediaStream {
         let mut fragments = Vec::new();
         for fragment in assembled {
             let source_start = fragment.find_presentation_start();
+            let caption = self.captions.push_fragment(&fragment);
             let Some(fragment) = self.adapter.adapt_fragment(fragment) else {
                 continue;
             };
@@ -130,9 +151,21 @@ impl MediaStream {
             };
             let duration_ms = (fragment.time.end - fragment.time.start).as_millis() as u64;
             self.end_capture_time_ms = Some(capture_time_ms.saturating_add(duration_ms));
+            let media = match self.decoding {
+                Decoding::MediaSource => Media::Boxes {
+                    data: fragment.encode_boxes(),
+                    init: fragment.is_keyframe.then(|| fragment.init.data.clone()),
+                },
+                Decoding::WebCodecs => {
+                    let [video, audio] = fragment.split_frames().map(|track| track.map(Into::into));
+                    Media::Frames { video, audio }
+                }
+            };
             fragments.push(Fragment {
-                data: fragment.encode_boxes(),
-                init: fragment.is_keyframe.then(|| fragment.init.data.clone()),
+                media,
+                caption,
+                is_keyframe: fragment.is_keyframe,
+                is_discontinuity: fragment.is_discontinuity,
                 has_new_init: fragment.has_new_init,
                 has_video: fragment.has_video(),
                 mime_type: fragment.init.mime_type.clone(),

@@ -1,6 +1,7 @@
 //! The values that cross to JavaScript. `Tsify` derives their TypeScript declarations.
 
 use bytes::Bytes;
+use gust_media::{FrameFormat, TrackFrames};
 use serde::Serialize;
 use tsify::Tsify;
 
@@ -23,7 +24,7 @@ pub enum Output {
     /// Close a WebSocket, without reporting it.
     Close { connection: u32 },
     /// Play this verified fragment after the previous one.
-    Fragment { fragment: Fragment },
+    Fragment { fragment: Box<Fragment> },
     /// The name and MIME type of each quality, highest first.
     Renditions { types: Vec<(String, String)> },
     /// Show no further frame of the fragments so far.
@@ -44,15 +45,89 @@ pub enum Output {
     RaidWithdrawn,
 }
 
-/// One `moof` and `mdat`, on a timeline without holes.
+/// The media of a fragment.
+#[derive(Debug, Serialize, Tsify)]
+#[serde(tag = "kind", rename_all = "camelCase")]
+pub enum Media {
+    /// For Media Source Extensions.
+    Boxes {
+        /// One `moof` and its `mdat`.
+        #[tsify(type = "Uint8Array<ArrayBuffer>")]
+        data: Bytes,
+        /// The initialization segment, if the fragment starts with a keyframe.
+        #[tsify(type = "Uint8Array<ArrayBuffer> | undefined")]
+        init: Option<Bytes>,
+    },
+    /// For WebCodecs.
+    Frames {
+        video: Option<Track>,
+        audio: Option<Track>,
+    },
+}
+
+/// A [`gust_media::TrackFrames`].
+#[derive(Debug, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct Track {
+    pub codec: String,
+    #[tsify(type = "Uint8Array<ArrayBuffer> | undefined")]
+    pub description: Option<Bytes>,
+    /// The coded width and height of video, or the sample rate and channel count of audio.
+    pub dimensions: (u32, u32),
+    /// The width of a pixel divided by its height.
+    pub pixel_aspect: f64,
+    pub frames: Vec<Frame>,
+}
+
+/// A [`gust_media::EncodedFrame`], with the field names of WebCodecs. Times are microseconds.
+#[derive(Debug, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct Frame {
+    #[tsify(type = "Uint8Array<ArrayBuffer>")]
+    pub data: Bytes,
+    pub timestamp: f64,
+    pub decode_timestamp: f64,
+    #[tsify(type = "\"key\" | \"delta\"")]
+    pub r#type: &'static str,
+}
+
+impl From<TrackFrames> for Track {
+    fn from(track: TrackFrames) -> Self {
+        let (dimensions, (width, height)) = match track.format {
+            FrameFormat::Video {
+                coded_size: (width, height),
+                pixel_aspect,
+            } => ((width.into(), height.into()), pixel_aspect),
+            FrameFormat::Audio {
+                sample_rate,
+                channel_count,
+            } => ((sample_rate, channel_count), (1, 1)),
+        };
+        let frames = track.frames.into_iter().map(|frame| Frame {
+            data: frame.data,
+            timestamp: frame.time_us as f64,
+            decode_timestamp: frame.decode_time_us as f64,
+            r#type: if frame.is_key { "key" } else { "delta" },
+        });
+        Self {
+            codec: track.codec,
+            description: track.description,
+            dimensions,
+            pixel_aspect: f64::from(width) / f64::from(height),
+            frames: frames.collect(),
+        }
+    }
+}
+
+/// Consecutive frames, on a timeline without holes.
 #[derive(Debug, Serialize, Tsify)]
 #[serde(rename_all = "camelCase")]
 pub struct Fragment {
-    #[tsify(type = "Uint8Array<ArrayBuffer>")]
-    pub data: Bytes,
-    /// The initialization segment, present exactly if the fragment starts with a keyframe.
-    #[tsify(type = "Uint8Array<ArrayBuffer> | undefined")]
-    pub init: Option<Bytes>,
+    pub media: Media,
+    /// Playback can start at it.
+    pub is_keyframe: bool,
+    /// It is the first, or follows a gap or an encoder restart.
+    pub is_discontinuity: bool,
     pub has_new_init: bool,
     /// False if only the audio advances, under a still picture or none.
     pub has_video: bool,
@@ -73,6 +148,8 @@ pub struct Fragment {
     pub sequence: u64,
     /// The fragment starts at or before the target of a seek.
     pub is_preroll: bool,
+    /// The captions on screen at its end, if the stream has had any.
+    pub caption: Option<String>,
     /// What is missing before the fragment.
     pub gap: Option<Gap>,
 }
@@ -155,6 +232,8 @@ pub struct VerifiedFile {
     pub is_whole_show: bool,
     /// Each interruption, with its time in `movie` in seconds.
     pub gaps: Vec<(f64, Gap)>,
+    /// Each change of the captions, with its time in `movie` in seconds.
+    pub captions: Vec<(f64, String)>,
     /// Why the signed payload is not video, in which case `movie` is empty.
     pub media_error: Option<String>,
     /// Its video, as an unfragmented MP4 file without a `moov`.

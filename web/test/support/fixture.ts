@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { describe, test, type TestContext } from "node:test";
+import type { BrowserContextOptions } from "playwright-core";
 import { Cluster } from "./cluster";
 import { type BrowserName, launchBrowser, PlayerPage } from "./player-page";
 
@@ -11,6 +12,13 @@ export interface Fixture {
   openLink: (link: string, options?: string) => Promise<void>;
 }
 
+interface PageOptions extends BrowserContextOptions {
+  /** The browser lacks WebCodecs. */
+  isMse?: boolean;
+}
+
+/** scripts/release-checks runs every test without WebCodecs too. */
+const IS_MSE_FORCED = process.env.PLAYER_DECODING === "mse";
 /** Cores that keep one test's browser, encoder and relays on time. */
 const CORES_PER_TEST = 3;
 const TEST_TIMEOUT_MS = 300_000;
@@ -41,17 +49,28 @@ export function testInBothBrowsers(
   testPlayer(name, runTest, "firefox");
 }
 
+/** Defines a test for WebCodecs, and one for a browser that has only Media Source Extensions. */
+export function testWithBothDecoders(
+  name: string,
+  runTest: (fixture: Fixture) => Promise<void>,
+): void {
+  if (!IS_MSE_FORCED) testPlayer(name, runTest);
+  testPlayer(name, runTest, "chromium", { isMse: true });
+}
+
 /** Defines a test with its own cluster and browser. A failure prints their logs. */
 export function testPlayer(
   name: string,
   runTest: (fixture: Fixture) => Promise<void>,
   browserName: BrowserName = "chromium",
+  { isMse = IS_MSE_FORCED, ...pageOptions }: PageOptions = {},
 ): void {
   const runWithFixture = async (context: TestContext) => {
     const cluster = new Cluster();
     const browser = await launchBrowser(browserName);
     context.after(() => Promise.all([browser.close(), cluster.stop()]));
-    const player = await PlayerPage.create(browser);
+    const player = await PlayerPage.create(browser, pageOptions);
+    if (isMse) await player.disableWebCodecs();
     const openLink = async (link: string, options?: string) => {
       await player.page.goto(await cluster.servePlayer(link, options));
     };
@@ -59,8 +78,7 @@ export function testPlayer(
       await cluster.start();
       await runTest({ cluster, player, openLink });
       assert.deepEqual(player.errors, []);
-      if (browserName === "firefox" && player.unexplainedSkips.length > 0)
-        context.todo("known issue: Firefox skips to live without a stall");
+      assert.deepEqual(player.fallbacks, []);
       assert.deepEqual(player.unexplainedSkips, []);
     } catch (error) {
       const history = player.readRecording().then(({ states, notices }) => ({ states, notices }));
@@ -82,9 +100,10 @@ export function testPlayer(
         history,
       ]);
       const report = `${context.name}:\n${cluster.formatLogs()}\n${JSON.stringify(details)}`;
-      console.error(report, player.warnings, player.errors);
+      console.error(report, player.warnings, player.fallbacks, player.errors);
       throw error;
     }
   };
-  definitions.push({ name: `${suiteName}: ${name} (${browserName})`, runTest: runWithFixture });
+  const variant = isMse ? `${browserName}, MSE` : browserName;
+  definitions.push({ name: `${suiteName}: ${name} (${variant})`, runTest: runWithFixture });
 }

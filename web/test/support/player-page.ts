@@ -1,28 +1,10 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { type Browser, chromium, firefox, type Page } from "playwright-core";
+import { type Browser, type BrowserContextOptions, chromium, firefox, type Page } from "playwright-core";
 import type { PlayerState, PlayerStatus, Reason } from "../../src/status";
 import { BARCODE, FRAME_RATE } from "./cluster";
+import { type Frame, installRecorder } from "./recorder";
 import { waitUntil } from "./wait";
-
-/** A frame that the browser presented, identified by its pixels and not by the player. */
-export interface Frame {
-  clipId: number;
-  index: number;
-  width: number;
-  playbackRate: number;
-  unixMs: number;
-  state: string | null;
-}
-
-/** A state of the player, which began at `unixMs`. */
-export interface StateEntry {
-  state: string | null;
-  reason?: Reason;
-  unixMs: number;
-  /** The player's timers ran after this time and kept the state. A frozen page does not extend it. */
-  confirmedMs: number;
-}
 
 /** Frames that a busy browser may drop in a row without interrupting playback. */
 const MAX_INDEX_STEP = FRAME_RATE / 2;
@@ -30,27 +12,6 @@ const MAX_INDEX_STEP = FRAME_RATE / 2;
 const MAX_MEDIA_INTERVAL_MS = 700;
 /** A player skips to live at most this long after a stall, and may do so just before it is recorded. */
 const SKIP_DELAY_MS = { min: -1000, max: 5000 };
-
-declare global {
-  interface Window {
-    /** Identifies the picture that the video element holds. */
-    readBarcode: () => Pick<Frame, "clipId" | "index">;
-    recording: {
-      frames: Frame[];
-      states: StateEntry[];
-      notices: { text: string; unixMs: number }[];
-      /** When each click and key press reached the page. */
-      inputTimes: number[];
-      underrunTimes: number[];
-      /** The media times at which the buffer has had a hole. They do not depend on the machine's speed. */
-      holeTimes: number[];
-      /** When the page ran again after a freeze. */
-      freezeEndTimes: number[];
-      /** When each message that is large enough to hold media arrived. */
-      mediaTimes: number[];
-    };
-  }
-}
 
 export type BrowserName = "chromium" | "firefox";
 
@@ -71,12 +32,15 @@ export class PlayerPage {
   readonly errors: Error[] = [];
   /** What the player logged, such as decode errors. */
   readonly warnings: string[] = [];
+  /** Why the player left WebCodecs. The fixture fails on them, so that tests stay on the default path. */
+  readonly fallbacks: string[] = [];
   /** The skips to live that no stall explains. The fixture fails on them after a test's other checks. */
   readonly unexplainedSkips: string[] = [];
 
   private constructor(readonly page: Page) {
     page.on("console", (message) => {
-      if (message.text().startsWith("gust-player")) this.warnings.push(message.text());
+      const list = message.type() === "info" ? this.fallbacks : this.warnings;
+      if (message.text().startsWith("gust-player")) list.push(message.text());
     });
     // Firefox reports a WebSocket that is closed while it connects as an error of the page.
     page.on(
@@ -88,14 +52,19 @@ export class PlayerPage {
     );
   }
 
-  static async create(browser: Browser): Promise<PlayerPage> {
-    const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  static async create(browser: Browser, options?: BrowserContextOptions): Promise<PlayerPage> {
+    const page = await browser.newPage({ ignoreHTTPSErrors: true, ...options });
     await page.addInitScript(installRecorder, BARCODE);
     return new PlayerPage(page);
   }
 
   get isChromium(): boolean {
     return this.page.context().browser()!.browserType().name() === "chromium";
+  }
+
+  /** Makes later pages lack WebCodecs, so that they play live video with Media Source Extensions. */
+  async disableWebCodecs(): Promise<void> {
+    await this.page.addInitScript("delete window.VideoDecoder");
   }
 
   readRecording(): Promise<Window["recording"]> {
@@ -214,91 +183,9 @@ export class PlayerPage {
       .locator("video")
       .evaluate((video: HTMLVideoElement) => video.readyState);
     assert.equal(readyState, 0);
+    const canvas = this.page.locator("#picture");
+    assert.equal(await canvas.evaluate(({ width }: HTMLCanvasElement) => width), 0);
     assert.ok(await this.page.locator("#overlay").isVisible());
   }
 }
 
-/** Runs in the page. */
-function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
-  window.recording = {
-    frames: [],
-    states: [],
-    notices: [],
-    inputTimes: [],
-    underrunTimes: [],
-    holeTimes: [],
-    freezeEndTimes: [],
-    mediaTimes: [],
-  };
-  window.WebSocket = new Proxy(WebSocket, {
-    construct(target, parameters: [string, string]) {
-      const socket = new target(...parameters);
-      socket.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>) => {
-        if (data.byteLength > 1500) window.recording.mediaTimes.push(Date.now());
-      });
-      return socket;
-    },
-  });
-  for (const type of ["click", "keydown"])
-    addEventListener(type, () => window.recording.inputTimes.push(Date.now()), true);
-  void new Promise((resolve) => addEventListener("DOMContentLoaded", resolve)).then(async () => {
-    const { frames, states, notices, underrunTimes, holeTimes } = window.recording;
-    const player = document.querySelector("gust-player");
-    if (!player?.shadowRoot) return;
-    const video = player.shadowRoot.querySelector("video")!;
-    player.addEventListener("statechange", () =>
-      states.push({
-        state: player.getAttribute("state"),
-        reason: player.status.reason,
-        unixMs: Date.now(),
-        confirmedMs: 0,
-      }),
-    );
-    // The player's own interval is shorter, so it has run between two calls.
-    let previousMs = 0;
-    setInterval(() => {
-      if (states.length > 0) states.at(-1)!.confirmedMs = previousMs;
-      if (previousMs && Date.now() - previousMs > 200)
-        window.recording.freezeEndTimes.push(Date.now());
-      previousMs = Date.now();
-      const { buffered } = video;
-      if (buffered.length > 1 && !holeTimes.includes(buffered.end(0)))
-        holeTimes.push(buffered.end(0));
-    }, 50);
-    new MutationObserver((mutations) => {
-      for (const { textContent } of mutations.flatMap(({ addedNodes }) => [...addedNodes]))
-        notices.push({ text: textContent!, unixMs: Date.now() });
-    }).observe(player.shadowRoot.getElementById("notice")!, { childList: true });
-    video.addEventListener(
-      "waiting",
-      () => frames.length > 1 && !video.seeking && underrunTimes.push(Date.now()),
-    );
-    const context = new OffscreenCanvas(640, 2).getContext("2d", {
-      willReadFrequently: true,
-    })!;
-    context.imageSmoothingEnabled = false;
-    window.readBarcode = () => {
-      // The second row lies inside the barcode in every rendition.
-      const width = Math.min(video.videoWidth, 640);
-      context.drawImage(video, 0, 0, width, video.videoHeight);
-      const { data } = context.getImageData(0, 1, width, 1);
-      let code = 0;
-      for (let bit = 0; bit < bitCount; bit++)
-        code |= Number(data[4 * Math.floor(((bit + 0.5) * width) / bitCount)]! > 127) << bit;
-      return { clipId: code >> indexBitCount, index: code % 2 ** indexBitCount };
-    };
-    for (;;) {
-      await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
-      // The player's own callback may reveal this frame. Animation callbacks follow in the same paint.
-      await new Promise(requestAnimationFrame);
-      if (video.videoWidth === 0 || !video.checkVisibility({ visibilityProperty: true })) continue;
-      frames.push({
-        ...window.readBarcode(),
-        width: video.videoWidth,
-        playbackRate: video.playbackRate,
-        unixMs: Date.now(),
-        state: player.getAttribute("state"),
-      });
-    }
-  });
-}

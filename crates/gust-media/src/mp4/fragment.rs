@@ -63,6 +63,19 @@ impl Run {
         self.start.saturating_add(durations.sum())
     }
 
+    /// Yields the decode time and the presentation time of each sample.
+    pub fn list_times(&self) -> impl Iterator<Item = (i64, i64)> {
+        let mut end = i64::try_from(self.start).unwrap_or(i64::MAX);
+        self.samples.iter().map(move |sample| {
+            let start = end;
+            end = end.saturating_add(sample.duration.into());
+            (
+                start,
+                start.saturating_add(sample.composition_offset.into()),
+            )
+        })
+    }
+
     pub fn get_size(&self) -> usize {
         self.samples.iter().map(|sample| sample.data.len()).sum()
     }

@@ -16,6 +16,8 @@ const VISUAL_ENTRY_FIELDS_SIZE: usize = 78;
 const AUDIO_ENTRY_FIELDS_SIZE: usize = 28;
 /// The offset of the width and height in the fields of a visual sample entry.
 const VISUAL_SIZE_OFFSET: usize = 24;
+/// The offset of the channel count in the fields of an audio sample entry.
+const AUDIO_CHANNEL_COUNT_OFFSET: usize = 16;
 /// Bounds the frames of silence that a second of missing audio turns into.
 const MAX_TIMESCALE: u32 = 1 << 24;
 
@@ -242,6 +244,32 @@ impl Track {
         body.0.strip_prefix(b"nclx")?.get(2..)?.try_get_u16().ok()
     }
 
+    /// Returns the configuration that a decoder of H.264, HEVC or AAC needs before its first frame.
+    pub fn find_decoder_record(&self) -> Option<Bytes> {
+        let kind = match self.codec {
+            Codec::H264 => b"avcC",
+            Codec::Hevc => b"hvcC",
+            Codec::Aac(_, offset) => {
+                let entry = BoxBody(&self.sample_entry).skip_bytes(BOX_HEADER_SIZE);
+                let length = read_aac_record(entry)?.len();
+                return Some(self.data.slice_ref(self.data.get(offset..offset + length)?));
+            }
+            Codec::Av1 | Codec::Opus(_) => return None,
+        };
+        let record = list_entry_children(&self.sample_entry)
+            .find_child(kind)
+            .ok()?;
+        Some(self.sample_entry.slice_ref(record.0))
+    }
+
+    /// Returns the channel count in the sample entry of audio.
+    pub fn get_entry_channel_count(&self) -> u32 {
+        let mut field = BoxBody(&self.sample_entry)
+            .skip_bytes(BOX_HEADER_SIZE + AUDIO_CHANNEL_COUNT_OFFSET)
+            .0;
+        field.try_get_u16().unwrap_or(0).into()
+    }
+
     /// Converts `time` from the timescale of `source` to that of this track.
     pub fn convert_time(&self, time: u64, source: &Self) -> u64 {
         let time = u128::from(time) * u128::from(self.timescale) / u128::from(source.timescale);
@@ -269,6 +297,13 @@ fn read_geometry(header: &atom::Tkhd, entry: &[u8]) -> Option<Geometry> {
         pixel_aspect: ratio.map(|ratio| (ratio.h_spacing, ratio.v_spacing)),
         orientation: Orientation([a, b, c, d]),
     })
+}
+
+/// Returns the `AudioSpecificConfig` in the body of an `mp4a` sample entry.
+fn read_aac_record(entry: BoxBody) -> Option<Vec<u8>> {
+    let children = entry.skip_bytes(AUDIO_ENTRY_FIELDS_SIZE);
+    let descriptor = children.decode_child::<atom::Esds>().ok()?.es_desc;
+    Some(descriptor.dec_config.dec_specific?.raw)
 }
 
 /// Returns the codec of a sample entry inside the `trak` body `track`, and its RFC 6381 name.
@@ -316,9 +351,7 @@ fn read_codec(kind: [u8; 4], entry: BoxBody, track: &[u8]) -> Option<(Codec, Str
             )
         }
         b"mp4a" => {
-            let children = entry.skip_bytes(AUDIO_ENTRY_FIELDS_SIZE);
-            let descriptor = children.decode_child::<atom::Esds>().ok()?.es_desc;
-            let data = descriptor.dec_config.dec_specific?.raw;
+            let data = read_aac_record(entry)?;
             let config = AacConfig::parse(&data)?;
             let offset = track
                 .windows(data.len())

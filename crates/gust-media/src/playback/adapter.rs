@@ -1,4 +1,4 @@
-//! Adapts fragments to players built on Media Source Extensions, which stop whenever one declared
+//! Adapts fragments to players. Those built on Media Source Extensions stop whenever one declared
 //! track has no sample. Files and the signed stream keep exactly what the encoder sent.
 
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Fragment;
+use super::h264::H264Adapter;
 use super::video::VideoAdapter;
 use crate::mp4::{Codec, InitSegment, Run, Sample, Track};
 
@@ -21,13 +22,23 @@ const MAX_SILENT_FRAMES: u64 = 1000;
 /// A 20 ms Opus packet with the silence flag (RFC 6716 section 4.3).
 const OPUS_SILENCE: (&[u8], u32) = (&[0xf8, 0xff, 0xfe], 960);
 
+#[derive(Debug, Default)]
+enum Target {
+    #[default]
+    Hls,
+    MediaSource {
+        allows_overlap: bool,
+    },
+    /// Decoders of single frames. Their player keeps the time, so no hole is filled.
+    Decoders(Box<H264Adapter>),
+}
+
 /// Declares only tracks that play, changes them only at a keyframe, and fills missing audio with
 /// silence.
 #[derive(Debug, Default)]
 pub struct PlayerAdapter {
-    is_for_browser: bool,
+    target: Target,
     is_audio_removed: bool,
-    allows_overlap: bool,
     video: Option<VideoAdapter>,
     init: Option<Arc<InitSegment>>,
     /// The audio track of the stream from which that of `init` was derived.
@@ -46,10 +57,22 @@ impl PlayerAdapter {
     /// and Firefox does not. Only then can audio play on under a still picture of HEVC or AV1.
     pub fn for_browser(allows_overlap: bool) -> Self {
         Self {
-            is_for_browser: true,
-            allows_overlap,
+            target: Target::MediaSource { allows_overlap },
             ..Self::default()
         }
+    }
+
+    /// Returns an adapter for [`Fragment::split_frames`]. It marks recovery points and names AAC layouts as
+    /// [`Self::for_browser`] does, but delays, retimes and adds no frame.
+    pub fn for_decoders() -> Self {
+        Self {
+            target: Target::Decoders(Box::default()),
+            ..Self::default()
+        }
+    }
+
+    fn is_for_browser(&self) -> bool {
+        !matches!(self.target, Target::Hls)
     }
 
     /// Omits the audio of a stream with video from its next keyframe on, for a player that cannot
@@ -78,13 +101,15 @@ impl PlayerAdapter {
             .video
             .filter(|run| Some(run.track_id) == init.video.as_ref().map(|track| track.id));
         fragment.init = init.clone();
-        if self.is_for_browser {
+        if self.is_for_browser() {
             exclude_pause(&mut fragment);
         }
-        if let Some(track) = &init.audio {
+        if let Some(track) = &init.audio
+            && !matches!(self.target, Target::Decoders(_))
+        {
             self.fill_audio(&mut fragment, track);
         }
-        if self.is_for_browser {
+        if self.is_for_browser() {
             self.adapt_video(&mut fragment, &init);
             if let Some((run, track)) = fragment.audio.as_mut().zip(init.audio.as_ref()) {
                 prepend_program_config(run, track);
@@ -108,7 +133,7 @@ impl PlayerAdapter {
             data,
             ..
         }) = &mut audio
-            && self.is_for_browser
+            && self.is_for_browser()
             && !config.program_config.is_empty()
         {
             // Chromium refuses channel configuration 0, but follows the element in each frame.
@@ -127,9 +152,30 @@ impl PlayerAdapter {
     }
 
     fn adapt_video(&mut self, fragment: &mut Fragment, init: &InitSegment) {
-        if fragment.has_new_init || fragment.is_discontinuity {
+        let is_restart = fragment.has_new_init || fragment.is_discontinuity;
+        let allows_overlap = match &mut self.target {
+            Target::Hls => return,
+            Target::MediaSource { allows_overlap } => *allows_overlap,
+            Target::Decoders(h264) => {
+                if is_restart {
+                    **h264 = H264Adapter::default();
+                }
+                let is_h264 = init
+                    .video
+                    .as_ref()
+                    .is_some_and(|track| track.codec == Codec::H264);
+                if let Some(run) = fragment.video.as_mut().filter(|_| is_h264) {
+                    let times: Vec<_> = run.list_times().collect();
+                    for (sample, (_, time)) in run.samples.iter_mut().zip(times) {
+                        h264.adapt_picture(sample, time);
+                    }
+                }
+                return;
+            }
+        };
+        if is_restart {
             self.video = (init.video.as_ref())
-                .map(|track| VideoAdapter::new(track, self.allows_overlap, self.video.as_ref()));
+                .map(|track| VideoAdapter::new(track, allows_overlap, self.video.as_ref()));
         }
         let Some((adapter, track)) = self.video.as_mut().zip(init.video.as_ref()) else {
             return;
@@ -169,7 +215,7 @@ impl PlayerAdapter {
         let missing_duration = run.start.saturating_sub(audio_end);
         let silence = create_silent_sample(track);
         // After a hole of one frame in any track, Media Source Extensions drop video until a keyframe.
-        let min_silence_duration = match self.is_for_browser && is_continued {
+        let min_silence_duration = match self.is_for_browser() && is_continued {
             true => u64::from(silence.duration),
             false => MIN_SILENCE_MS * u64::from(track.timescale) / 1000,
         };

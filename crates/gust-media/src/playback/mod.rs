@@ -1,6 +1,8 @@
 //! Turns the verified parts that a viewer plays into input for a video decoder.
 
 mod adapter;
+mod captions;
+mod frames;
 mod h264;
 mod splice;
 mod video;
@@ -16,6 +18,8 @@ use gust_viewer::Play;
 use crate::mp4::boxes::BoxBody;
 use crate::mp4::{InitSegment, Mp4Error, Run, Sample, Track, decode_fragment, encode_fragment};
 pub use adapter::PlayerAdapter;
+pub use captions::CaptionDecoder;
+pub use frames::{EncodedFrame, FrameFormat, TrackFrames};
 use splice::Splicer;
 #[cfg(not(target_arch = "wasm32"))]
 pub(crate) use splice::absorb_delay;
@@ -134,12 +138,7 @@ impl Fragment {
     /// the start of `time`, and the pictures of earlier fragments are presented until then.
     pub fn find_presentation_start(&self) -> Option<Duration> {
         let (run, track) = self.video.as_ref().zip(self.init.video.as_ref())?;
-        let mut decode_time = run.start;
-        let times = run.samples.iter().map(|sample| {
-            let time = decode_time.saturating_add_signed(sample.composition_offset.into());
-            decode_time = decode_time.saturating_add(sample.duration.into());
-            time
-        });
+        let times = run.list_times().map(|(_, time)| time.max(0) as u64);
         Some(Duration::from_secs(times.min()?) / track.timescale)
     }
 

@@ -1,4 +1,4 @@
-import type { Fragment } from "./session";
+import type { Fragment, Media } from "../session";
 
 /** Played media kept in the buffer, in seconds. Rewinding refetches from relays instead. */
 const BACK_BUFFER_SECONDS = 10;
@@ -70,14 +70,14 @@ export class MediaBuffer {
     this.#processQueue();
   }
 
-  appendFragment(fragment: Fragment): void {
-    if (fragment.init) {
+  appendFragment(fragment: Fragment, { init, data }: Extract<Media, { kind: "boxes" }>): void {
+    if (init) {
       if (fragment.hasNewInit && this.#hasInit) this.#queue.push({ mimeType: fragment.mimeType });
-      if (fragment.hasNewInit || !this.#hasInit) this.#queue.push(fragment.init);
+      if (fragment.hasNewInit || !this.#hasInit) this.#queue.push(init);
       this.#hasInit = true;
       this.#keyframeTimes.push(fragment.startSeconds + TIME_OFFSET_SECONDS);
     }
-    this.#queue.push(fragment.data);
+    this.#queue.push(data);
     this.#hasEnded = false;
     this.#processQueue();
   }
