@@ -5,11 +5,14 @@ use std::time::{Duration, Instant};
 
 use gust_fuzz::media::{encode_clip, read_tags};
 use gust_media::hls::HlsGateway;
-use gust_media::transmux::Transmuxer;
-use gust_media::{FragmentAssembler, OutputAssembler, PlayedPart, PlayerAdapter};
+use gust_media::transmux::{TrackKind, Transmuxer};
+use gust_media::{CaptionDecoder, FragmentAssembler, OutputAssembler, PlayedPart, PlayerAdapter};
 
 /// Shorter than a fragment, so that fragments span parts.
 const PART_LENGTH: usize = 150;
+/// An SEI unit with its length. It rolls up two rows of captions, and writes two letters.
+const CAPTION_UNIT: &[u8] =
+    b"\0\0\0\x18\x06\x04\x14\xb5\0\x31GA94\x03\x43\xff\xfc\x94\x25\xfc\x94\xad\xfc\xc1\xc2\xff\x80";
 
 gust_fuzz::define_target!(["-f flv", "-vn -f flv"].map(create_seed), check_input);
 
@@ -24,6 +27,8 @@ fn check_input(input: &[u8]) -> bool {
         FragmentAssembler::default(),
     );
     let mut adapter = PlayerAdapter::for_browser(true);
+    let (mut frame_adapter, mut captions) =
+        (PlayerAdapter::for_decoders(), CaptionDecoder::default());
     fragments
         .chunks(PART_LENGTH)
         .enumerate()
@@ -37,6 +42,10 @@ fn check_input(input: &[u8]) -> bool {
             };
             output.push_part(part.clone());
             for fragment in assembler.push_part(part.clone()).unwrap_or_default() {
+                captions.push_fragment(&fragment);
+                frame_adapter
+                    .adapt_fragment(fragment.clone())
+                    .map(|fragment| fragment.split_frames());
                 adapter
                     .adapt_fragment(fragment)
                     .map(|fragment| fragment.encode_boxes());
@@ -47,7 +56,12 @@ fn check_input(input: &[u8]) -> bool {
 
 fn create_seed(options: &str) -> Vec<u8> {
     let mut transmuxer = Transmuxer::new(Duration::from_millis(100));
-    for tag in read_tags(&encode_clip(options)) {
+    for mut tag in read_tags(&encode_clip(options)) {
+        if tag.kind == TrackKind::Video && tag.body[1] == 1 {
+            tag.body = [&tag.body[..5], CAPTION_UNIT, &tag.body[5..]]
+                .concat()
+                .into();
+        }
         transmuxer.push_tag(tag, Instant::now()).unwrap();
     }
     transmuxer.flush();

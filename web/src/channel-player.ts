@@ -59,13 +59,17 @@ export class ChannelPlayer implements Player {
   constructor(surface: Surface, target: SessionTarget, listener: ChannelListener) {
     this.#listener = listener;
     this.#session = new Session(target, (event) => this.#handleEvent(event));
-    this.#playback = new Playback(surface, {
-      handleDisplayed: (captureTimeMs, sequence) => {
-        [this.#displayedSeconds, this.#displayedSequence] = [captureTimeMs / 1000, sequence];
-        this.#session.updateViewer((viewer) => viewer.handleDisplayed(captureTimeMs));
+    this.#playback = new Playback(
+      surface,
+      {
+        handleDisplayed: (captureTimeMs, sequence) => {
+          [this.#displayedSeconds, this.#displayedSequence] = [captureTimeMs / 1000, sequence];
+          this.#session.updateViewer((viewer) => viewer.handleDisplayed(captureTimeMs));
+        },
+        handleGap: ({ seconds, reason }) => this.#reportGap(seconds, reason),
       },
-      handleGap: ({ seconds, reason }) => this.#reportGap(seconds, reason),
-    }, () => this.#selectDecoding());
+      () => this.#selectDecoding(),
+    );
     const { hasWebCodecs } = this.#playback;
     this.#usesWebCodecs = hasWebCodecs;
     this.#session.updateViewer((viewer) => viewer.selectLiveDecoding(hasWebCodecs));

@@ -34,7 +34,7 @@ export class FilePlayer implements Player {
 
   updateStatus(): PlayerStatus {
     const { duration, error, paused, readyState, videoWidth } = this.#video;
-    const { gaps, mediaError, sections } = this.#file;
+    const { captions, gaps, mediaError, sections } = this.#file;
     if (mediaError)
       return { ...this.#details, state: "error", reason: "unplayable_file", warning: mediaError };
     const { baseSeconds } = sections[this.#sectionIndex]!;
@@ -56,6 +56,7 @@ export class FilePlayer implements Player {
       ...this.#details,
       state: "file",
       isPaused: paused,
+      caption: captions.findLast(([seconds]) => seconds <= currentTime)?.[1] ?? (captions[0] && ""),
       hasMedia: readyState > 0,
       isAudioOnly: readyState > 0 && videoWidth === 0,
       timeline: { first: 0, current: currentTime, last },

@@ -24,6 +24,8 @@ export class GustPlayerElement extends HTMLElement {
     reload: () => this.load(),
     answerRaid: (isAccepted) => this.#channelPlayer?.answerRaid(isAccepted),
     selectRendition: (name) => this.selectRendition(name),
+    requireVideoElement: (isNeeded) =>
+      this.#control(() => this.#channelPlayer?.requireVideoElement(isNeeded)),
   });
   #player: Player | undefined;
   /** The file that replaces `src`. */

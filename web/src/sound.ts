@@ -1,17 +1,24 @@
-const STORAGE_KEY = "gust.1/sound";
+import { loadPreference, savePreference } from "./preferences";
 
 /** The user's volume and mute setting, which is remembered. Muting by the autoplay policy is not. */
 export class Sound {
   readonly #video: HTMLVideoElement;
+  #isBlocked = false;
 
   constructor(video: HTMLVideoElement) {
     this.#video = video;
-    try {
-      const saved = JSON.parse(localStorage.getItem(STORAGE_KEY)!) as HTMLVideoElement;
-      Object.assign(video, { volume: saved.volume, muted: saved.muted });
-    } catch {
-      // Nothing is saved, or storage is blocked.
-    }
+    const { volume = 1, muted = false } = (loadPreference("sound") ??
+      {}) as Partial<HTMLVideoElement>;
+    Object.assign(video, { volume: volume >= 0 && volume <= 1 ? volume : 1, muted });
+  }
+
+  /** Only the autoplay policy keeps the sound off. */
+  get isBlocked(): boolean {
+    return (this.#isBlocked &&= this.#video.muted);
+  }
+
+  block(): void {
+    this.#isBlocked = this.#video.muted = true;
   }
 
   /** The volume that is heard: 0 while muted. */
@@ -27,10 +34,6 @@ export class Sound {
 
   setMuted(muted: boolean): void {
     this.#video.muted = muted;
-    try {
-      localStorage.setItem(STORAGE_KEY, JSON.stringify({ volume: this.#video.volume, muted }));
-    } catch {
-      // The setting lasts as long as the page.
-    }
+    savePreference("sound", { volume: this.#video.volume, muted });
   }
 }

@@ -1,3 +1,7 @@
+import { toggleFullscreen } from "./fullscreen";
+import { type MediaActions, updateMediaSession } from "./media-session";
+import { togglePictureInPicture } from "./picture-in-picture";
+import { loadPreference, savePreference } from "./preferences";
 import styles from "./player.css";
 import template from "./player.html";
 import type { Surface } from "./playback/renderer";
@@ -30,6 +34,7 @@ export interface ViewListener {
   reload(): void;
   answerRaid(isAccepted: boolean): void;
   selectRendition(name: string): void;
+  requireVideoElement(isNeeded: boolean): void;
 }
 
 /** The shadow DOM of `<gust-player>`. Text from links and relays is set only as `textContent`. */
@@ -42,6 +47,16 @@ export class View implements Surface {
   readonly #listener: ViewListener;
   readonly #slider: HTMLInputElement;
   #status: PlayerStatus = { state: "idle" };
+  readonly #mediaActions: MediaActions = {
+    play: () => this.#listener.setPaused(false),
+    pause: () => this.#listener.setPaused(true),
+    seekbackward: () => this.#seekBy(-SEEK_STEP_SECONDS),
+    seekforward: () => this.#seekBy(SEEK_STEP_SECONDS),
+  };
+  #isAudible = false;
+  #showsCaptions = loadPreference("captions") === true;
+  /** The current touch began while the controls were hidden. */
+  #isRevealingControls = false;
   #isScrubbing = false;
   #renderedDelay = { delayMs: 0, timeMs: -Infinity };
   #lastInputMs = 0;
@@ -96,10 +111,13 @@ export class View implements Surface {
     const isPlaying = ["live", "rewind", "file"].includes(state) && !status.isPaused;
     const isInactive = isPlaying && now - this.#lastInputMs > INACTIVITY_TIMEOUT_MS;
     this.#getElement("frame").classList.toggle("inactive", isInactive);
+    const wasAudible = this.#isAudible;
+    this.#isAudible = isPlaying && this.sound.level > 0;
+    updateMediaSession(this.#mediaActions, status, this.#isAudible && !wasAudible);
   }
 
   blockSound(): void {
-    this.video.muted = true;
+    this.sound.block();
   }
 
   showNotice(text: string): void {
@@ -112,9 +130,15 @@ export class View implements Surface {
     const listener = this.#listener;
     const clickHandlers: Record<string, () => void> = {
       pause: () => this.#togglePause(),
-      video: () => this.#togglePause(),
-      picture: () => this.#togglePause(),
-      overlay: () => this.#status.isPaused && this.#togglePause(),
+      video: () => this.#handleTap(),
+      picture: () => this.#handleTap(),
+      unmute: () => this.sound.setMuted(false),
+      overlay: () => this.#status.isPaused && this.#handleTap(),
+      "captions-toggle": () => this.#toggleCaptions(),
+      pip: () =>
+        void togglePictureInPicture(this.video, (isNeeded) =>
+          listener.requireVideoElement(isNeeded),
+        ).catch(() => this.showNotice("The browser refused picture-in-picture")),
       rewind: () => this.#seekBy(-SEEK_STEP_SECONDS),
       live: () => listener.seekTo(),
       replay: () => listener.replay(),
@@ -122,13 +146,11 @@ export class View implements Surface {
       "raid-accept": () => listener.answerRaid(true),
       "raid-decline": () => listener.answerRaid(false),
       mute: () => this.#toggleMute(),
-      fullscreen: () => this.#toggleFullscreen(),
+      fullscreen: () => toggleFullscreen(this.#host),
     };
     for (const [id, handler] of Object.entries(clickHandlers))
       this.#getElement(id).addEventListener("click", handler);
-    this.video.ondblclick = this.canvas.ondblclick = () => this.#toggleFullscreen();
-    // An iPhone offers full screen only for a bare video, which would hide the verification state.
-    this.#getElement("fullscreen").hidden = !document.fullscreenEnabled;
+    this.video.ondblclick = this.canvas.ondblclick = () => toggleFullscreen(this.#host);
 
     const slider = this.#slider;
     slider.oninput = () => (this.#isScrubbing = true);
@@ -153,6 +175,12 @@ export class View implements Surface {
     frame.onclick = ({ detail, target }) => {
       if (detail > 0 && (target as Element).closest("button")) this.#focusFrame();
     };
+    frame.onpointerdown = ({ pointerType }) => {
+      const hasControls = ["bars", "controls"].every(
+        (id) => getComputedStyle(this.#getElement(id)).opacity === "1",
+      );
+      this.#isRevealingControls = pointerType === "touch" && !hasControls;
+    };
     frame.onkeydown = (event) => this.#handleKey(event);
     for (const type of ["pointermove", "pointerdown", "keydown"])
       frame.addEventListener(type, () => (this.#lastInputMs = performance.now()));
@@ -168,7 +196,8 @@ export class View implements Surface {
       " ": () => this.#togglePause(),
       k: () => this.#togglePause(),
       m: () => this.#toggleMute(),
-      f: () => this.#toggleFullscreen(),
+      f: () => toggleFullscreen(this.#host),
+      c: () => this.#toggleCaptions(),
       arrowleft: () => this.#seekBy(-SEEK_STEP_SECONDS),
       arrowright: () => this.#seekBy(SEEK_STEP_SECONDS),
       home: () => this.#seekBy(-Infinity),
@@ -180,6 +209,16 @@ export class View implements Surface {
     handler();
   }
 
+  #handleTap(): void {
+    const { isBlocked } = this.sound;
+    if (isBlocked) this.sound.setMuted(false);
+    if (this.#status.isPaused || !(isBlocked || this.#isRevealingControls)) this.#togglePause();
+  }
+
+  #toggleCaptions(): void {
+    savePreference("captions", (this.#showsCaptions = !this.#showsCaptions));
+  }
+
   #togglePause(): void {
     if (this.#status.state === "ended") this.#listener.replay();
     else this.#listener.setPaused(!this.#status.isPaused);
@@ -187,11 +226,6 @@ export class View implements Surface {
 
   #toggleMute(): void {
     this.sound.setMuted(this.sound.level > 0);
-  }
-
-  #toggleFullscreen(): void {
-    if (document.fullscreenElement) void document.exitFullscreen();
-    else if (document.fullscreenEnabled) void this.#host.requestFullscreen();
   }
 
   #seekBy(seconds: number): void {
@@ -232,7 +266,16 @@ export class View implements Surface {
     this.#getElement("retry").hidden = reason !== "load_failed" && (state !== "error" || !!reason);
   }
 
-  #renderControls({ state, isPaused, isRewound }: PlayerStatus): void {
+  #renderControls(status: PlayerStatus): void {
+    const { state, isPaused, isRewound, hasMedia, isAudioOnly, caption } = status;
+    this.#getElement("unmute").hidden = !(this.sound.isBlocked && hasMedia);
+    this.#getElement("pip").hidden = !document.pictureInPictureEnabled;
+    this.#getElement<HTMLButtonElement>("pip").disabled = !hasMedia || isAudioOnly === true;
+    const captionsToggle = this.#getElement("captions-toggle");
+    // A seek has no captions for a moment.
+    if (hasMedia || state === "idle") captionsToggle.hidden = caption === undefined;
+    captionsToggle.ariaPressed = String(this.#showsCaptions);
+    this.#setText("captions", (this.#showsCaptions ? caption : undefined) ?? "");
     this.#getElement("pause").ariaPressed = String(isPaused === true || state === "ended");
     this.#getElement("mute").ariaPressed = String(this.sound.level === 0);
     this.#getElement<HTMLInputElement>("volume").valueAsNumber = this.sound.level;

@@ -23,3 +23,20 @@ test("underruns raise the target up to a limit, and it decays without them", () 
   controller.updateRate(1, 600);
   assert.equal(controller.targetSeconds, initialSeconds);
 });
+
+test("the target follows the part length and the jitter", () => {
+  const measureTarget = (partMs: number, jitterMs: number) => {
+    const controller = new LatencyController();
+    for (let index = 0; index * partMs < 10_000; index++) {
+      const captureTimeMs = index * partMs;
+      const times = { startSeconds: 0, endSeconds: partMs / 1000, captureTimeMs };
+      const nowMs = captureTimeMs + Math.max(jitterMs - (captureTimeMs % 1000), 0);
+      controller.handleFragment(nowMs, { ...times, isDiscontinuity: false });
+    }
+    return Math.round(controller.targetSeconds * 100) / 100;
+  };
+  assert.deepEqual(
+    [measureTarget(40, 0), measureTarget(200, 0), measureTarget(40, 300)],
+    [0.24, 0.32, 0.54],
+  );
+});

@@ -1,7 +1,12 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, testInBothBrowsers, testPlayer, testWithBothDecoders } from "./support/fixture";
+import {
+  describeSuite,
+  testInBothBrowsers,
+  testPlayer,
+  testWithBothDecoders,
+} from "./support/fixture";
 import { waitUntil } from "./support/wait";
 
 describeSuite("playback", () => {

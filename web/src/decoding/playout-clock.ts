@@ -2,8 +2,8 @@ import { DelayEstimator } from "./delay-estimator";
 
 /** A picture that is at most this late is shown at once, and nobody sees the difference. */
 const PICTURE_TOLERANCE_MS = 30;
-/** Higher jitter comes from retransmissions or queues, which can take twice as long the next time. */
-const SCHEDULING_JITTER_MS = 60;
+/** Such jitter comes from retransmissions, which can take twice as long the next time. Less gets half. */
+const RETRANSMISSION_JITTER_MS = 120;
 const MAX_HEADROOM_MS = 300;
 /** Excess buffer above which a jump is better than faster playback. */
 const JUMP_THRESHOLD_MS = 1000;
@@ -121,10 +121,8 @@ export class PlayoutClock {
 
   #computeTargetMs(nowMs: number): number {
     const jitterMs = this.#transit.getJitterMs(nowMs);
-    const headroomMs = Math.min(
-      Math.max(jitterMs / 2, jitterMs - SCHEDULING_JITTER_MS / 2),
-      MAX_HEADROOM_MS,
-    );
+    const share = Math.min(Math.max(jitterMs / RETRANSMISSION_JITTER_MS, 0.5), 1);
+    const headroomMs = Math.min(jitterMs * share, MAX_HEADROOM_MS);
     const { videoMs, audioMs } = this.delays;
     const silentMarginMs = headroomMs - PICTURE_TOLERANCE_MS;
     const targetMs = Math.max(

@@ -82,7 +82,7 @@ export class SoundRing {
     // The position stays far from the target only if no sound is there.
     const isLost = !(Math.abs(target - this.#position) < 3 * this.#searchLength);
     const isStopping =
-      this.#deferred || !isPlayable(this.#position) || (isLost && !isPlayable(target));
+      !!this.#deferred || !isPlayable(this.#position) || (isLost && !isPlayable(target));
     for (let index = 0; index < length; index++, this.#position++) {
       this.#level = Math.min(Math.max(this.#level + (isStopping ? -1 : 1), 0), this.#fadeLength);
       this.#spliceRemainder = Math.max(this.#spliceRemainder - 1, 0);

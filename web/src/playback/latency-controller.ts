@@ -34,7 +34,10 @@ export class LatencyController {
   }
 
   /** Derives the lowest target from the length of live fragments and the jitter of their arrival. */
-  handleFragment(nowMs: number, fragment: Pick<Fragment, "startSeconds" | "endSeconds" | "captureTimeMs" | "isDiscontinuity">): void {
+  handleFragment(
+    nowMs: number,
+    fragment: Pick<Fragment, "startSeconds" | "endSeconds" | "captureTimeMs" | "isDiscontinuity">,
+  ): void {
     if (fragment.isDiscontinuity) this.#transit.resetBaseline();
     this.#transit.addDelay(nowMs, nowMs - fragment.captureTimeMs);
     const seconds = Math.min(fragment.endSeconds - fragment.startSeconds, 1);

@@ -1,7 +1,13 @@
 import type { Fragment } from "../session";
 import { LatencyController } from "./latency-controller";
 import { MediaBuffer, TIME_OFFSET_SECONDS } from "./media-buffer";
-import { FREEZE_TIMEOUT_MS, MAX_BUFFER_SECONDS, type Renderer, type RendererHost, type Surface } from "./renderer";
+import {
+  FREEZE_TIMEOUT_MS,
+  MAX_BUFFER_SECONDS,
+  type Renderer,
+  type RendererHost,
+  type Surface,
+} from "./renderer";
 import { SuspensionMonitor } from "./suspension-monitor";
 
 /** Excess buffer above which a seek is better than faster playback, in seconds. */
@@ -112,7 +118,8 @@ export class MseRenderer implements Renderer {
   pushFragment(fragment: Fragment): void {
     if (this.#deferredFragments.length > 0) return this.#deferFragment(fragment);
     if (this.#buffer?.isCompatible(fragment) === false) {
-      const isSkippable = fragment.isPreroll || (this.#host.isFollowingEdge && !this.#host.isPaused);
+      const isSkippable =
+        fragment.isPreroll || (this.#host.isFollowingEdge && !this.#host.isPaused);
       if (!isSkippable) return this.#deferFragment(fragment);
       this.#host.interruptMedia("late");
     }

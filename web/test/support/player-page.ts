@@ -1,6 +1,12 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { type Browser, type BrowserContextOptions, chromium, firefox, type Page } from "playwright-core";
+import {
+  type Browser,
+  type BrowserContextOptions,
+  chromium,
+  firefox,
+  type Page,
+} from "playwright-core";
 import type { PlayerState, PlayerStatus, Reason } from "../../src/status";
 import { BARCODE, FRAME_RATE } from "./cluster";
 import { type Frame, installRecorder } from "./recorder";
@@ -188,4 +194,3 @@ export class PlayerPage {
     assert.ok(await this.page.locator("#overlay").isVisible());
   }
 }
-

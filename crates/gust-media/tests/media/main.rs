@@ -5,6 +5,7 @@ mod clips;
 mod codecs;
 mod encoders;
 mod enhanced;
+mod frames;
 mod geometry;
 mod hls;
 mod long_runs;
