@@ -18,7 +18,7 @@ interface PageOptions extends BrowserContextOptions {
 }
 
 /** scripts/release-checks runs every test without WebCodecs too. */
-const IS_MSE_FORCED = process.env.PLAYER_DECODING === "mse";
+export const IS_MSE_FORCED = process.env.PLAYER_DECODING === "mse";
 /** Cores that keep one test's browser, encoder and relays on time. */
 const CORES_PER_TEST = 3;
 const TEST_TIMEOUT_MS = 300_000;

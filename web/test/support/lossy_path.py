@@ -26,8 +26,9 @@ def route_ports(ports: list[int]) -> int:
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"path0", IFF_TUN_WITHOUT_PACKET_INFO))
     commands = [
         "sysctl -q net.ipv4.conf.path0.route_localnet=1 net.ipv4.conf.path0.accept_local=1",
+        "sysctl -q net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.path0.rp_filter=0",
         "ip link set path0 up",
-        "ip route add default dev path0 table 100",
+        "ip route add default dev path0 src 127.0.0.1 table 100",
         # Only the rule for local addresses survives a flush, and it must follow the new ones.
         "ip rule flush",
         "ip rule add priority 30 lookup local",

@@ -27,6 +27,7 @@ export class DelayProxy {
   readonly #target: URL;
   readonly #server: Server;
   readonly #clients = new Set<Socket>();
+  #silentClients = new Set<Socket>();
   #isOffline = false;
 
   constructor(
@@ -45,6 +46,7 @@ export class DelayProxy {
       let delivery: Promise<unknown> = Promise.resolve();
       client.on("data", (data: Buffer) => this.handleClientData?.(data)).pipe(server);
       server.on("data", (data) => {
+        if (this.#silentClients.has(client)) return;
         delivery = Promise.all([delivery, sleep(this.getDelayMs())]).then(() =>
           link.transmit(data, client),
         );
@@ -55,7 +57,7 @@ export class DelayProxy {
       });
       for (const event of ["error", "close"]) {
         client.on(event, () => server.destroy());
-        server.on(event, () => client.destroy());
+        server.on(event, () => this.#silentClients.has(client) || client.destroy());
       }
     }).unref();
   }
@@ -64,6 +66,12 @@ export class DelayProxy {
   setOffline(isOffline: boolean): void {
     this.#isOffline = isOffline;
     if (isOffline) this.#clients.forEach((client) => client.destroy());
+  }
+
+  /** Makes the open connections carry nothing more, without closing them. */
+  silenceConnections(): void {
+    this.#silentClients = new Set(this.#clients);
+    this.#clients.forEach((client) => client.unpipe().resume());
   }
 
   /** Returns the target URL with the proxy's port. */
