@@ -3,6 +3,7 @@ import { Playback } from "./playback/playback";
 import type { Surface } from "./playback/renderer";
 import {
   type Fragment,
+  type Gap,
   Session,
   type SessionEvent,
   type SessionStatus,
@@ -43,6 +44,7 @@ export class ChannelPlayer implements Player {
   #intent: Intent = { startMs: performance.now() };
   /** What is known about the channel, apart from the session's own state. */
   #notes: Pick<PlayerStatus, "gapCount" | "rejectedCount" | "proof" | "raidChannel"> = {};
+  readonly #gapTimes = new Set<number | undefined>();
   #unsupportedType: string | undefined;
   #displayedSeconds: number | undefined;
   #displayedSequence: number | undefined;
@@ -66,7 +68,7 @@ export class ChannelPlayer implements Player {
           [this.#displayedSeconds, this.#displayedSequence] = [captureTimeMs / 1000, sequence];
           this.#session.updateViewer((viewer) => viewer.handleDisplayed(captureTimeMs));
         },
-        handleGap: ({ seconds, reason }) => this.#reportGap(seconds, reason),
+        handleGap: (gap, captureTimeMs) => this.#reportGap(gap, captureTimeMs),
       },
       () => this.#selectDecoding(),
     );
@@ -169,6 +171,7 @@ export class ChannelPlayer implements Player {
     this.#notes.raidChannel = undefined;
     if (!channel || !isAccepted) return;
     this.#notes = {};
+    this.#gapTimes.clear();
     this.#unsupportedType = undefined;
     this.#watchChannel(channel);
     this.#listener.handleNotice("Raid: you are now watching a different streamer");
@@ -334,7 +337,8 @@ export class ChannelPlayer implements Player {
       this.#setIntent(this.#displayedSeconds);
       return this.#restartReplay();
     }
-    if (this.#playback.renderer.hasPlayed) this.#reportGap(pauseMs / 1000, "late");
+    if (this.#playback.renderer.hasPlayed)
+      this.#listener.handleNotice(describeGap(pauseMs / 1000, "late"));
     this.#watchChannel(channel);
   }
 
@@ -392,8 +396,11 @@ export class ChannelPlayer implements Player {
     });
   }
 
-  #reportGap(seconds: number, reason: string): void {
-    this.#notes.gapCount = (this.#notes.gapCount ?? 0) + 1;
+  /** A gap of the stream ends at `captureTimeMs`, and counts once however often it is passed. */
+  #reportGap({ seconds, reason }: Gap, captureTimeMs: number | undefined): void {
+    if (captureTimeMs === undefined || !this.#gapTimes.has(captureTimeMs))
+      this.#notes.gapCount = (this.#notes.gapCount ?? 0) + 1;
+    this.#gapTimes.add(captureTimeMs);
     this.#listener.handleNotice(describeGap(seconds, reason));
   }
 }

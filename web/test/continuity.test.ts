@@ -225,6 +225,10 @@ describeSuite("continuity", () => {
       .locator("video")
       .evaluate((video: HTMLVideoElement) => video.getVideoPlaybackQuality().totalVideoFrames);
     assert.ok(decodedCount >= (4 * 2.2 - 0.5) * FRAME_RATE, `${decodedCount} frames were decoded`);
+    const { gapCount } = await player.readStatus();
+    await player.page.getByRole("button", { name: "Replay" }).click();
+    await player.waitForFrames({ clipId: 2, state: "rewind", count: 1 });
+    assert.deepEqual([gapCount, (await player.readStatus()).gapCount], [3, 3]);
   });
 
   testPlayer("plays all of its buffer before a change of tracks", async (fixture) => {

@@ -75,6 +75,12 @@ describeSuite("controls", () => {
     await player.page.keyboard.press("Home");
     await waitUntil("the first picture", async () => (await player.readStatus()).hasMedia);
     assert.equal((await player.readStatus()).state, "paused");
+    await player.page.dblclick("#stage");
+    if (player.isChromium)
+      await waitUntil("full screen", () =>
+        player.page.evaluate(() => !!document.fullscreenElement),
+      );
+    assert.equal((await player.readStatus()).state, "paused");
     await player.page.keyboard.press("k");
     assert.ok((await player.waitForRewind()).target.index < 3 * FRAME_RATE);
   });

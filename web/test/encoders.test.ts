@@ -1,7 +1,14 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
+import {
+  describeSuite,
+  type Fixture,
+  IS_MSE_FORCED,
+  testInBothBrowsers,
+  testPlayer,
+} from "./support/fixture";
+import { PlayerPage } from "./support/player-page";
 
 /** Each stream must play from its first picture to the frame with this index. */
 const LAST_FRAME_INDEX = 16 * FRAME_RATE;
@@ -30,13 +37,13 @@ describeSuite("encoders", () => {
     ["one picture a second", "-vf select='not(mod(n,30))' -vsync vfr -tune zerolatency -bf 0"],
   ] as const)
     testInBothBrowsers(`stays live through ${name}`, async (fixture) => {
-      assert.deepEqual(await playStream(fixture, options), []);
+      assert.deepEqual((await playStream(fixture, options)).flat(), []);
     });
 
   testPlayer(
     "stays live through a short still picture with B-frames and no audio",
     async (fixture) => {
-      assert.deepEqual(await playStream(fixture, `${SHORT_STILL} -an`), []);
+      assert.deepEqual((await playStream(fixture, `${SHORT_STILL} -an`)).flat(), []);
     },
   );
 
@@ -46,8 +53,8 @@ describeSuite("encoders", () => {
     ["a still picture with B-frames and no audio", `${STILL} -an`],
   ] as const)
     testInBothBrowsers(`resumes without a keyframe after ${name}`, async (fixture) => {
-      const states = await playStream(fixture, options);
-      assert.deepEqual([states[0], states.at(-1)], ["stalled", "live"]);
+      for (const states of await playStream(fixture, options))
+        assert.deepEqual([states[0], states.at(-1)], ["stalled", "live"]);
     });
 
   const openGroups = "-bf 3 -g 62 -x264-params open-gop=1:b-adapt=0";
@@ -66,25 +73,40 @@ describeSuite("encoders", () => {
     });
 });
 
-/** Plays a clip with the ffmpeg `options` from its start. Returns the states after its first frame. */
-async function playStream({ cluster, player, openLink }: Fixture, options: string) {
+/**
+ * Plays a clip with the ffmpeg `options` from its start. Returns each page's states after its first frame.
+ * In Chromium,
+ * a second page plays it with Media Source Extensions, which depend far more on the encoder's timing.
+ */
+async function playStream({ cluster, player }: Fixture, options: string) {
   await cluster.generateIdentity();
   const clip = await cluster.encodeClip({ seconds: 40, options });
   const { link, rtmpUrl } = await cluster.startPublisher();
-  await openLink(link);
-  await player.waitForReason("encoder_stopped", "No video");
+  const [players, url] = [[player], await cluster.servePlayer(link)];
+  if (player.isChromium && !IS_MSE_FORCED) {
+    players.push(await PlayerPage.create(player.page.context().browser()!));
+    await players[1]!.disableWebCodecs();
+  }
+  for (const current of players) {
+    await current.page.goto(url);
+    await current.waitForReason("encoder_stopped", "No video");
+  }
   const startMs = Date.now();
   cluster.startEncoder(clip, `${NO_INTERLEAVING} ${rtmpUrl}`);
+  return Promise.all(players.map((current) => checkPlayback(current, startMs)));
+}
+
+async function checkPlayback(player: PlayerPage, startMs: number) {
   const first = await player.waitForFrames({ count: 1, startMs: 0 });
   await player.waitForIndex(LAST_FRAME_INDEX);
   const { states, notices, holeTimes } = await player.readRecording();
   assert.deepEqual(holeTimes, []);
   for (const { text, unixMs } of notices) {
     assert.match(text, CATCH_UP_NOTICE);
-    if (!(await player.hasStallBefore(unixMs, startMs, MIN_STILL_MS)))
-      player.unexplainedSkips.push(text);
+    const hasStall = await player.hasStallBefore(unixMs, startMs, MIN_STILL_MS);
+    assert.ok(hasStall, `no stall explains "${text}" in the ${first.element} element`);
   }
-  assert.deepEqual(player.warnings, []);
+  assert.deepEqual([...player.warnings, ...player.errors], []);
   await player.assertFramesInOrder();
   return states.filter(({ unixMs }) => unixMs > first.unixMs).map(({ state }) => state);
 }

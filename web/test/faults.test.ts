@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { PlayerState } from "../src/status";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, type Fixture, testPlayer } from "./support/fixture";
+import { describeSuite, type Fixture, testPlayer, testWithBothDecoders } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
@@ -71,7 +71,7 @@ describeSuite("faults", () => {
     },
   );
 
-  testPlayer(
+  testWithBothDecoders(
     "never labels a valid but delayed feed live, and returns to the edge",
     async ({ cluster, player, openLink }) => {
       const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
@@ -159,7 +159,7 @@ describeSuite("faults", () => {
     assert.ok(reportedSeconds < showSeconds - playedSeconds + 3, `${reportedSeconds} s of gaps`);
   });
 
-  testPlayer(
+  testWithBothDecoders(
     "grows its buffer until a jittery path causes no underruns",
     async ({ cluster, player, openLink }) => {
       const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
@@ -178,26 +178,29 @@ describeSuite("faults", () => {
     },
   );
 
-  testPlayer("shows no frame of a revoked key, and resumes with a new key", async (fixture) => {
-    const { cluster, player } = fixture;
-    const { publisher } = await playWithSessionKey(fixture);
-    await waitUntil("a timeline to rewind on", async () => {
-      const { timeline } = await player.readStatus();
-      return timeline && timeline.last - timeline.first >= 3;
-    });
-    const revocation = cluster.runCommand(
-      "gust key revoke --identity identity.key --network network.toml",
-    );
-    await player.waitForState("revoked", CONTROL_TIMEOUT_MS);
-    await player.assertNoPicture();
-    await revocation;
-    await publisher.stop("SIGKILL");
-    await player.page.getByLabel("Rewind 10 seconds").click();
-    await sleep(2000);
-    await player.assertNoPicture();
-    await player.page.getByText("Back to live").click();
-    await assertRecovery(fixture, "revoked");
-  });
+  testWithBothDecoders(
+    "shows no frame of a revoked key, and resumes with a new key",
+    async (fixture) => {
+      const { cluster, player } = fixture;
+      const { publisher } = await playWithSessionKey(fixture);
+      await waitUntil("a timeline to rewind on", async () => {
+        const { timeline } = await player.readStatus();
+        return timeline && timeline.last - timeline.first >= 3;
+      });
+      const revocation = cluster.runCommand(
+        "gust key revoke --identity identity.key --network network.toml",
+      );
+      await player.waitForState("revoked", CONTROL_TIMEOUT_MS);
+      await player.assertNoPicture();
+      await revocation;
+      await publisher.stop("SIGKILL");
+      await player.page.getByLabel("Rewind 10 seconds").click();
+      await sleep(2000);
+      await player.assertNoPicture();
+      await player.page.getByText("Back to live").click();
+      await assertRecovery(fixture, "revoked");
+    },
+  );
 
   testPlayer("stops on a conflict and offers a proof that verifies offline", async (fixture) => {
     const { cluster, player } = fixture;

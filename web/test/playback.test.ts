@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
 import {
   describeSuite,
+  IS_MSE_FORCED,
   testInBothBrowsers,
   testPlayer,
   testWithBothDecoders,
@@ -54,6 +55,7 @@ describeSuite("playback", () => {
       );
       return consecutive.length >= FRAME_RATE;
     });
+    assert.equal((await player.readLastFrame())!.element, IS_MSE_FORCED ? "video" : "canvas");
   });
 
   testWithBothDecoders(
@@ -73,7 +75,7 @@ describeSuite("playback", () => {
     },
   );
 
-  testPlayer(
+  testWithBothDecoders(
     "follows an encoder through reconnects with other resolutions and tracks",
     async ({ cluster, player, openLink }) => {
       const clips = await Promise.all([
@@ -169,7 +171,7 @@ describeSuite("playback", () => {
   testPlayer("returns to the live edge after a pause", async ({ cluster, player, openLink }) => {
     await openLink((await cluster.startBroadcast()).link);
     // The second pause outlasts the read-ahead limit.
-    for (const seconds of [6, 20]) {
+    for (const [index, seconds] of [6, 20].entries()) {
       const before = await player.waitForFrames();
       await player.page.click("#pause");
       await sleep(seconds * 1000);
@@ -195,11 +197,12 @@ describeSuite("playback", () => {
           other.seconds < 4 && (await player.hasStallBefore(other.unixMs, resumeMs)),
           JSON.stringify(notices),
         );
-      await waitUntil("one notice for each counted gap", () =>
+      await waitUntil("one notice for each pause, and for each counted gap", () =>
         player.page.evaluate(
-          () =>
-            document.querySelector("gust-player")!.status.gapCount ===
+          (pauseCount) =>
+            pauseCount + (document.querySelector("gust-player")!.status.gapCount ?? 0) ===
             window.recording.notices.length,
+          index + 1,
         ),
       );
       assert.ok(
@@ -243,6 +246,21 @@ describeSuite("playback", () => {
       assert.ok((await player.waitForFrames({ count: 1 })).index > 5 * FRAME_RATE);
     },
   );
+
+  testPlayer("continues with MSE when WebCodecs fails", async ({ cluster, player, openLink }) => {
+    // Web Audio cannot mix five channels down, and a video element can.
+    const secondClip = await cluster.encodeClip({ clipId: 2, seconds: 40, options: "-ac 5" });
+    const { link, rtmpUrl } = await cluster.startBroadcast();
+    await openLink(link);
+    await player.waitForFrames();
+    cluster.startEncoder(secondClip, rtmpUrl);
+    await waitUntil("a frame in the video element", async () => {
+      const frame = await player.readLastFrame();
+      return frame?.clipId === 2 && frame.element === "video";
+    });
+    await player.waitForFrames({ clipId: 2 });
+    assert.equal(player.fallbacks.splice(0).length, IS_MSE_FORCED ? 0 : 1);
+  });
 
   testPlayer("shows the signed name and title as text", async ({ cluster, player, openLink }) => {
     await cluster.generateIdentity();

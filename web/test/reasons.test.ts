@@ -4,6 +4,7 @@ import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
+import { waitUntil } from "./support/wait";
 
 describeSuite("reasons for no video", () => {
   testInBothBrowsers("follows a channel from its creation to its retirement", async (fixture) => {
@@ -118,6 +119,16 @@ describeSuite("reasons for no video", () => {
     const restarted = await cluster.startPublisher(options);
     cluster.startEncoder(await cluster.encodeClip({ clipId: 2 }), restarted.rtmpUrl);
     await player.waitForFrames({ clipId: 2 });
+  });
+
+  testPlayer("fits a relay's status page on a phone", async ({ cluster, player }) => {
+    await cluster.startBroadcast();
+    await player.page.setViewportSize({ width: 360, height: 640 });
+    await player.page.goto(`http://${cluster.relays[0]!.admin_address}/`);
+    const cell = player.page.locator("td").last();
+    await cell.waitFor();
+    const box = await waitUntil("a channel's row", () => cell.boundingBox());
+    assert.ok(box.x + box.width <= 360, JSON.stringify(box));
   });
 
   testPlayer("names a wrong clock", async ({ cluster, player, openLink }) => {

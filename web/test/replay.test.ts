@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { type BackgroundProcess, type Broadcast, FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
-import { serveDirectory } from "./support/site";
+import { exportSecureSite } from "./support/site";
 import { waitUntil } from "./support/wait";
 
 const SHOW_SECONDS = 6;
@@ -42,24 +42,12 @@ describeSuite("replay", () => {
 
   testPlayer("plays and replays over https and wss", async (fixture) => {
     const { cluster, player } = fixture;
-    await cluster.runCommand(`openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes
-      -subj /CN=127.0.0.1 -keyout key.pem -out cert.pem`);
-    const [cert, key] = ["cert.pem", "key.pem"].map((name) => path.join(cluster.directory, name));
-    await cluster.configureRelays(
-      "browser",
-      ({ browser_url }) => `url = "${browser_url.replace("ws:", "wss:")}"
-        certificate_chain = "${cert}"\nprivate_key = "${key}"`,
-    );
-    const network = path.join(cluster.directory, "network.toml");
-    writeFileSync(network, readFileSync(network, "utf8").replaceAll("ws://", "wss://"));
+    const site = await exportSecureSite(cluster);
     const schemes = new Set<string>();
     player.page.on("websocket", (socket) =>
       socket.once("framereceived", () => schemes.add(new URL(socket.url()).protocol)),
     );
     const { link, publisher } = await cluster.startBroadcast();
-    await cluster.runCommand("gust player export --network network.toml --output site");
-    const tls = { cert: readFileSync(cert!), key: readFileSync(key!) };
-    const site = await serveDirectory(path.join(cluster.directory, "site"), tls);
     await player.page.goto(`${site}#${link}`);
     await player.waitForFrames({ count: SHOW_SECONDS * FRAME_RATE });
     await publisher.stop("SIGINT");

@@ -5,7 +5,7 @@ import { DelayProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
 /** The 440 Hz tone swells and fades once a second, and is loudest at each whole second of the clip. */
-const SWELLING_TONE = "-af aeval='val(0)*(2.5+1.5*cos(2*PI*t))'";
+const SWELLING_TONE = "-af aeval='val(0)*(2.5+1.5*cos(2*PI*t))':c=same";
 /** The tone's largest step between two samples is 0.029, and a fade adds 0.003. */
 const MAX_SAMPLE_STEP = 0.045;
 const MAX_OFFSET_MS = 45;

@@ -48,20 +48,30 @@ export class DelayEstimator {
 
   /** Returns the second highest rise, since a buffer gains nothing from an event that does not recur. */
   getJitterMs(nowMs: number): number {
-    const baselineMs = this.getBaselineMs(nowMs);
-    const rises = this.#buckets.map(
-      ({ startMs, maxMs, riseMs }) =>
-        Math.min(riseMs, maxMs - baselineMs) * Math.min(2 - (nowMs - startMs) / MEMORY_MS, 1),
-    );
-    const [first = 0, second = first] = rises.sort((left, right) => right - left);
-    return Math.max(second, 0);
+    const [first = 0, second = first] = this.#listRises(nowMs);
+    return second;
   }
 
-  /** Returns the delay to allow for, at least the latest, or minus infinity without a recent one. */
-  predictDelayMs(nowMs: number, marginMs: number): number {
-    const baselineMs = this.getBaselineMs(nowMs);
+  /**
+   * Returns the delay to allow for, or minus infinity without a recent one. It covers the rise of a usual second
+   * with `margins.usualMs`, and the jitter and the latest delay with `margins.rareMs`.
+   */
+  predictDelayMs(nowMs: number, margins: { usualMs: number; rareMs: number }): number {
+    const [baselineMs, rises] = [this.getBaselineMs(nowMs), this.#listRises(nowMs)];
     if (baselineMs === Infinity) return -Infinity;
-    const bufferMs = Math.min(Math.max(this.getJitterMs(nowMs) + marginMs, 0), MAX_BUFFER_MS);
-    return Math.max(baselineMs + bufferMs, this.#latestMs + Math.min(marginMs, 0));
+    const usualMs = rises[rises.length >> 1]! + margins.usualMs;
+    const bufferMs = Math.max(usualMs, this.getJitterMs(nowMs) + margins.rareMs, 0);
+    const latestMs = this.#latestMs + Math.min(margins.rareMs, 0);
+    return Math.max(baselineMs + Math.min(bufferMs, MAX_BUFFER_MS), latestMs);
+  }
+
+  /** Returns the highest first. A rise counts only as far as it exceeds the present baseline. */
+  #listRises(nowMs: number): number[] {
+    const baselineMs = this.getBaselineMs(nowMs);
+    const rises = this.#buckets.map(({ startMs, maxMs, riseMs }) => {
+      const weight = Math.min(2 - (nowMs - startMs) / MEMORY_MS, 1);
+      return Math.max(Math.min(riseMs, maxMs - baselineMs) * weight || 0, 0);
+    });
+    return rises.sort((first, second) => second - first);
   }
 }

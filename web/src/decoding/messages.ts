@@ -32,6 +32,8 @@ export interface FragmentRequest {
   fragment: Omit<Fragment, "media">;
   video: Track | undefined;
   audio: Track | undefined;
+  /** Jitter that the page expects. */
+  minHeadroomMs: number;
   /** `muted` if no sound is requested, and `starting` until the output runs. */
   output: OutputTiming | "muted" | "starting";
 }

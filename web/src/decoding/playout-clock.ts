@@ -1,7 +1,7 @@
 import { DelayEstimator } from "./delay-estimator";
 
-/** A picture that is at most this late is shown at once, and nobody sees the difference. */
-const PICTURE_TOLERANCE_MS = 30;
+/** How late a picture may be, and then is shown at once: usually by a frame, and rarely by less than a freeze. */
+const PICTURE_TOLERANCE = { usualMs: 30, rareMs: 100 };
 /** Such jitter comes from retransmissions, which can take twice as long the next time. Less gets half. */
 const RETRANSMISSION_JITTER_MS = 120;
 const MAX_HEADROOM_MS = 300;
@@ -43,6 +43,8 @@ export interface OutputDelays {
  */
 export class PlayoutClock {
   delays: OutputDelays = { videoMs: 0, audioMs: undefined };
+  /** For jitter that is expected, but has not been measured yet. */
+  minHeadroomMs = 0;
   readonly #video = new DelayEstimator();
   readonly #audio = new DelayEstimator();
   /** From the publisher to here, without the encoder's timing. */
@@ -91,7 +93,7 @@ export class PlayoutClock {
     // A late picture must not interrupt the sound.
     const [timeMs, delayMs] = this.#isAudible(nowMs)
       ? [audioMs, this.delays.audioMs!]
-      : [videoMs, this.delays.videoMs - 2 * PICTURE_TOLERANCE_MS];
+      : [videoMs, this.delays.videoMs - PICTURE_TOLERANCE.rareMs];
     const requiredMs = nowMs - (timeMs ?? Infinity) + delayMs;
     this.#offsetMs = Math.max(this.#offsetMs, this.isJoining(nowMs) ? targetMs : requiredMs);
 
@@ -122,14 +124,15 @@ export class PlayoutClock {
   #computeTargetMs(nowMs: number): number {
     const jitterMs = this.#transit.getJitterMs(nowMs);
     const share = Math.min(Math.max(jitterMs / RETRANSMISSION_JITTER_MS, 0.5), 1);
-    const headroomMs = Math.min(jitterMs * share, MAX_HEADROOM_MS);
+    const headroomMs = Math.max(Math.min(jitterMs * share, MAX_HEADROOM_MS), this.minHeadroomMs);
     const { videoMs, audioMs } = this.delays;
-    const silentMarginMs = headroomMs - PICTURE_TOLERANCE_MS;
+    const { usualMs, rareMs } = PICTURE_TOLERANCE;
+    const silentMargins = { usualMs: -usualMs, rareMs: headroomMs - rareMs };
     const targetMs = Math.max(
-      this.#video.predictDelayMs(nowMs, silentMarginMs) + videoMs,
+      this.#video.predictDelayMs(nowMs, silentMargins) + videoMs,
       audioMs === undefined
-        ? this.#audio.predictDelayMs(nowMs, silentMarginMs)
-        : this.#audio.predictDelayMs(nowMs, headroomMs) + audioMs,
+        ? this.#audio.predictDelayMs(nowMs, silentMargins)
+        : this.#audio.predictDelayMs(nowMs, { usualMs: 0, rareMs: headroomMs }) + audioMs,
     );
     const baselineMs = Math.min(this.#video.getBaselineMs(nowMs), this.#audio.getBaselineMs(nowMs));
     if (baselineMs < Infinity) this.#bufferMs = Math.max(targetMs - baselineMs, 0);

@@ -48,7 +48,8 @@ class Presenter {
     return this.#clock.isJoining(nowMs) ? NaN : this.#clock.getMediaTimeMs(nowMs);
   }
 
-  pushFragment({ fragmentId, fragment, video, audio, output }: FragmentRequest): void {
+  pushFragment(request: FragmentRequest): void {
+    const { fragmentId, fragment, video, audio, output } = request;
     const [clock, nowMs] = [this.#clock, performance.now()];
     const { captureTimeMs, hasNewInit, isDiscontinuity, orientation } = fragment;
     this.#isInBacklog &&= fragment.backlogMs > BACKLOG_THRESHOLD_MS;
@@ -65,6 +66,7 @@ class Presenter {
     if (audio && output !== "muted" && !this.#isInBacklog) this.#audio.pushTrack(audio);
 
     if (!video && !audio) return;
+    clock.minHeadroomMs = request.minHeadroomMs;
     clock.delays = { videoMs: this.#video.delayMs, audioMs: this.#audio.delayMs };
     const [videoMs, audioMs] = [video, audio].map(
       (track) => track && track.frames[0]!.decodeTimestamp / 1000,

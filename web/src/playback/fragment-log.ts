@@ -11,8 +11,8 @@ export type LogEntry = Omit<Fragment, "media"> & {
 export interface PlaybackListener {
   /** A frame with this capture time on the publisher's clock is on screen. */
   handleDisplayed(captureTimeMs: number, sequence: number): void;
-  /** Playback passed a gap, or jumped over buffered media to return to the live edge. */
-  handleGap(gap: Gap): void;
+  /** Playback passed a gap that ends at `captureTimeMs`, or else jumped over buffered media. */
+  handleGap(gap: Gap, captureTimeMs?: number): void;
 }
 
 /** The fragments from the one on display to the newest. It reports each gap as playback passes it. */
@@ -87,7 +87,7 @@ export class FragmentLog {
       this.#interruption = undefined;
     }
     for (const entry of [...this.#entries.splice(0, index), current]) {
-      if (entry.gap) this.#listener.handleGap(entry.gap);
+      if (entry.gap) this.#listener.handleGap(entry.gap, entry.captureTimeMs);
       entry.gap = undefined;
     }
     // Only the capture time of a fragment's oldest frame is signed, so the lag is an upper bound.

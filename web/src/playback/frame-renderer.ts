@@ -18,8 +18,6 @@ import {
 
 /** Jumps that are closer together are one gap. */
 const MAX_JUMP_INTERVAL_MS = 500;
-/** A shorter pause is not reported, as with Media Source Extensions, which catch up after it. */
-const MIN_REPORTED_PAUSE_SECONDS = 1;
 
 /** Bounds the memory that a pixel aspect ratio can claim. */
 const MAX_CANVAS_WIDTH = 8192;
@@ -50,6 +48,8 @@ export class FrameRenderer implements Renderer {
   static create(surface: Surface, host: RendererHost, handleFailure: (cause: unknown) => void) {
     if (!["VideoDecoder", "AudioDecoder", "AudioWorkletNode"].every((name) => name in window))
       return undefined;
+    // Decoding sound crashes the page in WebKitGTK 2.50, and Safari is untested.
+    if (navigator.vendor.startsWith("Apple")) return undefined;
     try {
       return new FrameRenderer(surface, host, handleFailure);
     } catch {
@@ -113,8 +113,16 @@ export class FrameRenderer implements Renderer {
     this.#hasEnded = false;
     const output = this.#gain === 0 ? "muted" : (this.#output?.readTiming() ?? "starting");
     const { video, audio } = media;
-    const fragmentId = this.#nextId++;
-    this.#postRequest({ kind: "fragment", fragmentId, fragment, video, audio, output });
+    const [fragmentId, minHeadroomMs] = [this.#nextId++, this.#host.expectedJitterMs];
+    this.#postRequest({
+      kind: "fragment",
+      fragmentId,
+      fragment,
+      video,
+      audio,
+      output,
+      minHeadroomMs,
+    });
   }
 
   endStream(): void {
@@ -131,12 +139,8 @@ export class FrameRenderer implements Renderer {
     this.#focus.setHeld(false);
   }
 
-  applyPause(wasPaused: boolean): void {
-    const { log, isPaused } = this.#host;
-    const [current, due] = [log.entries[0], log.entries[this.#dueIndex]];
-    const seconds = current && due ? log.measureMedia(current.endSeconds, due.startSeconds) : 0;
-    if (wasPaused && !isPaused && this.hasPlayed && seconds > MIN_REPORTED_PAUSE_SECONDS)
-      this.#skip = { seconds, timeMs: performance.now() };
+  /** The worker plays on during a pause, so playback resumes at the live edge. */
+  applyPause(): void {
     this.#applySound();
   }
 

@@ -37,6 +37,7 @@ export class LatencyController {
   handleFragment(
     nowMs: number,
     fragment: Pick<Fragment, "startSeconds" | "endSeconds" | "captureTimeMs" | "isDiscontinuity">,
+    expectedJitterMs = 0,
   ): void {
     if (fragment.isDiscontinuity) this.#transit.resetBaseline();
     this.#transit.addDelay(nowMs, nowMs - fragment.captureTimeMs);
@@ -44,7 +45,8 @@ export class LatencyController {
     this.#fragmentSeconds ??= seconds;
     this.#fragmentSeconds += (seconds - this.#fragmentSeconds) / DURATION_SAMPLE_COUNT;
     // The target is the average of a sawtooth as high as one fragment.
-    const marginSeconds = this.#fragmentSeconds / 2 + this.#transit.getJitterMs(nowMs) / 1000;
+    const jitterMs = Math.max(this.#transit.getJitterMs(nowMs), expectedJitterMs);
+    const marginSeconds = this.#fragmentSeconds / 2 + jitterMs / 1000;
     this.#minTargetSeconds = Math.min(DECODER_SECONDS + marginSeconds, MAX_TARGET_SECONDS);
   }
 

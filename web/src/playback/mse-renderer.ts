@@ -131,7 +131,8 @@ export class MseRenderer implements Renderer {
     this.#hasVideo = fragment.mimeType.startsWith("video/");
     const { media, ...times } = fragment;
     if (media.kind !== "boxes") return;
-    if (this.#host.isFollowingEdge) this.#latency.handleFragment(performance.now(), fragment);
+    if (this.#host.isFollowingEdge)
+      this.#latency.handleFragment(performance.now(), fragment, this.#host.expectedJitterMs);
     times.startSeconds += TIME_OFFSET_SECONDS;
     times.endSeconds += TIME_OFFSET_SECONDS;
     times.displaySeconds += TIME_OFFSET_SECONDS - ROUNDING_MARGIN_SECONDS;

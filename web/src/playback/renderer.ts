@@ -21,6 +21,8 @@ export interface RendererHost {
   readonly isPaused: boolean;
   /** False during a rewind, when nothing may be skipped. */
   readonly isFollowingEdge: boolean;
+  /** Jitter that a renderer should allow for before it measures any. */
+  readonly expectedJitterMs: number;
   setPaused(isPaused: boolean): void;
   /** Discards the media, and reports a gap with `reason` if playback resumes at a later time. */
   interruptMedia(reason: string): void;

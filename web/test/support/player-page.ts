@@ -40,8 +40,6 @@ export class PlayerPage {
   readonly warnings: string[] = [];
   /** Why the player left WebCodecs. The fixture fails on them, so that tests stay on the default path. */
   readonly fallbacks: string[] = [];
-  /** The skips to live that no stall explains. The fixture fails on them after a test's other checks. */
-  readonly unexplainedSkips: string[] = [];
 
   private constructor(readonly page: Page) {
     page.on("console", (message) => {

@@ -1,9 +1,11 @@
 import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { createServer, type RequestListener } from "node:http";
 import { createServer as createTlsServer, type ServerOptions } from "node:https";
 import type { AddressInfo } from "node:net";
 import path from "node:path";
+import type { Cluster } from "./cluster";
 
 const CONTENT_TYPES: Record<string, string> = {
   ".css": "text/css",
@@ -26,4 +28,21 @@ export async function serveDirectory(directory: string, tls?: ServerOptions): Pr
   const server = tls ? createTlsServer(tls, handleRequest) : createServer(handleRequest);
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   return `${tls ? "https" : "http"}://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+}
+
+/** Gives the relays `wss://` addresses, exports the player to `site`, and returns its HTTPS URL. */
+export async function exportSecureSite(cluster: Cluster): Promise<string> {
+  await cluster.runCommand(`openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes
+      -subj /CN=127.0.0.1 -keyout key.pem -out cert.pem`);
+  const [cert, key] = ["cert.pem", "key.pem"].map((name) => path.join(cluster.directory, name));
+  await cluster.configureRelays(
+    "browser",
+    ({ browser_url }) => `url = "${browser_url.replace("ws:", "wss:")}"
+        certificate_chain = "${cert}"\nprivate_key = "${key}"`,
+  );
+  const network = path.join(cluster.directory, "network.toml");
+  writeFileSync(network, readFileSync(network, "utf8").replaceAll("ws://", "wss://"));
+  await cluster.runCommand("gust player export --network network.toml --output site");
+  const tls = { cert: readFileSync(cert!), key: readFileSync(key!) };
+  return serveDirectory(path.join(cluster.directory, "site"), tls);
 }

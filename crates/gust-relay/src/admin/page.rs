@@ -64,7 +64,12 @@ pub(super) fn render_page(snapshot: &Snapshot, monitor: &Monitor) -> String {
 }
 
 fn render_problems(problems: &[Problem]) -> Markup {
-    html! { ul { @for problem in problems { li .(problem.as_label()) { (problem) "." } } } }
+    html! { ul { @for problem in problems { li .(problem.as_label()) { (render_code_spans(&problem.to_string())) "." } } } }
+}
+
+/// Renders what `text` has between backticks as code.
+fn render_code_spans(text: &str) -> Markup {
+    html! { @for (index, span) in text.split('`').enumerate() { @if index % 2 == 1 { code { (span) } } @else { (span) } } }
 }
 
 #[rustfmt::skip]
