@@ -13,12 +13,16 @@ const TWO_BYTE_CHARACTERS: &str = concat!(
     "ÃãÍÌìÒòÕõ{}\\^_|~ÄäÖöß¥¤¦ÅåØø┌┐└┘",
 );
 
-type Memory = [[Option<char>; COLUMN_COUNT]; ROW_COUNT];
+/// A cell without a character is `EMPTY`.
+type Memory = [[char; COLUMN_COUNT]; ROW_COUNT];
 
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+const EMPTY: char = '\0';
+/// `Default` would compile to one store for each cell.
+const EMPTY_MEMORY: Memory = [[EMPTY; COLUMN_COUNT]; ROW_COUNT];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Mode {
     /// No caption has started, or the characters belong to the text service.
-    #[default]
     Ignoring,
     PopOn,
     PaintOn,
@@ -26,7 +30,7 @@ enum Mode {
     RollUp(usize),
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Screen {
     displayed: Memory,
     hidden: Memory,
@@ -40,15 +44,29 @@ pub(super) struct Screen {
     last_code: Option<[u8; 2]>,
 }
 
+impl Default for Screen {
+    fn default() -> Self {
+        Self {
+            displayed: EMPTY_MEMORY,
+            hidden: EMPTY_MEMORY,
+            mode: Mode::Ignoring,
+            row: 0,
+            column: 0,
+            is_second_channel: false,
+            last_code: None,
+        }
+    }
+}
+
 impl Screen {
     /// Returns the rows that have text, each without its indentation.
     pub fn format_text(&self) -> String {
         let mut text = String::new();
         for row in &self.displayed {
-            let Some(start) = row.iter().position(Option::is_some) else {
+            let Some(start) = row.iter().position(|&cell| cell != EMPTY) else {
                 continue;
             };
-            text.extend(row[start..].iter().map(|cell| cell.unwrap_or(' ')));
+            text.extend(row[start..].iter().map(|&cell| cell.max(' ')));
             text.truncate(text.trim_end_matches(' ').len());
             text.push('\n');
         }
@@ -103,21 +121,21 @@ impl Screen {
             (0x14, 0x24) => {
                 let column = self.column;
                 if let Some(row) = self.find_row() {
-                    row[column..].fill(None);
+                    row[column..].fill(EMPTY);
                 }
             }
             (0x14, 0x25..=0x27) => {
                 if !matches!(self.mode, Mode::RollUp(_)) {
-                    (self.displayed, self.hidden) = Default::default();
+                    (self.displayed, self.hidden) = (EMPTY_MEMORY, EMPTY_MEMORY);
                     (self.row, self.column) = (ROW_COUNT - 1, 0);
                 }
                 self.mode = Mode::RollUp(usize::from(second - 0x23));
             }
             (0x14, 0x29) => self.mode = Mode::PaintOn,
             (0x14, 0x2a | 0x2b) => self.mode = Mode::Ignoring,
-            (0x14, 0x2c) => self.displayed = Memory::default(),
+            (0x14, 0x2c) => self.displayed = EMPTY_MEMORY,
             (0x14, 0x2d) => self.roll_up(),
-            (0x14, 0x2e) => self.hidden = Memory::default(),
+            (0x14, 0x2e) => self.hidden = EMPTY_MEMORY,
             (0x14, 0x2f) => {
                 std::mem::swap(&mut self.displayed, &mut self.hidden);
                 self.mode = Mode::PopOn;
@@ -133,7 +151,7 @@ impl Screen {
         let Mode::RollUp(row_count) = self.mode else {
             return;
         };
-        let previous = std::mem::take(&mut self.displayed);
+        let previous = std::mem::replace(&mut self.displayed, EMPTY_MEMORY);
         for row in (self.row + 1).saturating_sub(row_count)..self.row {
             self.displayed[row] = previous[row + 1];
         }
@@ -141,7 +159,7 @@ impl Screen {
     }
 
     /// Returns the row that characters go to.
-    fn find_row(&mut self) -> Option<&mut [Option<char>; COLUMN_COUNT]> {
+    fn find_row(&mut self) -> Option<&mut [char; COLUMN_COUNT]> {
         match self.mode {
             Mode::Ignoring => None,
             Mode::PopOn => Some(&mut self.hidden[self.row]),
@@ -152,7 +170,7 @@ impl Screen {
     fn write_character(&mut self, character: Option<char>) {
         let column = self.column.min(COLUMN_COUNT - 1);
         if let Some(row) = self.find_row() {
-            row[column] = character;
+            row[column] = character.unwrap_or(EMPTY);
             self.column = column + 1;
         }
     }
