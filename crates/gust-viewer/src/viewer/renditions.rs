@@ -32,6 +32,8 @@ pub(super) struct Renditions {
     needs_keyframe: bool,
     /// The missing and held parts must be requested again.
     needs_refetch: bool,
+    /// Audio alone plays because it was chosen by name, so an automatic choice starts with video again.
+    is_audio_named: bool,
 }
 
 /// A change of rendition that waits for a keyframe.
@@ -60,6 +62,7 @@ impl Renditions {
             switch: None,
             needs_keyframe: false,
             needs_refetch: false,
+            is_audio_named: false,
         }
     }
 
@@ -142,6 +145,7 @@ impl Renditions {
     }
 
     pub fn set_choice(&mut self, choice: RenditionChoice) {
+        self.is_audio_named |= matches!(self.choice, RenditionChoice::Name(_));
         self.choice = choice;
         self.cancel_switch();
     }
@@ -289,6 +293,7 @@ impl Renditions {
     /// Makes a pending switch if `part`, the next to play, is a keyframe of the new rendition.
     pub fn apply_switch(&mut self, now: Instant, part: &Part) {
         let header = &part.header;
+        self.is_audio_named &= Some(self.index) > self.find_lowest_video();
         if let Some(index) = self.find_substitute(header) {
             self.switch_now(index);
         } else if let Some(Switch {
@@ -353,7 +358,11 @@ impl Renditions {
 
     /// Returns the index for the choice, which is `auto_index` if that is left to the adaptation.
     fn find_chosen_index(&self, auto_index: usize) -> Option<usize> {
-        self.manifest()?;
+        let lowest_video = self.find_lowest_video()?;
+        let auto_index = match self.is_audio_named {
+            true => auto_index.min(lowest_video),
+            false => auto_index,
+        };
         Some(
             self.get_highest_index()
                 .max(if self.is_auto() { auto_index } else { 0 }),

@@ -103,6 +103,19 @@ fn auto_joins_at_low_video_and_reaches_the_highest_without_a_gap() {
 }
 
 #[test]
+fn auto_after_a_choice_of_audio_returns_to_video_without_a_probe() {
+    let mut harness = create_player(&[720, 360, 0], "0p".into());
+    harness.watch_for(3000);
+    harness
+        .viewer
+        .set_rendition(harness.now(), RenditionChoice::Auto);
+    // A probe would wait for a second without a queue, and then overlap for another.
+    harness.run_for(900);
+    assert_eq!(list_played(&harness), [2, 1]);
+    assert_uninterrupted(&harness);
+}
+
+#[test]
 fn auto_stays_below_a_rendition_that_cannot_be_decoded() {
     let choice = RenditionChoice::AutoBelow("1080p".into());
     let mut harness = create_player(&[1080, 720, 360, 0], choice);
