@@ -152,9 +152,8 @@ impl Screen {
             return;
         };
         let previous = std::mem::replace(&mut self.displayed, EMPTY_MEMORY);
-        for row in (self.row + 1).saturating_sub(row_count)..self.row {
-            self.displayed[row] = previous[row + 1];
-        }
+        let top = (self.row + 1).saturating_sub(row_count);
+        self.displayed[top..self.row].copy_from_slice(&previous[top + 1..self.row + 1]);
         self.column = 0;
     }
 
