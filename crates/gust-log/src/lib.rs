@@ -84,7 +84,7 @@ pub use placement::{
 pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, ProfileError};
 pub use progress::{Progress, SaveState};
 pub use publisher_proof::PublisherProof;
-pub use quorum::{Quorum, QuorumKind, REGISTRAR_COUNT};
+pub use quorum::{Quorum, REGISTRAR_COUNT, compute_quorum_size};
 pub use rejection::Rejection;
 pub use rendition::{MAX_RENDITION_COUNT, RenditionChunk, RenditionSet};
 pub use resolver::{PublishedSegment, ReadContext, SegmentResolver, SegmentStatus};

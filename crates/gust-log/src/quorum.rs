@@ -7,45 +7,21 @@ use crate::RelayId;
 /// The first leased ranks of a channel's storage order, among which quorums are counted.
 pub const REGISTRAR_COUNT: usize = 20;
 
-/// What a quorum decides. Among the same registrars, any two of different kinds share a relay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum QuorumKind {
-    /// More than half have stored a record.
-    Registration,
-    /// At least half have sent all their records of a channel.
-    Read,
+/// Returns how many of `registrar_count` relays form a quorum: more than half, for a registration and for a read.
+/// At most one side of a partition therefore has one.
+pub fn compute_quorum_size(registrar_count: usize) -> usize {
+    registrar_count.min(REGISTRAR_COUNT) / 2 + 1
 }
 
 /// Counts confirmations toward a quorum without trusting any one relay's list of the registrars.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Quorum {
-    kind: QuorumKind,
     confirmed: BTreeSet<RelayId>,
     /// The registrars, as each introducer sees them.
     views: BTreeMap<RelayId, BTreeSet<RelayId>>,
 }
 
-impl QuorumKind {
-    /// Returns how many of `registrar_count` relays form the quorum.
-    pub fn compute_size(self, registrar_count: usize) -> usize {
-        let registrar_count = registrar_count.clamp(1, REGISTRAR_COUNT);
-        match self {
-            Self::Registration => registrar_count / 2 + 1,
-            Self::Read => registrar_count.div_ceil(2),
-        }
-    }
-}
-
 impl Quorum {
-    /// Creates a count without answers.
-    pub fn new(kind: QuorumKind) -> Self {
-        Self {
-            kind,
-            confirmed: BTreeSet::new(),
-            views: BTreeMap::new(),
-        }
-    }
-
     /// Records that the certified `relay` has confirmed.
     pub fn add_confirmation(&mut self, relay: RelayId) {
         self.confirmed.insert(relay);
@@ -63,7 +39,7 @@ impl Quorum {
     pub fn is_reached(&self, awaited_count: usize) -> bool {
         let is_satisfied = |registrars: &&BTreeSet<RelayId>| {
             registrars.intersection(&self.confirmed).count()
-                >= self.kind.compute_size(registrars.len())
+                >= compute_quorum_size(registrars.len())
         };
         2 * self.views.values().filter(is_satisfied).count() > self.views.len() + awaited_count
     }

@@ -186,13 +186,13 @@ impl RelayHistory {
                 .all(|state| state.is_usable(index, side))
     }
 
-    /// Returns whether over half of the first channel's registrars collude or have departed, and still have their ranks.
+    /// Returns whether at least half of the first channel's registrars collude or have departed, and still have their ranks.
     pub fn lacks_registrars(&self, time_ms: u64) -> bool {
         let registrars = &self.storage_order[..REGISTRAR_COUNT.min(self.storage_order.len())];
         let is_helpful =
             |&&index: &&usize| self.is_helpful(index, Side::Main, &(time_ms..=time_ms));
         self.has_default_leases
-            && 2 * registrars.iter().filter(is_helpful).count() < registrars.len()
+            && 2 * registrars.iter().filter(is_helpful).count() <= registrars.len()
     }
 
     pub fn has_lost_disk(&self, index: usize, times: &RangeInclusive<u64>) -> bool {

@@ -390,26 +390,24 @@ fn a_show_id_survives_its_text_form() {
 }
 
 #[test]
-fn every_read_quorum_overlaps_every_registration() {
+fn any_two_quorums_share_a_registrar() {
     for count in 1..=REGISTRAR_COUNT {
-        let [write_size, read_size] =
-            [QuorumKind::Registration, QuorumKind::Read].map(|kind| kind.compute_size(count));
-        assert_eq!(write_size + read_size, count + 1);
+        assert!((count + 1..=count + 2).contains(&(2 * compute_quorum_size(count))));
     }
-    assert_eq!(QuorumKind::Registration.compute_size(6000), 11);
+    assert_eq!(compute_quorum_size(6000), 11);
 }
 
 #[test]
 fn liars_that_list_only_each_other_are_no_quorum() {
     let (registrars, liars) = (create_relay_ids(0..20), create_relay_ids(100..120));
-    let mut quorum = Quorum::new(QuorumKind::Read);
+    let mut quorum = Quorum::default();
     liars.iter().for_each(|&liar| quorum.add_confirmation(liar));
     quorum.add_view(liars[0], &liars);
     assert!(!quorum.is_reached(2));
     for introducer in create_relay_ids(50..52) {
         quorum.add_view(introducer, &registrars);
     }
-    for &relay in &registrars[..10] {
+    for &relay in &registrars[..11] {
         assert!(!quorum.is_reached(0));
         quorum.add_confirmation(relay);
     }
@@ -419,7 +417,7 @@ fn liars_that_list_only_each_other_are_no_quorum() {
 #[test]
 fn a_liar_that_lists_absent_relays_does_not_prevent_a_quorum() {
     let registrars = create_relay_ids(0..20);
-    let mut quorum = Quorum::new(QuorumKind::Registration);
+    let mut quorum = Quorum::default();
     quorum.add_view(registrars[0], &create_relay_ids(100..120));
     for &introducer in &registrars[1..3] {
         quorum.add_view(introducer, &registrars);

@@ -25,9 +25,9 @@ fn start_with_show(seed: u64) -> (TestNetwork, Vec<usize>) {
 }
 
 #[test]
-fn ten_registrars_are_a_quorum_and_nine_are_not() {
+fn eleven_registrars_are_a_quorum_and_ten_are_not() {
     let (mut network, order) = start_with_show(0);
-    order[..10]
+    order[..9]
         .iter()
         .for_each(|&index| network.pause_process(index));
     let started_at = network.now().instant;

@@ -8,13 +8,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, BroadcastSet, ChannelControl, ChannelId, Hash, Quorum, QuorumKind,
-    REGISTRAR_COUNT, Rejection, RelayId, SignedBroadcastRecord,
+    Advertisement, BroadcastSet, ChannelControl, ChannelId, Hash, Quorum, REGISTRAR_COUNT,
+    Rejection, RelayId, SignedBroadcastRecord,
 };
 
 use self::activity::Activity;
 use self::evidence::Evidence;
-use self::selection::{MIN_VIEW_LEAD, Peer, RequestState, Selection, Selector};
+use self::selection::{MIN_VIEW_LEAD, Peer, RequestState, RoundKind, Selection, Selector};
 use crate::{
     BroadcastMessage, CloseReason, ConnectionId, Contact, Input, Instant, Message, Network, Outbox,
     RecordRequest, RegistrarAnswer, RegistrarRefusal, RelayQuery, RelayRequests, SessionMessage,
@@ -98,7 +98,7 @@ impl QuorumError {
 }
 
 impl Attempt {
-    fn new(now: Instant, channel: ChannelId, kind: QuorumKind, requests: RelayRequests) -> Self {
+    fn new(now: Instant, channel: ChannelId, requests: RelayRequests) -> Self {
         let elapsed = (now - Instant::default()).as_nanos();
         let address = requests
             .first()
@@ -111,7 +111,7 @@ impl Attempt {
             peers: Vec::from_iter(peers.map(|entry| Peer::new(entry.contact().id, true))),
             requests,
             activity: Activity::new(now),
-            quorum: Quorum::new(kind),
+            quorum: Quorum::default(),
             refusals: Vec::new(),
             busy_count: 0,
             quorum_reached_at: None,
@@ -140,7 +140,7 @@ impl RegistrarRound {
             known_relays: Vec::new(),
             dial_budget: None,
             evidence: Evidence::new(channel, network.id()),
-            attempt: Attempt::new(now, channel, QuorumKind::Read, requests),
+            attempt: Attempt::new(now, channel, requests),
         }
     }
 
@@ -148,7 +148,6 @@ impl RegistrarRound {
     #[must_use]
     pub fn with_registration(mut self, records: Vec<SignedBroadcastRecord>) -> Self {
         self.registered = Some(records);
-        self.attempt.quorum = Quorum::new(QuorumKind::Registration);
         self
     }
 
@@ -229,7 +228,7 @@ impl RegistrarRound {
         let contacts = self.introducers.iter().cloned();
         let requests =
             RelayRequests::with_transport(authorities, contacts, ROUND_TIMEOUT, self.transport);
-        self.attempt = Attempt::new(now, self.control().channel(), self.get_kind(), requests);
+        self.attempt = Attempt::new(now, self.control().channel(), requests);
     }
 
     /// Returns the verified records of all answers so far, whether or not those confirmed.
@@ -315,7 +314,7 @@ impl RegistrarRound {
     ) -> Option<Result<(), QuorumError>> {
         self.expire_requests(now, outbox);
         let is_reached = self.is_quorum_reached();
-        let is_read = self.get_kind() == QuorumKind::Read;
+        let is_read = self.get_kind() == RoundKind::Read;
         let mut is_paced = false;
         while !(is_paced || is_reached && is_read)
             && let Some(selection) = self.create_selector().select_request()
@@ -353,10 +352,10 @@ impl RegistrarRound {
         (self.attempt.requests).expire_requests(now, |_| Duration::ZERO, outbox);
     }
 
-    fn get_kind(&self) -> QuorumKind {
+    fn get_kind(&self) -> RoundKind {
         match self.registered {
-            Some(_) => QuorumKind::Registration,
-            None => QuorumKind::Read,
+            Some(_) => RoundKind::Registration,
+            None => RoundKind::Read,
         }
     }
 
@@ -395,10 +394,13 @@ impl RegistrarRound {
         let refusals = Vec::from_iter(refusals.iter().flatten().copied().chain(busy));
         let count_equal =
             |refusal: &&RegistrarRefusal| refusals.iter().filter(|other| other == refusal).count();
-        // A few liars must not choose the explanation.
-        match (refusals.iter().max_by_key(count_equal))
-            .filter(|refusal| 2 * count_equal(refusal) > answer_count)
-        {
+        // A few liars must not choose the explanation. Half of the registrars, which prevent a quorum, can be
+        // under half of all that answered, so a third suffices for a refusal that only causes a repetition.
+        let is_credible = |refusal: &&RegistrarRefusal| {
+            let divisor = 2 + usize::from(QuorumError::Refused(**refusal).is_transient());
+            divisor * count_equal(refusal) > answer_count
+        };
+        match (refusals.iter().max_by_key(count_equal)).filter(is_credible) {
             Some(&refusal) => QuorumError::Refused(refusal),
             None if self.scope == Scope::Pinned => QuorumError::Pinned,
             None => QuorumError::Unreachable,
@@ -518,11 +520,10 @@ impl RegistrarRound {
             (Message::Session(SessionMessage::Relays { query, .. }), _) => {
                 *query == self.create_relay_query()
             }
-            (
-                Message::Broadcast(BroadcastMessage::Records { request_id, .. }),
-                QuorumKind::Read,
-            ) => *request_id == self.attempt.request_id,
-            (Message::Broadcast(BroadcastMessage::Registered(_)), QuorumKind::Registration) => true,
+            (Message::Broadcast(BroadcastMessage::Records { request_id, .. }), RoundKind::Read) => {
+                *request_id == self.attempt.request_id
+            }
+            (Message::Broadcast(BroadcastMessage::Registered(_)), RoundKind::Registration) => true,
             _ => false,
         }
     }

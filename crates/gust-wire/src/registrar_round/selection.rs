@@ -2,7 +2,7 @@
 //!
 //! See `journal/read-quorum-dials.md`.
 
-use gust_log::{Advertisement, QuorumKind, RelayId};
+use gust_log::{Advertisement, RelayId, compute_quorum_size};
 
 use crate::{Contact, MAX_CONTACT_COUNT, Transport};
 
@@ -11,6 +11,12 @@ use crate::{Contact, MAX_CONTACT_COUNT, Transport};
 pub(super) const MIN_VIEW_LEAD: usize = 6;
 /// Most requests for each missing answer.
 const MAX_REQUESTS_PER_ANSWER: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RoundKind {
+    Registration,
+    Read,
+}
 
 /// A relay that a round may ask.
 #[derive(Debug)]
@@ -47,7 +53,7 @@ pub(super) enum Selection {
 }
 
 pub(super) struct Selector<'a> {
-    pub kind: QuorumKind,
+    pub kind: RoundKind,
     pub peers: &'a [Peer],
     /// The verified roster entries and how to dial them. `None` if only `peers` may be asked.
     pub directory: Option<(&'a [Advertisement], Transport)>,
@@ -129,8 +135,8 @@ impl Selector<'_> {
         let lost_count = views.iter().filter(is_lost).count();
         let max_missing_count = MAX_CONTACT_COUNT.saturating_sub(views.len());
         let width = match self.kind {
-            QuorumKind::Registration => max_missing_count,
-            QuorumKind::Read => self.compute_width(
+            RoundKind::Registration => max_missing_count,
+            RoundKind::Read => self.compute_width(
                 ((MIN_VIEW_LEAD + 2 * lost_count).saturating_sub(views.len()))
                     .min(max_missing_count),
             ),
@@ -143,15 +149,15 @@ impl Selector<'_> {
     /// Returns how many requests should yield `missing_count` answers: a third more, and more after each stall.
     fn compute_width(&self, missing_count: usize) -> usize {
         match self.kind {
-            QuorumKind::Registration => usize::MAX,
-            QuorumKind::Read => (missing_count * (4 + 2 * self.stall_count) / 3)
+            RoundKind::Registration => usize::MAX,
+            RoundKind::Read => (missing_count * (4 + 2 * self.stall_count) / 3)
                 .min(missing_count * MAX_REQUESTS_PER_ANSWER),
         }
     }
 
     fn measure_view(&self, introducer: &Peer) -> ViewProgress {
         let mut view = ViewProgress {
-            missing_count: self.kind.compute_size(introducer.view.len()),
+            missing_count: compute_quorum_size(introducer.view.len()),
             ..ViewProgress::default()
         };
         let is_lookup_possible = matches!(

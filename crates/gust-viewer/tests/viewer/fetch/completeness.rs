@@ -211,12 +211,12 @@ fn only_a_final_show_or_an_exact_range_is_confirmed_without_a_read_quorum() {
 fn exported_key_is_unconfirmed_without_a_read_quorum() {
     let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 20, true));
     add_show(&mut relays, &get_exported_key(&parts), &parts, Ended, 0..5);
-    silence_relays(&mut relays[2..12]);
+    silence_relays(&mut relays[2..11]);
     for exit_code in [0, 4] {
         for bounds in [name_show(&parts), create_bounds(0, 19)] {
             assert!(assert_output(&relays, bounds, exit_code, &parts).1 < 20_000);
         }
-        silence_relays(&mut relays[12..13]);
+        silence_relays(&mut relays[11..12]);
     }
 }
 
@@ -468,8 +468,7 @@ fn end_marker_of_an_earlier_release_settles_the_pause_before_the_first_record() 
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_half_of_the_registrars_confirm_a_fetch_without_the_other_halfs_show() {
+fn half_of_the_registrars_do_not_confirm_a_fetch() {
     let (mut relays, earlier) = create_final_show();
     let parts = sign_broadcast(&earlier, 2, 20, 3, true);
     add_show(
@@ -480,10 +479,7 @@ fn known_issue_half_of_the_registrars_confirm_a_fetch_without_the_other_halfs_sh
         10..15,
     );
     silence_relays(&mut relays[10..20]);
-    assert!(
-        judge_fetch(&mut start_fetch(&relays, LAST_SHOW)).0 != 0,
-        "known issue"
-    );
+    assert_output(&relays, LAST_SHOW, 4, &earlier);
 }
 
 #[test]
