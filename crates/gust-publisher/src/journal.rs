@@ -145,6 +145,10 @@ impl Journal {
             .collect()
     }
 
+    pub(crate) fn has_record(&self, broadcast: BroadcastId) -> bool {
+        self.records.contains_key(&broadcast)
+    }
+
     pub(crate) fn find_segment(&self, sequence: u64) -> Option<&SignedSegment> {
         Some(&self.segments[self.find_index(sequence).ok()?])
     }

@@ -137,6 +137,16 @@ impl ShowLog {
                     .iter()
                     .all(|content| content.broadcast != record.broadcast)
         });
+        // Readers take a predecessor without a record to have an unknown end. One of a release without records is
+        // therefore named only while its video is still to be uploaded.
+        let newest_broadcast = stored.state.broadcast.filter(|&id| {
+            stored.journal.has_record(id)
+                || contents.iter().any(|content| content.broadcast == id)
+                || stored
+                    .segments
+                    .iter()
+                    .any(|segment| segment.broadcast == id)
+        });
         let entries = (countersigned.into_iter())
             .map(|content| Entry::new(content, Some(Instant::default())))
             .chain(contents.into_iter().map(recover_entry))
@@ -151,7 +161,7 @@ impl ShowLog {
             has_unstored_loss: false,
             successor_sequence: None,
             show: None,
-            newest_broadcast: stored.state.broadcast,
+            newest_broadcast,
         }
     }
 
