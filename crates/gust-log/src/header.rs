@@ -94,6 +94,15 @@ pub struct PartHeader {
     pub init_hash: Option<Hash>,
 }
 
+/// The added field of a broadcast's first header whose signer cannot state that nothing was published since `previous`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Takeover;
+
+impl Field for Takeover {
+    type Record = PartHeader;
+    const NUMBER: u8 = 7;
+}
+
 /// How a header relates to an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Continuity {
@@ -197,7 +206,7 @@ impl PartHeader {
 
 impl Record for PartHeader {
     const DOMAIN_TAG: &'static str = "gust/part-header";
-    const KNOWN_FIELDS: &'static [u8] = &[Slices::NUMBER];
+    const KNOWN_FIELDS: &'static [u8] = &[Slices::NUMBER, Takeover::NUMBER];
 }
 
 impl SessionRecord for PartHeader {
@@ -259,6 +268,11 @@ impl Signed<PartHeader> {
             position: self.position,
             hash: self.hash(),
         }
+    }
+
+    /// Returns whether this header starts a broadcast after another encoder's, which may have continued beyond `previous`.
+    pub fn is_takeover(&self) -> bool {
+        !matches!(self.get_field::<Takeover>(), Ok(None))
     }
 
     /// Returns how `next` relates to this header. The key may change only at part 0, and the

@@ -1,5 +1,6 @@
 //! Signing of a hash-chained broadcast.
 
+use crate::header::Takeover;
 use crate::rejection::ensure;
 use crate::{
     AddedFields, BroadcastId, Delegated, Link, MAX_INIT_LENGTH, Part, PartFlags, PartHeader,
@@ -26,6 +27,8 @@ pub struct LogWriter {
     next_position: Position,
     head: Option<Link>,
     keyframe: Option<Position>,
+    /// The next part is the first, and gets the field [`Takeover`].
+    is_takeover: bool,
 }
 
 impl LogWriter {
@@ -36,6 +39,16 @@ impl LogWriter {
             next_position: Position::new(broadcast.first_sequence, 0),
             head: previous,
             keyframe: None,
+            is_takeover: false,
+        }
+    }
+
+    /// Sets whether the first part [`Signed::is_takeover`].
+    #[must_use]
+    pub fn with_takeover(self, is_takeover: bool) -> Self {
+        Self {
+            is_takeover,
+            ..self
         }
     }
 
@@ -46,6 +59,7 @@ impl LogWriter {
             next_position: head.next_position(),
             head: Some(head.link()),
             keyframe: head.keyframe,
+            is_takeover: false,
         }
     }
 
@@ -101,6 +115,9 @@ impl LogWriter {
         if let Some(slices) = payload.slices() {
             slices.check_fields(&header)?;
             fields = fields.with_field(slices);
+        }
+        if self.is_takeover {
+            fields = fields.with_field(&Takeover);
         }
         let header = Delegated {
             record: Signed::sign_with_fields(header, fields, &key.secret_key),

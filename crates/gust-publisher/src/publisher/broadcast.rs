@@ -124,6 +124,7 @@ impl Publisher {
                 clock,
                 first_sequence,
                 previous: None,
+                is_takeover: false,
             });
         }
     }
@@ -214,11 +215,16 @@ impl Publisher {
             .chain(own_head.filter(|_| !has_yielded))
             .chain(self.recovered_head)
             .max_by_key(|link: &Link| link.position);
+        let is_takeover = previous.is_some_and(|link| {
+            let mut known_ids = self.known_broadcasts.iter_ids(self.control.floor());
+            plan.is_takeover && previous == plan.previous
+                || known_ids.any(|id| id.first_sequence > link.position.sequence)
+        });
         self.segmenter
             .start_broadcast(own_head.is_some() && previous != own_head);
         self.phase = Phase::Live(Broadcast {
             clock: plan.clock,
-            writer: LogWriter::new(broadcast, previous),
+            writer: LogWriter::new(broadcast, previous).with_takeover(is_takeover),
         });
     }
 

@@ -50,6 +50,8 @@ pub(super) struct StartPlan {
     pub clock: BroadcastClock,
     pub first_sequence: u64,
     pub previous: Option<Link>,
+    /// `previous` is a part of another encoder, and no end marker.
+    pub is_takeover: bool,
 }
 
 /// Who signed a head.
@@ -72,8 +74,7 @@ pub(super) struct Startup {
     started_at: Instant,
     /// The highest verified header of an unrevoked key.
     head: Option<SignedHeader>,
-    /// This publisher, or the run that wrote its state, signed `head` or a later part.
-    is_own_head: bool,
+    head_signer: Signer,
     /// When the homes last could not have shown another encoder's parts.
     cut_off_at: Option<Instant>,
     /// The relays that were informed when the head last advanced.
@@ -95,7 +96,7 @@ impl Startup {
             uninformed_since: None,
             started_at: now,
             head: None,
-            is_own_head: false,
+            head_signer: Signer::Other,
             cut_off_at: None,
             observers: Vec::new(),
             head_times: None,
@@ -124,7 +125,7 @@ impl Startup {
         if signer == Signer::Other {
             *advanced_at = now;
         }
-        (self.head, self.is_own_head) = (Some(header), signer == Signer::Own);
+        (self.head, self.head_signer) = (Some(header), signer);
     }
 
     /// Notes the newest broadcast's `record`, if that is open.
@@ -253,6 +254,8 @@ impl Startup {
             clock,
             first_sequence,
             previous,
+            is_takeover: (self.head.as_ref())
+                .is_some_and(|head| self.head_signer == Signer::Other && !head.flags.is_end),
         })
     }
 
@@ -338,7 +341,7 @@ impl Startup {
 
     /// Returns the head, if another encoder signed it and has not ended.
     fn get_foreign_head(&self) -> Option<&SignedHeader> {
-        (self.head.as_ref()).filter(|head| !self.is_own_head && !head.flags.is_end)
+        (self.head.as_ref()).filter(|head| self.head_signer != Signer::Own && !head.flags.is_end)
     }
 
     fn has_seen_running_encoder(&self) -> bool {
