@@ -137,6 +137,30 @@ impl BroadcastSet {
         }
     }
 
+    /// Drops the stated hashes of the parts that precede `last` in its segment, which are `earlier_hashes`, if a key of no
+    /// lower authority states that of `last`. A restored backup may end a segment too early, which is no fork.
+    pub fn remove_prefix_hashes(
+        &mut self,
+        last: &VerifiedHeader,
+        earlier_hashes: &[Hash],
+        floor: u64,
+    ) {
+        let sequence = last.position.sequence;
+        let stated = Vec::from_iter(self.iter_hashes(last.broadcast, sequence, floor));
+        let whole = stated.iter().find(|(_, hash)| *hash == last.hash());
+        if let Some(((whole_precedence, _), statements)) =
+            whole.zip(self.broadcasts.get_mut(&last.broadcast))
+        {
+            for &(precedence, hash) in &stated {
+                let is_outranking =
+                    precedence > *whole_precedence && precedence >= AUTOMATIC_PRECEDENCE;
+                if earlier_hashes.contains(&hash) && !is_outranking {
+                    statements.hashes.remove(&(sequence, precedence, hash));
+                }
+            }
+        }
+    }
+
     /// Adds all that `other` has, and returns whether that included a new record. Another channel's set is ignored.
     pub fn merge_set(&mut self, other: &Self) -> bool {
         let mut has_new_record = false;
@@ -220,7 +244,7 @@ impl BroadcastSet {
         (self.broadcasts.keys()).filter_map(move |&id| self.merge_broadcast(id, floor))
     }
 
-    /// Returns the shows, newest first.
+    /// Returns the shows, first the one with the newest unrevoked broadcast. One that resumed after another is newer.
     pub fn list_shows(&self, floor: u64) -> Vec<Show> {
         let mut shows: BTreeMap<BroadcastId, Vec<MergedBroadcast>> = BTreeMap::new();
         for broadcast in self.iter_broadcasts(floor) {
@@ -230,7 +254,14 @@ impl BroadcastSet {
                 .push(broadcast);
         }
         let shows = shows.into_values().rev();
-        shows.map(|broadcasts| Show { broadcasts }).collect()
+        let mut shows = Vec::from_iter(shows.map(|broadcasts| Show { broadcasts }));
+        shows.sort_by_key(|show| {
+            std::cmp::Reverse(match show.is_revoked() {
+                true => show.id(),
+                false => show.get_newest().id(),
+            })
+        });
+        shows
     }
 
     /// Returns how many records of unrevoked keys a relay holds that has the newest version of each.

@@ -63,8 +63,6 @@ pub struct SegmentResolver<'a> {
     revoked: Vec<Range<u64>>,
     /// The further sequences that their open broadcasts may have.
     possibly_revoked: Vec<Range<u64>>,
-    /// The pauses between broadcasts that the identity key has linked.
-    pauses: Vec<Range<u64>>,
     /// The sequences that a broadcast may have although no statement at hand counts them.
     uncertain: Vec<Range<u64>>,
 }
@@ -127,7 +125,6 @@ impl<'a> SegmentResolver<'a> {
                 .map(|broadcast| broadcast.sequences())
                 .collect(),
             possibly_revoked: revoked.iter().filter_map(find_open_tail).collect(),
-            pauses: list_pauses(&broadcasts),
             uncertain: list_uncertain(set, floor, &broadcasts, context),
             broadcasts,
         }
@@ -151,7 +148,6 @@ impl<'a> SegmentResolver<'a> {
             (Some((broadcast, _)), None) => self.resolve_counted(broadcast, sequence),
             _ if counting.count() > 0 => SegmentStatus::Superseded,
             _ if contains(&self.revoked) => SegmentStatus::Revoked,
-            _ if contains(&self.pauses) => SegmentStatus::NotPublished,
             _ if !has_read_quorum => SegmentStatus::Unknown,
             _ if sequence < unix_seconds.saturating_sub(retention.as_secs()) => {
                 SegmentStatus::Expired
@@ -168,12 +164,7 @@ impl<'a> SegmentResolver<'a> {
             let first = broadcast.id().first_sequence;
             (broadcast.progress.iter_runs()).map(move |(run, _)| first + run.start..first + run.end)
         });
-        let lists = [
-            &self.revoked,
-            &self.possibly_revoked,
-            &self.pauses,
-            &self.uncertain,
-        ];
+        let lists = [&self.revoked, &self.possibly_revoked, &self.uncertain];
         let retained_from =
             (self.context.unix_seconds).saturating_sub(self.context.retention.as_secs());
         let boundaries = (lists.into_iter().flatten().cloned().chain(runs))
@@ -251,19 +242,6 @@ fn find_next_start(
             && *other_authority >= authority.min(Authority::Identity)
     };
     (broadcasts.iter().find(is_next)).map_or(u64::MAX, |(next, _)| next.id().first_sequence)
-}
-
-fn list_pauses(broadcasts: &[(MergedBroadcast, Authority)]) -> Vec<Range<u64>> {
-    let by_identity = (broadcasts.iter().map(|(broadcast, _)| broadcast))
-        .filter(|broadcast| broadcast.record.serial() == IDENTITY_SERIAL);
-    let find_pause = |next: &MergedBroadcast| {
-        let previous = by_identity.clone().find(|previous| {
-            (Some(previous.id()), previous.record.show) == (next.record.previous, next.record.show)
-                && (previous.is_final || previous.state == BroadcastState::Interrupted)
-        })?;
-        Some(previous.sequences().end..next.id().first_sequence)
-    };
-    by_identity.clone().filter_map(find_pause).collect()
 }
 
 fn list_uncertain(

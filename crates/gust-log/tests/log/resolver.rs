@@ -154,15 +154,16 @@ fn absence_needs_a_quorum_except_inside_a_final_show() {
         .add_show(&get_identity_key(), 0, 2, Interrupted)
         .add_continuation(0, 5, 2, Ended);
     assert_eq!(reader.format_statuses(), "SS---SS---");
-    assert_eq!(reader.remove_quorum().format_statuses(), "SS---SS???");
+    assert_eq!(reader.remove_quorum().format_statuses(), "SS???SS???");
 }
 
 #[test]
-fn a_pause_of_an_open_show_needs_no_quorum() {
+fn a_pause_of_an_open_show_needs_a_quorum_since_another_show_may_lie_in_it() {
     let reader = Reader::new()
         .add_show(&get_identity_key(), 0, 2, Interrupted)
         .add_continuation(0, 5, 2, Open);
-    assert_eq!(reader.remove_quorum().format_statuses(), "SS---ss???");
+    assert_eq!(reader.format_statuses(), "SS---SS???");
+    assert_eq!(reader.remove_quorum().format_statuses(), "SS???ss???");
 }
 
 #[test]

@@ -4,3 +4,4 @@ mod audience;
 mod fixture;
 mod outages;
 mod rewinds;
+mod unseen_video;

@@ -64,6 +64,15 @@ impl Evidence {
         &self.forks
     }
 
+    /// Returns whether unrevoked keys state different ends of the segment at `sequence` of one broadcast.
+    pub fn has_rival_hashes(&self, sequence: u64) -> bool {
+        self.iter_covering(sequence).any(|broadcast| {
+            let floor = self.control.floor();
+            let mut hashes = (self.broadcasts).iter_hashes(broadcast.id(), sequence, floor);
+            (hashes.next()).is_some_and(|(_, first)| hashes.any(|(_, hash)| hash != first))
+        })
+    }
+
     /// Verifies and applies `record`, and returns whether it is new.
     pub fn add_control_record(&mut self, record: &ControlRecord) -> Result<bool, Rejection> {
         let floor = self.control.floor();
@@ -114,6 +123,9 @@ impl Evidence {
         if !self.control.is_revoked(id.serial) || !self.is_open(last.broadcast) {
             self.broadcasts.insert_header(&last);
         }
+        let earlier = branch.parts[..branch.parts.len() - 1].iter();
+        let earlier_hashes = Vec::from_iter(earlier.map(|part| part.header.hash()));
+        (self.broadcasts).remove_prefix_hashes(&last, &earlier_hashes, floor);
         let stated = (self
             .broadcasts
             .iter_hashes(last.broadcast, id.sequence, floor))

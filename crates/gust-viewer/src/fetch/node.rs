@@ -10,7 +10,7 @@ use super::confirmation::ReleaseHistory;
 use super::download::BUSY_TIMEOUT;
 use super::range::RangeFetcher;
 use super::reaction::{Action, MissingReason, OutputKind, WaitFor, select_reaction};
-use super::selection::{Selector, sort_shows};
+use super::selection::Selector;
 use super::types::{Bound, FetchConfig, FetchItem, FetchMode};
 use super::window::LIVE_SEQUENCE_COUNT;
 
@@ -129,7 +129,7 @@ impl Fetcher {
 
     fn create_selector(&self) -> Selector {
         Selector {
-            shows: sort_shows((self.range.broadcasts()).list_shows(self.range.control().floor())),
+            shows: (self.range.broadcasts()).list_shows(self.range.control().floor()),
             start_sequences: self.range.estimate_start_sequences(),
             unsaved_sequence: self.range.estimate_last_sequence(),
         }

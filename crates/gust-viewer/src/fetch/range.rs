@@ -135,6 +135,11 @@ impl RangeFetcher {
         self.quorum.confirmed_at().is_some()
     }
 
+    /// Returns when that read began.
+    pub fn confirmed_at(&self) -> Option<Instant> {
+        self.quorum.confirmed_at()
+    }
+
     /// Returns the newest second at which an unrevoked key is known to have signed.
     pub fn find_last_activity(&self) -> Option<u64> {
         self.evidence().find_last_activity()

@@ -1,29 +1,19 @@
 //! Turns the bounds of a fetch into sequences, from the channel's records and the relays' time.
 
-use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use gust_log::{BroadcastId, BroadcastState, IDENTITY_SERIAL, MergedBroadcast, Show};
+use gust_log::{BroadcastId, BroadcastState, IDENTITY_SERIAL, Show};
 
 use super::types::Bound;
 
 /// The shows and the time from which a range is chosen.
 pub(super) struct Selector {
-    /// In the order of [`sort_shows`].
+    /// Newest first.
     pub shows: Vec<Show>,
     /// The lower and upper estimate of the sequence at the start of the fetch.
     pub start_sequences: (u64, u64),
     /// The lowest sequence that cannot have been saved by then.
     pub unsaved_sequence: u64,
-}
-
-/// Puts the show with the newest broadcast first. One that resumed after another show is newer than that.
-pub(super) fn sort_shows(mut shows: Vec<Show>) -> Vec<Show> {
-    shows.sort_by_key(|show| {
-        let unrevoked = (show.broadcasts().iter()).rfind(|broadcast| !broadcast.is_revoked);
-        Reverse(unrevoked.map_or(show.id(), MergedBroadcast::id))
-    });
-    shows
 }
 
 impl Selector {

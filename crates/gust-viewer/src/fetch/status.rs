@@ -77,7 +77,12 @@ impl Surroundings<'_> {
 
     /// Returns the status of the sequence of `segment`, which only a revoked key has signed.
     pub fn explain_revoked(&self, segment: &FetchedSegment) -> MissingReason {
-        let reason = match self.evidence.is_open(segment.first_header().broadcast) {
+        let header = segment.first_header();
+        // The identity key vouches for what it saves, under a record that may lie beyond a partition.
+        let lacks_record = segment.has_automatic_key()
+            && !self.has_record(header)
+            && self.evidence.broadcasts().iter_records().next().is_some();
+        let reason = match lacks_record || self.evidence.is_open(header.broadcast) {
             true => MissingReason::Unclosed,
             false => MissingReason::Revoked,
         };
@@ -117,7 +122,7 @@ impl Surroundings<'_> {
     /// Returns `None` unless an unrevoked key counts `sequence`. A vouch or a later header does so without a record.
     fn explain_published(&self, sequence: u64) -> Option<MissingReason> {
         let (statements, floor) = (self.evidence.statements(), self.evidence.control().floor());
-        let is_expired = sequence < self.current.start;
+        let mut is_expired = sequence < self.current.start;
         let next = (self.next.map(FetchedSegment::first_header)).filter(|_| !self.is_next_revoked);
         let is_vouched = (statements.iter_range(sequence..=sequence))
             .any(|statement| statement.is_vouch() && !statement.is_void(floor));
@@ -130,7 +135,11 @@ impl Surroundings<'_> {
             SegmentStatus::Published(segment) if self.is_other_show(segment.broadcast) => {
                 return Some(self.explain_other_show(sequence));
             }
-            SegmentStatus::Published(segment) => segment.state,
+            SegmentStatus::Published(segment) => {
+                is_expired &=
+                    segment.state != SaveState::Pending || !self.is_retained(segment.broadcast);
+                segment.state
+            }
             SegmentStatus::Revoked
                 if !is_vouched && next.is_none_or(|next| next.serial() < floor) =>
             {
@@ -162,8 +171,9 @@ impl Surroundings<'_> {
         let is_skipped_by_publisher = self.previous.zip(next).is_some_and(|(previous, next)| {
             next.previous == Some(previous.link())
                 && next.delegation_hash == previous.delegation_hash
-                // Two encoders can share an exported key, so their records decide.
-                && !(next.delegation.may_sign_freshness() && (self.has_record(previous) || self.has_record(next)))
+                // Another encoder may have published in between, so records decide wherever they exist.
+                && !self.has_record(previous)
+                && !self.has_record(next)
                 && !previous.flags.is_end
                 && previous.position.sequence < sequence
         });
@@ -175,7 +185,18 @@ impl Surroundings<'_> {
                 self.require_denial(MissingReason::Revoked)
             }
             _ if is_skipped_by_publisher => MissingReason::NeverPublished,
-            _ if sequence < self.current.start => MissingReason::Expired,
+            _ if sequence < self.current.start && !self.has_read_quorum && !self.has_denial => {
+                MissingReason::Unconfirmed
+            }
+            _ if sequence < self.current.start => {
+                match self.evidence.iter_covering(sequence).next() {
+                    Some(open) if self.is_retained(open.id()) => {
+                        self.require_denial(MissingReason::Unclosed)
+                    }
+                    Some(_) => self.require_denial(MissingReason::Expired),
+                    None => MissingReason::Expired,
+                }
+            }
             _ if next.is_some_and(|next| next.broadcast.first_sequence <= sequence) => {
                 self.require_denial(MissingReason::Revoked)
             }
@@ -213,6 +234,12 @@ impl Surroundings<'_> {
                         .previous
                         .is_some_and(|link| link.position.sequence >= sequence)
             })
+    }
+
+    /// Returns whether relays have just supplied video of `broadcast`. They retain it by their running time, which a
+    /// sequence does not tell.
+    fn is_retained(&self, broadcast: BroadcastId) -> bool {
+        (self.previous).is_some_and(|previous| previous.broadcast == broadcast)
     }
 
     fn has_record(&self, header: &SignedHeader) -> bool {

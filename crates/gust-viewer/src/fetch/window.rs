@@ -130,6 +130,7 @@ impl Window {
         let evidence = search.evidence();
         evidence.control().proof().is_some()
             || evidence.forks().iter().any(|fork| fork.contains(&sequence))
+            || evidence.has_rival_hashes(sequence)
     }
 
     /// Returns whether the item at the cursor would depend on segment `id`, if a relay supplied it.

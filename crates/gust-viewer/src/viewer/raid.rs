@@ -332,7 +332,7 @@ impl Raids {
         &mut self,
         context: &mut Context,
         timeline: &mut Timeline,
-        cursor: &Cursor,
+        cursor: &mut Cursor,
         control: &ChannelControl,
     ) {
         let Some(raid) = &mut self.current else {
@@ -340,6 +340,7 @@ impl Raids {
         };
         if has_output_left(context.now, raid.notice.sequence, timeline, context.events)
             || raid.is_awaiting_archive(context, timeline, cursor)
+            || context.pool.config.follows_raids && cursor.has_unchecked_pause()
         {
             return;
         }
@@ -361,7 +362,17 @@ impl Raids {
             && !control.is_revoked(raid.notice.serial())
         {
             let position = Position::new(raid.notice.sequence, 0);
-            if timeline.get_release_limit().is_some() {
+            if timeline.get_release_limit().is_some()
+                || context.pool.config.follows_raids
+                    && timeline.is_complete_output()
+                    && timeline.has_started()
+            {
+                if timeline.is_lossless()
+                    && timeline.next_position() < Some(position)
+                    && !timeline.is_stopped_by_revocation()
+                {
+                    cursor.record_uncertain_gap();
+                }
                 let reason = match timeline.is_lossless() {
                     true => GapReason::Unavailable,
                     false => GapReason::Late,

@@ -91,7 +91,7 @@ impl Session {
 
     /// Ends the fetch and any raid, and returns the records of the channel and of the raids' targets.
     pub fn finish(&mut self, pool: &mut Pool) -> Vec<ControlRecord> {
-        self.cursor.stop_fetch(pool);
+        self.cursor.close_connections(pool);
         let targets = self.raids.finish(pool);
         let controls = targets.iter().chain([self.control()]);
         controls.flat_map(ChannelControl::to_records).collect()
@@ -343,9 +343,10 @@ impl Session {
                 );
             }
             let control = self.authenticator.control();
-            self.cursor
-                .update_ending(context, &mut self.timeline, control);
-            (self.raids).report_raid(context, &mut self.timeline, &self.cursor, control);
+            let raid_sequence = (self.raids.get_notice().map(|notice| notice.sequence))
+                .filter(|_| self.raids.report_at().is_some() && context.pool.config.follows_raids);
+            (self.cursor).update_ending(context, &mut self.timeline, control, raid_sequence);
+            (self.raids).report_raid(context, &mut self.timeline, &mut self.cursor, control);
         }
         let is_compromised = self.control().is_compromised();
         (self.liveness).update_state(

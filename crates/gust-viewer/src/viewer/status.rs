@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastState, ChannelId, ChannelProfile, ConflictProof, ControlRecord, MergedBroadcast,
-    Position, RECORD_LIFETIME, Rendition, Show, SignedHeader, VerifiedHeader,
+    BroadcastSet, BroadcastState, ChannelId, ChannelProfile, ConflictProof, ControlRecord,
+    IDENTITY_SERIAL, MergedBroadcast, Position, RECORD_LIFETIME, Rendition, Show, SignedHeader,
+    VerifiedHeader,
 };
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, QuorumError, RegistrarRefusal};
 
@@ -287,7 +288,12 @@ impl StatusQuery {
         }
 
         let unix_ms = self.records.round().estimate_unix_ms(now);
-        let end = find_signed_end(shows, head, control.floor(), unix_ms);
+        let end = find_signed_end(
+            (shows, self.records.round().records()),
+            head,
+            control.floor(),
+            unix_ms,
+        );
         let is_silent = matches!(
             reason,
             Some(
@@ -338,9 +344,9 @@ enum SignedEnd {
     NoShow,
 }
 
-/// `shows` are newest first. `unix_ms` is the relays' time.
+/// `shows` are those of `records`, newest first. `unix_ms` is the relays' time.
 fn find_signed_end(
-    shows: &[Show],
+    (shows, records): (&[Show], &BroadcastSet),
     head: Option<&VerifiedHeader>,
     floor: u64,
     unix_ms: Option<u64>,
@@ -360,7 +366,12 @@ fn find_signed_end(
             SignedEnd::Announced
         }
         (Some(head), _) if Some(head.broadcast) > newest_id => SignedEnd::Missing,
-        (_, Some(newest)) if newest.state < BroadcastState::Aborted => SignedEnd::Missing,
+        (_, Some(newest)) if newest.state < BroadcastState::Aborted => {
+            match has_revoked_encoder(records, newest, floor) {
+                true => SignedEnd::Recorded(StallReason::Revoked),
+                false => SignedEnd::Missing,
+            }
+        }
         _ if broadcasts().any(|broadcast| Some(broadcast.id()) > newest_id) => {
             SignedEnd::Recorded(StallReason::Revoked)
         }
@@ -370,6 +381,16 @@ fn find_signed_end(
         (_, Some(_)) => SignedEnd::Recorded(StallReason::StreamerOffline),
         (_, None) => SignedEnd::NoShow,
     }
+}
+
+/// Returns whether only a vouch spares `broadcast` from the revocation of its exported key, so that it cannot continue.
+fn has_revoked_encoder(records: &BroadcastSet, broadcast: &MergedBroadcast, floor: u64) -> bool {
+    let versions = (records.iter_records()).filter(|record| record.broadcast == broadcast.id());
+    let (revoked, unrevoked): (Vec<_>, Vec<_>) =
+        versions.partition(|record| record.serial() < floor);
+    !revoked.is_empty()
+        && (unrevoked.iter())
+            .all(|record| record.delegation.precedence() == (IDENTITY_SERIAL, true))
 }
 
 /// Returns the highest sequence of `show` that an unrevoked statement counts.

@@ -445,7 +445,11 @@ fn waiting_viewer_plays_a_broadcast_from_its_first_part_to_its_end() {
 
 #[test]
 fn publisher_restart_is_one_gap() {
-    for playback in [Playback::Lossless, Playback::Paced] {
+    // A player does not wait for the record that closes the first run.
+    for (playback, reason) in [
+        (Playback::Lossless, GapReason::Restart),
+        (Playback::Paced, GapReason::Unknown),
+    ] {
         for restart_second in [26, 28, 45] {
             let mut harness = Harness::new(5, |config| config.playback = playback);
             let interrupted = &create_parts(1, 0..=25, 0)[..25 * 5 + 2];
@@ -471,7 +475,7 @@ fn publisher_restart_is_one_gap() {
                 [(
                     Position::new(BASE + 25, 2),
                     BASE + restart_second - 1,
-                    GapReason::Restart
+                    reason
                 )]
             );
             assert_eq!(harness.viewer.state(), ViewerState::Live);

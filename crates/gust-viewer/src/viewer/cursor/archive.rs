@@ -55,12 +55,24 @@ impl Hole {
 
     /// Ends the hole at the first held part, and lets what the live feed has shown override older statements.
     pub fn limit_by(mut self, catalog: &Catalog, timeline: &Timeline) -> Self {
-        use MissingReason::{BeyondHead, NeverPublished, Pending, Unclosed};
+        use MissingReason::{BeyondHead, NeverPublished, Pending, Revoked, Unclosed};
         let held = (timeline.window.iter_from(self.start)).find(|slot| slot.delivery.is_some());
         self.end = held.map_or(self.end, |slot| self.end.min(slot.position));
+        self.end =
+            (catalog.find_raid_after(self.start)).map_or(self.end, |raid| self.end.min(raid));
+        // The record of the playing broadcast may not have reached the viewer's relays.
+        if matches!(self.reason, NeverPublished | BeyondHead)
+            && !timeline.is_rewinding()
+            && catalog.follows_unrecorded(self.start)
+        {
+            self.reason = Unclosed;
+        }
         match catalog.find_published(self.start) {
             Some(first) if first > self.start => self.end = self.end.min(first),
             Some(_) if matches!(self.reason, NeverPublished | BeyondHead | Unclosed) => {
+                self.reason = Pending
+            }
+            Some(_) if self.reason == Revoked && catalog.is_unrecorded(self.start) => {
                 self.reason = Pending
             }
             _ => {}
@@ -149,9 +161,14 @@ impl Archive {
         }
     }
 
-    /// Reads the records from the channel's registrars, unless a quorum has answered or it has just tried.
-    pub fn request_quorum(&mut self, now: Now, pool: &mut Pool) {
-        if !self.has_read_quorum() && now.instant >= self.next_quorum_at {
+    /// Returns whether a quorum has answered a read that began at or after `since`.
+    pub fn has_quorum_since(&self, since: Instant) -> bool {
+        self.fetcher.confirmed_at() >= Some(since)
+    }
+
+    /// Reads the records from the channel's registrars, unless it [`Self::has_quorum_since`] or has just tried.
+    pub fn request_quorum(&mut self, now: Now, since: Instant, pool: &mut Pool) {
+        if !self.has_quorum_since(since) && now.instant >= self.next_quorum_at {
             self.next_quorum_at = now.instant + QUORUM_INTERVAL.mul_f64(1.0 + pool.rng.f64());
             self.fetcher.request_quorum(now, &mut pool.outbox);
         }

@@ -25,6 +25,8 @@ pub struct Catalog {
     recorded: Vec<Extent>,
     /// The highest position to which a broadcast's first header links, and that header's serial.
     link: Option<(Position, u64)>,
+    /// The start of the segment at which the output leaves for a raid. The broadcast was live then.
+    raid_position: Option<Position>,
     floor: u64,
 }
 
@@ -73,6 +75,7 @@ impl Catalog {
             heads: Vec::new(),
             recorded: Vec::new(),
             link: None,
+            raid_position: None,
             floor,
         }
     }
@@ -118,6 +121,15 @@ impl Catalog {
                 .position(|head| head.serial() < self.floor);
             self.heads.remove(revoked_index.unwrap_or(0));
         }
+    }
+
+    pub fn set_raid_sequence(&mut self, sequence: Option<u64>) {
+        self.raid_position = sequence.map(|sequence| Position::new(sequence, 0));
+    }
+
+    /// Returns where the output leaves for a raid, if that follows `position`.
+    pub fn find_raid_after(&self, position: Position) -> Option<Position> {
+        self.raid_position.filter(|&raid| raid > position)
     }
 
     /// Verifies and takes a relay's answer, and returns whether it had a new record.
@@ -201,6 +213,32 @@ impl Catalog {
         stated.chain(linked).min()
     }
 
+    /// Returns whether only a header of an unrevoked key, and no record, shows that `position` is published.
+    pub fn is_unrecorded(&self, position: Position) -> bool {
+        self.iter_unrevoked().any(|extent| {
+            (extent.get_start()..extent.end).contains(&position)
+                && !self.records.has_record(extent.id)
+        })
+    }
+
+    /// Returns whether the last broadcast that begins by `position` has neither a record nor an end marker. The identity
+    /// key vouches for the video of its own revoked keys, so those count too.
+    pub fn follows_unrecorded(&self, position: Position) -> bool {
+        let ids = self
+            .iter_extents()
+            .filter(|extent| extent.get_start() <= position);
+        let newest_id = ids.map(|extent| extent.id).max();
+        (self
+            .heads
+            .iter()
+            .rfind(|head| Some(head.broadcast) == newest_id))
+        .is_some_and(|head| {
+            !head.flags.is_end
+                && !self.records.has_record(head.broadcast)
+                && (head.serial() >= self.floor || !head.delegation.may_sign_freshness())
+        })
+    }
+
     /// Returns whether `positions` hold video that is published, or that a vouch may make playable. The last second
     /// of a revoked key does not count, or else every viewer of a revocation would search for it.
     pub fn has_video(&self, positions: Range<Position>) -> bool {
@@ -216,7 +254,7 @@ impl Catalog {
     }
 
     pub fn has_video_from(&self, first: Position) -> bool {
-        self.has_video(first..Position::new(u64::MAX, 0))
+        self.has_video(first..Position::new(u64::MAX, 0)) || self.find_raid_after(first).is_some()
     }
 
     /// Returns whether a session that started at `start` has missed video, apart from that of the `running` broadcast.
@@ -224,7 +262,9 @@ impl Catalog {
     pub fn has_missed_video(&self, start: Position, running: Option<BroadcastId>) -> bool {
         let after_start = Position::new(start.sequence + 2, 0);
         let is_missed = |extent: Extent| {
-            let first = if extent.get_start() >= start {
+            let has_ended_at_start =
+                extent.state == BroadcastState::Ended && extent.end.sequence <= start.sequence + 1;
+            let first = if extent.get_start() >= start && !has_ended_at_start {
                 start
             } else {
                 after_start
@@ -240,7 +280,8 @@ impl Catalog {
 
     /// Returns the position after all that any key has stated.
     pub fn find_end(&self) -> Option<Position> {
-        self.iter_extents().map(|extent| extent.end).max()
+        let ends = self.iter_extents().map(|extent| extent.end);
+        ends.chain(self.raid_position).max()
     }
 
     /// Returns the broadcast that began last, by the best statement about it.
@@ -314,6 +355,17 @@ impl Catalog {
                 && extent.state != BroadcastState::Open
                 && extent.serial >= self.floor
         })
+    }
+
+    /// Returns whether `last` is known to end its broadcast, or that to end with a whole segment before `next`.
+    pub fn is_closed_before(&self, last: &VerifiedHeader, next: Position) -> bool {
+        last.flags.is_end
+            || self.recorded.iter().any(|extent| {
+                extent.id == last.broadcast
+                    && extent.end <= next
+                    && extent.state != BroadcastState::Open
+                    && extent.serial >= self.floor
+            })
     }
 
     /// Returns whether the last record that begins by `position` is open, and its key is not revoked.

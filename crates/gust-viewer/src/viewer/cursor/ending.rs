@@ -1,25 +1,18 @@
 //! Decides when a signed end ends the output, and whether that is known to have or name all published video.
 
-use std::ops::Range;
-
-use gust_log::{ChannelControl, SegmentStatus};
 use gust_wire::Instant;
 
 use super::catalog::Catalog;
 use super::flood_read::FloodRead;
-use super::wait::{ANSWER_TIMEOUT, CLOSE_TIMEOUT, SETTLED_SECONDS};
+use super::pauses::Pauses;
+use super::wait::ANSWER_TIMEOUT;
 use crate::viewer::context::Context;
 use crate::viewer::timeline::Timeline;
 use crate::{ViewerEvent, ViewerWarning};
 
-/// Pauses that are checked at the end. Beyond that, the output is unconfirmed unless the oldest have expired.
-const MAX_PAUSE_COUNT: usize = 1024;
-
 #[derive(Debug, Default)]
 pub struct Ending {
     state: EndState,
-    /// The times before a broadcast that the session passed without waiting for the records that confirm them.
-    pauses: Vec<Pause>,
     /// A gap or a pause may hold video that exists.
     is_unconfirmed: bool,
 }
@@ -31,26 +24,6 @@ pub enum EndState {
     /// The session passed a signed end then, and finds out whether anything is missing or follows.
     Confirming(Instant),
     Reached,
-}
-
-#[derive(Debug)]
-pub struct Pause {
-    pub sequences: Range<u64>,
-    /// It precedes the first played part, so an earlier broadcast that was never closed does not matter.
-    pub is_lead_in: bool,
-}
-
-impl Pause {
-    fn is_confirmed(&self, catalog: &Catalog, control: &ChannelControl, unix_seconds: u64) -> bool {
-        let mut statuses = catalog
-            .list_statuses(self.sequences.clone(), control, unix_seconds)
-            .into_iter();
-        statuses.all(|status| match status {
-            SegmentStatus::Published(_) | SegmentStatus::Forked => false,
-            SegmentStatus::Unknown => self.is_lead_in,
-            _ => true,
-        })
-    }
 }
 
 impl Ending {
@@ -66,20 +39,12 @@ impl Ending {
         self.is_unconfirmed = true;
     }
 
-    pub fn add_pause(&mut self, pause: Pause) {
-        if self.pauses.len() == MAX_PAUSE_COUNT {
-            let age = (pause.sequences.end).saturating_sub(self.pauses.remove(0).sequences.end);
-            self.is_unconfirmed |= age < super::catalog::RETENTION.as_secs();
-        }
-        self.pauses.push(pause);
-    }
-
     /// Advances the state. A rewind ends only once it `has_searched_tail`.
     pub fn update_state(
         &mut self,
         context: &mut Context,
         timeline: &mut Timeline,
-        (control, catalog, flood): (&ChannelControl, &Catalog, &FloodRead),
+        (catalog, flood, pauses): (&Catalog, &FloodRead, &Pauses),
         has_searched_tail: bool,
     ) {
         let (now, next) = (context.now.instant, timeline.next_position());
@@ -111,19 +76,12 @@ impl Ending {
         let is_announced =
             !may_continue || timeline.window.has_end() || flood.answered_at() >= Some(since);
         let is_answered = is_announced && (!is_open_rewind || has_searched_tail);
-        if !self.pauses.is_empty() && !flood.has_read_since(since) && waited < CLOSE_TIMEOUT {
-            return;
-        }
-        let unix_seconds = context.estimate_unix_ms() / 1000;
-        let open_pause =
-            (self.pauses.iter()).rfind(|pause| !pause.is_confirmed(catalog, control, unix_seconds));
-        let may_get_close =
-            open_pause.is_some_and(|pause| unix_seconds < pause.sequences.end + SETTLED_SECONDS);
-        if !is_answered && waited < ANSWER_TIMEOUT || may_get_close && waited < CLOSE_TIMEOUT {
+        if !pauses.is_empty() || !is_answered && waited < ANSWER_TIMEOUT {
             return;
         }
         timeline.declare_skips(context.events);
-        if self.is_unconfirmed || open_pause.is_some() || !is_answered {
+        let has_unknown_gap = timeline.take_unknown_gap() && !timeline.playback().is_player();
+        if has_unknown_gap || self.is_unconfirmed || !is_answered {
             (context.events).push(ViewerEvent::Warning(ViewerWarning::Unconfirmed));
         }
         *self = Self {

@@ -84,7 +84,7 @@ impl Entry<'_> {
             || (self.catalog.find_head()).is_some_and(|head| timeline.clock.is_fresh(now, head))
             || (self.answered_at).is_some_and(|instant| now.instant - instant >= HEAD_TIMEOUT)
         {
-            let start = timeline.get_session_start(now, self.estimate_time_ms(now, timeline));
+            let start = self.estimate_start(now, timeline);
             let sequence =
                 (start.sequence).min(self.catalog.find_last_sequence().unwrap_or(u64::MAX));
             timeline.enter_at(Position::new(sequence.saturating_sub(offset.as_secs()), 0));
@@ -107,6 +107,11 @@ impl Entry<'_> {
         {
             timeline.enter_at(start);
         }
+    }
+
+    /// Returns the segment in which the session started.
+    pub fn estimate_start(&self, now: Now, timeline: &Timeline) -> Position {
+        timeline.get_session_start(now, self.estimate_time_ms(now, timeline))
     }
 
     fn estimate_time_ms(&self, now: Now, timeline: &Timeline) -> u64 {

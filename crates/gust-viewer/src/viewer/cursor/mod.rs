@@ -8,9 +8,11 @@ mod catalog;
 mod ending;
 mod entry;
 mod flood_read;
+mod pauses;
 mod source;
 mod wait;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use gust_log::{
@@ -22,9 +24,10 @@ use gust_wire::{ArchiveMessage, BroadcastMessage, ConnectionId, Input, Instant, 
 pub(super) use self::archive::SavedPart;
 use self::archive::{Archive, Hole};
 use self::catalog::Catalog;
-use self::ending::{EndState, Ending, Pause};
+use self::ending::{EndState, Ending};
 use self::entry::Entry;
 use self::flood_read::{FloodRead, ReadDemand};
+use self::pauses::Pauses;
 use self::source::{Need, Source};
 use self::wait::{Circumstances, VOUCH_TIMEOUT, Wait};
 use super::context::Context;
@@ -34,6 +37,9 @@ use super::timeline::{HOLE_TIMEOUT, Timeline, is_running};
 use crate::fetch::{Action, MissingReason, OutputKind, select_reaction};
 use crate::{GapReason, Playback, StallReason, StartAt, ViewerEvent};
 
+/// The relays' time, by which a session dates its start and its reads, can be wrong by this many seconds.
+const CLOCK_ERROR_SECONDS: u64 = 2;
+
 #[derive(Debug)]
 pub(super) struct Cursor {
     start: StartAt,
@@ -42,6 +48,9 @@ pub(super) struct Cursor {
     source: Source,
     wait: Option<Box<Wait>>,
     ending: Ending,
+    pauses: Pauses,
+    /// The session started live, and the time before its first output is not among `pauses` yet.
+    has_lead_in: bool,
     /// When the first relay answered the subscription.
     answered_at: Option<Instant>,
     revoked_at: Option<Instant>,
@@ -56,6 +65,8 @@ impl Cursor {
             source: Source::Feed,
             wait: None,
             ending: Ending::default(),
+            pauses: Pauses::default(),
+            has_lead_in: start == StartAt::Live,
             answered_at: None,
             revoked_at: None,
         }
@@ -92,7 +103,12 @@ impl Cursor {
 
     /// Returns when the fetch next needs [`Self::maintain_source`].
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        let due_at = self.source.get_archive()?.fetcher().poll_timeout()?;
+        let archive = self.source.get_archive();
+        let fetch_due_at = archive.and_then(|archive| archive.fetcher().poll_timeout());
+        let due_at = fetch_due_at
+            .into_iter()
+            .chain(self.pauses.poll_timeout())
+            .min()?;
         Some(due_at.max(now + Duration::from_millis(1)))
     }
 
@@ -178,6 +194,10 @@ impl Cursor {
         context: &mut Context,
         input: Input,
     ) -> Vec<ControlRecord> {
+        let Some(input) = (self.pauses).handle_input(context.now.instant, input, context.pool)
+        else {
+            return Vec::new();
+        };
         if let Input::Message {
             message: Message::Archive(ArchiveMessage::Stored { .. }),
             ..
@@ -193,7 +213,12 @@ impl Cursor {
         archive.fetcher().control().to_records()
     }
 
-    pub fn stop_fetch(&mut self, pool: &mut Pool) {
+    pub fn close_connections(&mut self, pool: &mut Pool) {
+        self.stop_fetch(pool);
+        self.pauses.close_connections(pool);
+    }
+
+    fn stop_fetch(&mut self, pool: &mut Pool) {
         self.source.close(pool);
         self.wait = None;
     }
@@ -230,13 +255,50 @@ impl Cursor {
         self.create_entry().update_position(context, timeline);
     }
 
-    /// Finds out whether a signed end that the session has passed ends its output.
+    /// Returns whether a pause that the session has passed awaits its check.
+    pub fn has_unchecked_pause(&self) -> bool {
+        !self.pauses.is_empty()
+    }
+
+    /// Makes the output unconfirmed, because it lacks video that may yet be saved.
+    pub fn record_uncertain_gap(&mut self) {
+        self.ending.record_uncertain_gap();
+    }
+
+    /// Adds the time for which a file has waited to the pauses, once its output has begun.
+    fn record_lead_in(&mut self, now: Now, timeline: &Timeline) {
+        if let Some(first_sequence) = timeline.get_first_sequence()
+            && std::mem::take(&mut self.has_lead_in)
+            && timeline.playback() == Playback::Lossless
+            && (now.instant - timeline.started_at()).as_secs() >= CLOCK_ERROR_SECONDS
+        {
+            let start = self.create_entry().estimate_start(now, timeline);
+            (self.pauses).add_pause(start.sequence + CLOCK_ERROR_SECONDS..first_sequence);
+        }
+    }
+
+    /// Finds out whether the output is complete, at a signed end or before it follows the raid at `raid_sequence`.
     pub fn update_ending(
         &mut self,
         context: &mut Context,
         timeline: &mut Timeline,
         control: &ChannelControl,
+        raid_sequence: Option<u64>,
     ) {
+        self.record_lead_in(context.now, timeline);
+        (self.catalog).set_raid_sequence(raid_sequence.filter(|_| timeline.is_complete_output()));
+        if raid_sequence.is_some()
+            || timeline.has_reached_end() && !timeline.is_rewinding()
+            || self.ending.state() != EndState::NotReached
+        {
+            (self.pauses).start_check(context.now.instant, control, context.pool);
+        }
+        (self.pauses).advance_check(context, &mut self.catalog, (control, &self.flood));
+        if self.pauses.take_failure()
+            || timeline.take_unknown_gap() && !timeline.playback().is_player()
+        {
+            self.ending.record_uncertain_gap();
+        }
         let has_searched_tail = self.find_tail(timeline).is_some()
             && (!needs_quorum(context, timeline)
                 || self
@@ -246,7 +308,7 @@ impl Cursor {
         (self.ending).update_state(
             context,
             timeline,
-            (control, &self.catalog, &self.flood),
+            (&self.catalog, &self.flood, &self.pauses),
             has_searched_tail,
         );
     }
@@ -318,11 +380,14 @@ impl Cursor {
             &self.catalog.merge_statements(),
             confirmed_at.map(to_seconds),
         );
-        let is_unconfirmed =
-            (self.wait.as_ref()).is_some_and(|wait| wait.hole.reason == MissingReason::Unconfirmed);
+        let unconfirmed = (self.wait.as_ref().map(|wait| wait.hole))
+            .filter(|hole| hole.reason == MissingReason::Unconfirmed);
         let may_end = self.ending.state() != EndState::NotReached || self.catalog.is_newest_over();
-        if needs_quorum && (is_unconfirmed || may_end) {
-            archive.request_quorum(now, context.pool);
+        if needs_quorum && (unconfirmed.is_some() || may_end) {
+            let since = unconfirmed
+                .filter(|_| self.wait.as_ref().is_some_and(|wait| wait.is_blocking()))
+                .map_or(Instant::default(), |hole| compute_end_time(context, hole));
+            archive.request_quorum(now, since, context.pool);
         }
         archive.maintain_range(now, missing, last_sequence, context.pool);
     }
@@ -339,6 +404,7 @@ impl Cursor {
             Playback::Paced => self.create_entry().find_missed_end(now, timeline).is_some(),
         };
         match (self.ending.state(), &self.wait) {
+            _ if let Some(since) = self.pauses.checking_since() => Some(ReadDemand::Confirm(since)),
             (EndState::Confirming(since), _) => Some(ReadDemand::Confirm(since)),
             (_, Some(wait)) if self.is_fetching() => Some(ReadDemand::Confirm(wait.get_start())),
             _ if timeline.is_rewinding() && self.flood.confirmed_at().is_none() => {
@@ -373,8 +439,8 @@ impl Cursor {
             )
     }
 
-    /// Passes the time before a new broadcast, if neither the live feed nor the records show video in it. The records
-    /// that close the previous one come seconds later, so they are checked at the end.
+    /// Passes the time before a new broadcast. A lossless session does so only if neither the live feed nor the records
+    /// show video in it. The records that close the previous broadcast come seconds later, so they are checked at the end.
     pub fn pass_pause(
         &mut self,
         context: &mut Context,
@@ -382,8 +448,49 @@ impl Cursor {
         control: &ChannelControl,
     ) -> bool {
         let now = context.now.instant;
+        let Some((start, first)) = timeline.next_position().zip(timeline.find_restart(now)) else {
+            return false;
+        };
+        let is_stated = timeline.is_resumption(&first.header)
+            || (timeline.last_header())
+                .is_none_or(|last| self.catalog.is_closed_before(last, start));
+        if timeline.is_lossless() && !self.may_pass_pause(context, timeline, control, is_stated) {
+            return false;
+        }
+        let end = first.position;
+        let reason = match is_stated {
+            true => GapReason::Restart,
+            false => GapReason::Unknown,
+        };
+        self.record_pause(timeline, start..end, reason);
+        timeline.skip_pause(end, reason, context.events);
+        true
+    }
+
+    /// Remembers a `restart` gap over `positions` for the check. A player claims nothing about what it skips.
+    fn record_pause(&mut self, timeline: &Timeline, positions: Range<Position>, reason: GapReason) {
+        if reason == GapReason::Restart
+            && timeline.has_started()
+            && !timeline.playback().is_player()
+        {
+            let first_sequence = positions.start.sequence + u64::from(positions.start.part > 0);
+            self.pauses
+                .add_pause(first_sequence..positions.end.sequence);
+        }
+    }
+
+    /// Returns whether the archive need not be asked for the time before the next broadcast. The end of the playing one
+    /// `is_stated` by its signer, or unknown.
+    fn may_pass_pause(
+        &self,
+        context: &Context,
+        timeline: &Timeline,
+        control: &ChannelControl,
+        is_stated: bool,
+    ) -> bool {
+        let now = context.now.instant;
         let Some((start, first)) = (timeline.next_position().zip(timeline.find_restart(now)))
-            .filter(|_| timeline.is_lossless() && !self.flood.is_catching_up(now))
+            .filter(|_| !self.flood.is_catching_up(now))
             .filter(|(start, first)| !self.catalog.has_video(*start..first.position))
         else {
             return false;
@@ -399,29 +506,13 @@ impl Cursor {
             .catalog
             .list_statuses(start.sequence..end.sequence, control, unix_seconds)
             .into_iter();
-        let is_empty = timeline.is_successor(&first.header)
-            || statuses.all(|status| match status {
-                SegmentStatus::NotPublished if is_read => true,
-                SegmentStatus::Revoked => is_observed,
-                _ => is_observed && !has_open_predecessor,
-            });
-        if is_empty {
-            // The clock that dates the session's start can be wrong by a second.
-            let is_lead_in = !timeline.has_started();
-            let first_sequence = start.sequence
-                + if is_lead_in {
-                    2
-                } else {
-                    u64::from(start.part > 0)
-                };
-            let sequences = first_sequence..end.sequence;
-            self.ending.add_pause(Pause {
-                sequences,
-                is_lead_in,
-            });
-            timeline.skip_pause(end, context.events);
-        }
-        is_empty
+        timeline.is_successor(&first.header)
+            || is_stated
+                && statuses.all(|status| match status {
+                    SegmentStatus::NotPublished if is_read => true,
+                    SegmentStatus::Revoked => is_observed,
+                    _ => is_observed && !has_open_predecessor,
+                })
     }
 
     /// Returns the next saved part if it is due, after passing the holes before it. Until the session `has_records`
@@ -444,7 +535,7 @@ impl Cursor {
         let saved = archive.peek_part()?;
         if !(has_records || saved.is_from_identity || needs_quorum && archive.has_read_quorum()) {
             if needs_quorum {
-                archive.request_quorum(now, context.pool);
+                archive.request_quorum(now, Instant::default(), context.pool);
             }
             return None;
         }
@@ -480,7 +571,19 @@ impl Cursor {
             return false;
         };
         let (now, fetcher) = (context.now.instant, archive.fetcher());
-        let hole = hole.limit_by(&self.catalog, timeline);
+        let (mut hole, needs_quorum) = (
+            hole.limit_by(&self.catalog, timeline),
+            needs_quorum(context, timeline),
+        );
+        // A read tells nothing about the shows that began after it.
+        if needs_quorum
+            && hole.reason == MissingReason::NeverPublished
+            && hole.start.part == 0
+            && archive.has_read_quorum()
+            && !archive.has_quorum_since(compute_end_time(context, hole))
+        {
+            hole.reason = MissingReason::Unconfirmed;
+        }
         let output = match timeline.playback() {
             _ if timeline.is_rewinding() => OutputKind::Rewind,
             Playback::Lossless => OutputKind::File,
@@ -491,6 +594,7 @@ impl Cursor {
             (self.catalog.find_signed_end(hole.end).map(|end| end.serial)).or(hole.end_serial);
         let is_after_end = timeline.last_header().is_some_and(|last| last.flags.is_end);
         let is_followed = signed_end.is_some()
+            || self.catalog.find_raid_after(hole.start).is_some()
             || fetcher.has_playable_after(hole.end.sequence - 1)
             || self.catalog.find_published(hole.end).is_some()
             || matches!(
@@ -512,6 +616,7 @@ impl Cursor {
                     has_silent_holder: fetcher.is_busy(now)
                         || !fetcher.list_silent_relays().is_empty(),
                     is_rewinding: timeline.is_rewinding(),
+                    is_file: timeline.playback() == Playback::Lossless,
                     max_timeout,
                 },
             ),
@@ -549,6 +654,9 @@ impl Cursor {
             Action::Gap => wait::get_gap_reason(hole, &self.catalog),
             Action::Play | Action::Skip | Action::Exit => GapReason::Restart,
         };
+        if !needs_quorum && hole.reason != MissingReason::Superseded {
+            self.record_pause(timeline, hole.start..hole.end, reason);
+        }
         timeline.skip_hole(hole.end, reason, context.events);
         if let Some(serial) = signed_end {
             timeline.pass_end(serial, context.events);
@@ -587,6 +695,12 @@ fn needs_quorum(context: &Context, timeline: &Timeline) -> bool {
         && !timeline.playback().is_player()
         && !timeline.is_after_raid()
         && !context.pool.config.is_pinned
+}
+
+/// Returns the earliest time at which the sequences of `hole` can have been over, or the present.
+fn compute_end_time(context: &Context, hole: Hole) -> Instant {
+    let age_seconds = (context.estimate_unix_ms() / 1000).saturating_sub(hole.end.sequence);
+    context.now.instant - Duration::from_secs(age_seconds + CLOCK_ERROR_SECONDS)
 }
 
 fn report_shows(context: &mut Context) {

@@ -40,6 +40,8 @@ pub struct Circumstances<'a> {
     pub has_silent_holder: bool,
     /// The session has waited for neither records nor vouches since the hole's time.
     pub is_rewinding: bool,
+    /// Nobody watches the output, so a wait costs less than a gap.
+    pub is_file: bool,
     pub max_timeout: Duration,
 }
 
@@ -94,7 +96,12 @@ pub fn compute_timeout(hole: Hole, circumstances: &Circumstances) -> Duration {
     } = *circumstances;
     let get_age = |sequence| Duration::from_secs(unix_seconds.saturating_sub(sequence));
     let takeover = catalog.find_takeover(hole.start);
-    let is_replaced = takeover.is_some();
+    // A file waits for an encoder that has closed its broadcast with a backlog, even if another show follows.
+    let is_replaced = takeover.is_some_and(|(sequence, is_other_directory)| {
+        !circumstances.is_file
+            || is_other_directory && catalog.is_open_at(hole.start)
+            || get_age(sequence) >= max_timeout
+    });
     let is_settled = takeover.is_some_and(|(sequence, is_other_directory)| {
         is_other_directory
             || circumstances.is_rewinding && get_age(sequence).as_secs() >= SETTLED_SECONDS

@@ -334,7 +334,7 @@ impl Timeline {
             self.display.clear_buffer();
         }
         for gap in gaps {
-            events.push(ViewerEvent::Gap(gap));
+            self.playhead.declare_gap(gap, events);
         }
         (self.advanced_at, self.released_at) = (now.instant, now.instant);
         let play = Play {
@@ -392,11 +392,16 @@ impl Timeline {
     }
 
     /// Skips to the start of a broadcast at `position`, after any hole before it.
-    pub fn skip_pause(&mut self, position: Position, events: &mut EventQueue) {
-        if self.next_position() > self.uncovered_position() {
-            return self.skip_hole(position, GapReason::Restart, events);
+    pub fn skip_pause(&mut self, position: Position, reason: GapReason, events: &mut EventQueue) {
+        if self.is_lossless() && self.next_position() > self.uncovered_position() {
+            return self.skip_hole(position, reason, events);
         }
-        self.playhead.skip_to(position, GapReason::Restart);
+        self.playhead.skip_to(position, reason);
+    }
+
+    /// Returns whether a gap with the reason `Unknown` has been declared since the last call.
+    pub fn take_unknown_gap(&mut self) -> bool {
+        self.playhead.take_unknown_gap()
     }
 
     pub fn declare_skips(&mut self, events: &mut EventQueue) {
@@ -461,12 +466,9 @@ impl Timeline {
             if now.instant - following.seen_at >= HOLE_TIMEOUT {
                 self.skip_to(following.header.next_position(), GapReason::BrokenLink);
             }
-        } else if let Some(start) = self
-            .find_restart(now.instant)
-            .filter(|_| !self.is_lossless())
+        } else if (self.is_lossless() || self.find_restart(now.instant).is_none())
+            && let Some(keyframe) = late::find_skip(self, now, next, following)
         {
-            self.skip_to(start.position, GapReason::Restart);
-        } else if let Some(keyframe) = late::find_skip(self, now, next, following) {
             self.advanced_at = now.instant;
             self.skip_to(keyframe, GapReason::Late);
         }
@@ -489,6 +491,11 @@ impl Timeline {
     /// Returns whether `header` links to the last part that was passed.
     pub fn is_successor(&self, header: &PartHeader) -> bool {
         header.previous.is_some() && header.previous == self.playhead.last_link()
+    }
+
+    /// See [`Playhead::is_resumption`].
+    pub fn is_resumption(&self, header: &SignedHeader) -> bool {
+        self.playhead.is_resumption(header)
     }
 
     /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
@@ -746,6 +753,11 @@ impl Timeline {
                 && (self.last_header().is_none() || self.has_delayed_raid())
     }
 
+    /// Returns whether the output has or names all video, also that before a raid.
+    pub fn is_complete_output(&self) -> bool {
+        self.playback == Playback::Lossless || self.is_rewinding() && !self.playback.is_player()
+    }
+
     /// Returns whether a signed end was passed, and no later header is known or due.
     pub fn has_reached_end(&self) -> bool {
         let is_last = |end| self.window.head().is_none_or(|head| head.position < end);
@@ -760,6 +772,11 @@ impl Timeline {
     /// Returns whether a play or a gap has covered any position.
     pub fn has_started(&self) -> bool {
         self.playhead.has_started()
+    }
+
+    /// Returns the sequence of the first play or gap.
+    pub fn get_first_sequence(&self) -> Option<u64> {
+        self.playhead.get_first_sequence()
     }
 
     pub fn playback(&self) -> Playback {

@@ -1,6 +1,6 @@
 //! The playback position. Plays and gaps cover consecutive positions.
 
-use gust_log::{Continuity, Link, PartHeader, Position, VerifiedHeader};
+use gust_log::{Continuity, Link, PartHeader, Position, SignedHeader, VerifiedHeader};
 
 use super::get_broadcast_start;
 use crate::viewer::events::EventQueue;
@@ -29,6 +29,8 @@ pub struct Playhead {
     interrupted_sequence: u64,
     /// A revoked key was playing or offered, and no other key has been live since.
     has_revoked_key: bool,
+    /// A gap with the reason `Unknown` has been declared since [`Self::take_unknown_gap`].
+    has_unknown_gap: bool,
 }
 
 /// What plays and gaps have covered so far.
@@ -38,7 +40,8 @@ enum Coverage {
     LeadIn,
     /// Nothing, and the application named the first position.
     Requested,
-    Started,
+    /// The positions from one in this sequence on.
+    Started(u64),
 }
 
 impl Playhead {
@@ -55,6 +58,7 @@ impl Playhead {
             broadcast_end: None,
             interrupted_sequence: 0,
             has_revoked_key: false,
+            has_unknown_gap: false,
         }
     }
 
@@ -79,7 +83,34 @@ impl Playhead {
     }
 
     pub fn has_started(&self) -> bool {
-        self.coverage == Coverage::Started
+        self.get_first_sequence().is_some()
+    }
+
+    /// Returns the sequence of the first play or gap.
+    pub fn get_first_sequence(&self) -> Option<u64> {
+        match self.coverage {
+            Coverage::Started(sequence) => Some(sequence),
+            Coverage::LeadIn | Coverage::Requested => None,
+        }
+    }
+
+    fn cover_position(&mut self, position: Position) {
+        self.coverage = Coverage::Started(self.get_first_sequence().unwrap_or(position.sequence));
+    }
+
+    pub fn take_unknown_gap(&mut self) -> bool {
+        std::mem::take(&mut self.has_unknown_gap)
+    }
+
+    pub fn declare_gap(&mut self, gap: Gap, events: &mut EventQueue) {
+        self.cover_position(gap.first);
+        self.has_unknown_gap |= gap.reason == GapReason::Unknown;
+        events.push(ViewerEvent::Gap(gap));
+    }
+
+    /// Returns whether `header` follows the last part that was passed, by its own signer's word.
+    pub fn is_resumption(&self, header: &SignedHeader) -> bool {
+        header.previous.is_some() && header.previous == self.last_link && !header.is_takeover()
     }
 
     /// Returns the position after the signed end that was passed, unless a part has followed it.
@@ -163,7 +194,8 @@ impl Playhead {
             return;
         };
         if self.coverage == Coverage::LeadIn && reason != GapReason::Restart {
-            (self.uncovered, self.coverage) = (Some(first), Coverage::Started);
+            self.uncovered = Some(first);
+            self.cover_position(first);
         } else if self.gap_reason != reason && self.coverage != Coverage::LeadIn {
             self.declare_gap_before(first, events);
         }
@@ -180,10 +212,8 @@ impl Playhead {
     /// Declares the skips before `end`, which must not be after the next position.
     pub fn declare_gap_before(&mut self, end: Position, events: &mut EventQueue) {
         if let Some(first) = self.uncovered.filter(|&first| first < end) {
-            let gap = Gap::from_range(first..end, self.gap_reason);
-            events.push(ViewerEvent::Gap(gap));
+            self.declare_gap(Gap::from_range(first..end, self.gap_reason), events);
             (self.uncovered, self.last_link) = (Some(end), None);
-            self.coverage = Coverage::Started;
             if self.next == Some(end) {
                 self.gap_reason = GapReason::Unavailable;
             }
@@ -209,11 +239,12 @@ impl Playhead {
             _ if is_at_edge && first.sequence < self.interrupted_sequence => {
                 (GapReason::Late, header.position)
             }
-            GapReason::Late if is_empty && self.last.is_some() => {
+            GapReason::Late if is_empty && self.last.is_some() && self.is_resumption(header) => {
                 (GapReason::Restart, header.position)
             }
-            // The skipped start of the next broadcast is not revoked.
-            GapReason::Revoked if start > first => (GapReason::Revoked, start),
+            // The skipped start of the next broadcast is not revoked, and no pause.
+            reason @ (GapReason::Revoked | GapReason::Restart) if start > first => (reason, start),
+            GapReason::Restart => (GapReason::Unknown, header.position),
             reason => (reason, header.position),
         };
         let gap = Gap {
@@ -224,8 +255,12 @@ impl Playhead {
             }),
             ..Gap::from_range(first..end, reason)
         };
+        let rest_reason = match reason {
+            GapReason::Restart if !is_at_edge => GapReason::Unknown,
+            _ => GapReason::Late,
+        };
         let rest =
-            (end < header.position).then(|| Gap::from_range(end..header.position, GapReason::Late));
+            (end < header.position).then(|| Gap::from_range(end..header.position, rest_reason));
         [gap].into_iter().chain(rest).collect()
     }
 
@@ -233,7 +268,8 @@ impl Playhead {
     pub fn advance_past(&mut self, header: VerifiedHeader, serial: u64) {
         let next = header.next_position();
         self.set_start(next);
-        (self.gap_reason, self.coverage) = (GapReason::Unavailable, Coverage::Started);
+        self.cover_position(header.position);
+        self.gap_reason = GapReason::Unavailable;
         self.end = header.flags.is_end.then_some((next, serial));
         self.last_link = Some(header.link());
         self.last = Some(header);

@@ -197,7 +197,9 @@ fn only_a_final_show_or_an_exact_range_is_confirmed_without_a_read_quorum() {
     let (mut relays, parts) = create_two_shows();
     silence_relays(&mut relays[2..13]);
     assert_output(&relays, name_show(&parts), 0, &parts);
-    assert_output(&relays, create_bounds(10, 403), 0, &parts);
+    assert_output(&relays, create_bounds(10, 13), 0, &parts[..parts.len() / 2]);
+    // Another encoder's show may lie in the pause.
+    assert_output(&relays, create_bounds(10, 403), 4, &parts);
     assert_output(&relays, LAST_SHOW, 4, &parts);
     let (items, time_ms) = assert_output(&relays, create_bounds(5, 500), 4, &parts);
     assert!(
