@@ -17,6 +17,7 @@ use rayon::prelude::*;
 
 pub use self::execute::MessageTrace;
 pub use self::finding::{Class, Expectation, Finding, Limit, Verdict, Violation};
+use self::history::History;
 pub use self::report::{Report, Tolerance};
 pub use self::scenario::Family;
 
@@ -27,12 +28,7 @@ pub fn run_seeds(seeds: Range<u64>, family: Option<Family>) -> Report {
         .into_par_iter()
         .with_max_len(1)
         .map(|seed| {
-            let verdict = catch_unwind(|| {
-                oracle::judge_history(&execute::run_scenario(
-                    generate::generate_scenario(seed),
-                    None,
-                ))
-            });
+            let verdict = catch_unwind(|| judge_seed(seed, None).1);
             (seed, verdict.unwrap_or_else(|_| Verdict::from_panic()))
         });
     Report::from_verdicts(verdicts.collect())
@@ -40,6 +36,24 @@ pub fn run_seeds(seeds: Range<u64>, family: Option<Family>) -> Report {
 
 /// Runs one seed, and returns its history and findings as text. It prints the messages that `trace` selects.
 pub fn replay_seed(seed: u64, trace: Option<MessageTrace>) -> String {
-    let history = execute::run_scenario(generate::generate_scenario(seed), trace);
-    trace::describe_history(&history, &oracle::judge_history(&history))
+    let (history, verdict) = judge_seed(seed, trace);
+    trace::describe_history(&history, &verdict)
+}
+
+/// A file waits for pending video for longer than a scenario lasts. If one may still be doing so at the end, the seed
+/// runs again with that much more time.
+fn judge_seed(seed: u64, trace: Option<MessageTrace>) -> (History, Verdict) {
+    let mut scenario = generate::generate_scenario(seed);
+    let history = execute::run_scenario(scenario.clone(), trace);
+    let verdict = oracle::judge_history(&history);
+    let is_waiting = |violation: &Violation| violation.class == Class::ViewerFailsAfterRecovery;
+    if !verdict.violations.iter().any(is_waiting) || !oracle::has_pending_video(&history) {
+        return (history, verdict);
+    }
+    if let Some((stop_ms, _)) = scenario.steps.last_mut() {
+        *stop_ms += oracle::PENDING_TIMEOUT_MS;
+    }
+    let history = execute::run_scenario(scenario, None);
+    let verdict = oracle::judge_history(&history);
+    (history, verdict)
 }

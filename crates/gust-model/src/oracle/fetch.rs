@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gust_log::Part;
+use gust_log::{BroadcastId, Part};
 use gust_testnet::FetchOutcome;
 use gust_viewer::fetch::{MissingRange, MissingReason};
 
@@ -70,15 +70,18 @@ fn check_parts(check: &mut ReadCheck, parts: &[Part]) -> Vec<usize> {
 }
 
 /// Returns the trusted segments that the read asks for, and that were saved before it started.
-fn list_owed_segments<'a>(check: &ReadCheck<'a>, default_runs: &[usize]) -> Vec<&'a Segment<'a>> {
+fn list_owed_segments<'a>(
+    check: &ReadCheck<'a>,
+    default_show: Option<BroadcastId>,
+) -> Vec<&'a Segment<'a>> {
     let (log, times) = (check.log, check.get_times());
     let segments = log
         .segments
         .iter()
         .filter(|segment| match &check.read.request {
-            Request::Show(run_index, _) => segment.run_index == *run_index,
+            Request::Show(_, id) => segment.show == *id,
             Request::Range(sequences) => sequences.contains(&segment.sequence),
-            _ => default_runs.contains(&segment.run_index),
+            _ => default_show == Some(segment.show),
         });
     segments
         .filter(|segment| segment.is_saved_by(*times.start()) && log.is_trusted(segment, &times))
@@ -105,13 +108,13 @@ fn check_omissions(
     parts: &[Part],
     seen_runs: &[usize],
 ) {
-    let last_run = parts
+    let last_show = parts
         .last()
         .and_then(|part| check.log.find_signed(part))
-        .map(|segment| segment.run_index);
+        .map(|segment| segment.show);
     let [first, last] = [parts.first(), parts.last()]
         .map(|part| part.map_or(0, |part| part.header.position.sequence));
-    for segment in list_owed_segments(check, last_run.as_slice()) {
+    for segment in list_owed_segments(check, last_show) {
         check
             .verdict
             .add_coverage("saved segments owed by a fetch", 1);
@@ -130,6 +133,11 @@ fn check_omissions(
         let limit = (is_rest_lost.then_some(Limit::UnprotectedLoss)).or_else(|| {
             check.find_omission_limit(segment, seen_runs, check.read.machine.started_ms)
         });
+        // That is a `RevokedVideo` of its own.
+        let has_stolen_rival = (parts.iter())
+            .filter(|part| part.header.position.sequence == sequence)
+            .filter_map(|part| check.log.find_signed(part))
+            .any(|rival| check.log.get_run(rival.run_index).role == Role::Thief);
         match find_omission(outcome, sequence) {
             Some(range) if is_denial(range.reason, outcome.exit_code) => check.report(
                 Class::FetchDeniesSavedVideo,
@@ -138,7 +146,7 @@ fn check_omissions(
             ),
             Some(_) => {}
             None if outcome.exit_code == UNCONFIRMED_EXIT_CODE
-                && !(first..=last).contains(&sequence) => {}
+                && (!(first..=last).contains(&sequence) || has_stolen_rival) => {}
             None => check.report(
                 Class::FetchOmitsSavedVideo,
                 limit,
@@ -184,10 +192,10 @@ fn check_newest_show(check: &mut ReadCheck, outcome: &FetchOutcome, parts: &[Par
 /// A recovered or measured network delivers every saved segment.
 fn check_success(check: &mut ReadCheck, outcome: &FetchOutcome, parts: &[Part]) {
     let (log, read) = (check.log, check.read);
-    let newest_run = log
+    let newest_show = log
         .find_newest_show(read.machine.started_ms)
-        .map(|segment| segment.run_index);
-    let owed = list_owed_segments(check, newest_run.as_slice());
+        .map(|segment| segment.show);
+    let owed = list_owed_segments(check, newest_show);
     let Some(last) = owed.last() else {
         return;
     };
@@ -207,7 +215,7 @@ fn check_success(check: &mut ReadCheck, outcome: &FetchOutcome, parts: &[Part]) 
     }
     // A thief's or an unregistered show may be the newest, and an output without it has its own checks.
     let has_later_run = log.segments.iter().any(|segment| {
-        Some(segment.run_index) != newest_run
+        Some(segment.show) != newest_show
             && segment.sequence > owed[0].sequence
             && (log.get_run(segment.run_index).role == Role::Thief || outcome.exit_code != 1)
     });

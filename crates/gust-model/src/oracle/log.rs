@@ -15,6 +15,7 @@ pub const SPREAD_MS: u64 = 10_000;
 /// One run's parts of one sequence.
 pub struct Segment<'a> {
     pub run_index: usize,
+    pub show: BroadcastId,
     pub sequence: u64,
     /// With the times of their signatures.
     pub parts: Vec<(u64, &'a Part)>,
@@ -112,8 +113,10 @@ impl<'a> ChannelLog<'a> {
                             .or_insert(sequence);
                     }
                     let (parts, receipts) = (Vec::new(), Vec::new());
+                    let show = self.find_show(run_index, part.header.broadcast);
                     self.segments.push(Segment {
                         run_index,
+                        show,
                         sequence,
                         parts,
                         save: None,
@@ -154,6 +157,35 @@ impl<'a> ChannelLog<'a> {
             _ => {}
         }
         Some(())
+    }
+
+    /// Returns the show of the run's next segment, which is in `broadcast`. A run may begin another only after another
+    /// run has begun a broadcast within its show.
+    fn find_show(&self, run_index: usize, broadcast: BroadcastId) -> BroadcastId {
+        let Some(last) = (self.segments.last()).filter(|last| last.run_index == run_index) else {
+            return broadcast;
+        };
+        let is_declared = (self.get_run(run_index).events.iter()).any(|(_, event)| {
+            matches!(event, PublisherEvent::Recorded(record) if record.show == broadcast)
+        });
+        let mut other_starts = (self.iter_runs().filter(|&(index, _)| index != run_index))
+            .flat_map(|(_, run)| &run.events)
+            .filter_map(|(_, event)| match event {
+                PublisherEvent::Published(part) => Some(part.header.broadcast),
+                _ => None,
+            });
+        match is_declared && other_starts.any(|other| last.show < other && other < broadcast) {
+            true => broadcast,
+            false => last.show,
+        }
+    }
+
+    /// Returns the first segment of each show.
+    pub fn iter_show_starts(&self) -> impl Iterator<Item = &Segment<'a>> {
+        (self.segments.iter()).filter(|segment| {
+            segment.parts[0].1.header.broadcast == segment.show
+                && segment.sequence == segment.show.first_sequence
+        })
     }
 
     pub fn get_run(&self, index: usize) -> &'a Run {
@@ -238,8 +270,11 @@ impl<'a> ChannelLog<'a> {
 
     pub fn is_registered_by(&self, run_index: usize, time_ms: u64) -> bool {
         let show = self.get_run(run_index).find_show_id();
-        let registered_ms = show.and_then(|show| self.registration_times.get(&show));
-        registered_ms.is_some_and(|&registered_ms| registered_ms <= time_ms)
+        show.is_some_and(|show| self.is_show_registered_by(show, time_ms))
+    }
+
+    pub fn is_show_registered_by(&self, show: BroadcastId, time_ms: u64) -> bool {
+        (self.registration_times.get(&show)).is_some_and(|&registered_ms| registered_ms <= time_ms)
     }
 
     /// Returns whether the run had signed its end and saved every segment, well before `time_ms`.
@@ -258,11 +293,13 @@ impl<'a> ChannelLog<'a> {
 
     /// Returns the first saved segment of the streamer's newest show that was registered by `time_ms`.
     pub fn find_newest_show(&self, time_ms: u64) -> Option<&Segment<'a>> {
-        let starts = self.iter_runs().filter_map(|(index, run)| {
+        let starts = self.iter_show_starts().filter_map(|first| {
             let is_start =
-                |segment: &&Segment| segment.run_index == index && segment.is_saved_by(time_ms);
+                |segment: &&Segment| segment.show == first.show && segment.is_saved_by(time_ms);
             let start = self.segments.iter().find(is_start)?;
-            (run.role != Role::Thief && self.is_registered_by(index, time_ms)).then_some(start)
+            (self.get_run(first.run_index).role != Role::Thief
+                && self.is_show_registered_by(first.show, time_ms))
+            .then_some(start)
         });
         starts.max_by_key(|segment| segment.sequence)
     }

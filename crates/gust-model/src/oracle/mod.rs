@@ -8,8 +8,11 @@ mod shows;
 mod status;
 mod watch;
 
+use gust_publisher::PublisherEvent;
+
 use self::log::ChannelLog;
 use self::read::ReadCheck;
+pub use self::watch::PENDING_TIMEOUT_MS;
 use crate::finding::{Class, Verdict};
 use crate::history::{History, Outcome};
 
@@ -40,4 +43,16 @@ pub fn judge_history(history: &History) -> Verdict {
     verdict.add_coverage("revocations", confirmed.count());
     verdict.add_coverage("lost disks", history.relays.disk_losses.len());
     verdict
+}
+
+/// Returns whether a publisher signed a segment that nobody has saved or abandoned.
+pub fn has_pending_video(history: &History) -> bool {
+    let events = history.runs.iter().flat_map(|run| &run.events);
+    let is_abandoned = |expected: u64| {
+        events.clone().any(|(_, event)| {
+            matches!(event, PublisherEvent::Abandoned { sequence, .. } if *sequence == expected)
+        })
+    };
+    let log = ChannelLog::new(history, 0);
+    (log.segments.iter()).any(|segment| segment.save.is_none() && !is_abandoned(segment.sequence))
 }

@@ -73,7 +73,7 @@ impl<'a> ReadCheck<'a> {
     ) -> Option<Limit> {
         if seen_runs.contains(&segment.run_index) {
             None
-        } else if !self.log.is_registered_by(segment.run_index, time_ms) {
+        } else if !self.log.is_show_registered_by(segment.show, time_ms) {
             Some(Limit::UnregisteredShow)
         } else {
             self.find_hiding_limit(time_ms)

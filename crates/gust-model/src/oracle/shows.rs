@@ -33,20 +33,14 @@ pub fn check_shows(check: &mut ReadCheck, result: &Result<ShowListing, String>) 
 /// A listed show was published, and one that is final has all its saved segments.
 fn check_show(check: &mut ReadCheck, show: &Show) {
     let (log, id) = (check.log, show.id());
-    let Some((run_index, _)) = log
-        .iter_runs()
-        .find(|(_, run)| run.find_show_id() == Some(id))
-    else {
+    if log.segments.iter().all(|segment| segment.show != id) {
         return check.report(
             Class::WrongBytes,
             None,
             format!("nobody published its show {id}"),
         );
-    };
-    let mut segments = log
-        .segments
-        .iter()
-        .filter(|segment| segment.run_index == run_index);
+    }
+    let mut segments = log.segments.iter().filter(|segment| segment.show == id);
     let saved_sequence = segments
         .rfind(|segment| segment.save.is_some())
         .map(|segment| segment.sequence);
@@ -62,13 +56,13 @@ fn check_show(check: &mut ReadCheck, show: &Show) {
 /// A confirmed list has every show that was registered before it was requested.
 fn check_completeness(check: &mut ReadCheck, listing: &ShowListing) {
     let (log, started_ms) = (check.log, check.read.machine.started_ms);
-    for (index, run) in log.iter_runs().filter(|(_, run)| run.role != Role::Thief) {
-        let Some(id) = run
-            .find_show_id()
-            .filter(|_| log.is_registered_by(index, started_ms))
-        else {
+    for start in log.iter_show_starts() {
+        let id = start.show;
+        if log.get_run(start.run_index).role == Role::Thief
+            || !log.is_show_registered_by(id, started_ms)
+        {
             continue;
-        };
+        }
         check
             .verdict
             .add_coverage("registered shows owed by a list", 1);

@@ -16,7 +16,7 @@ use crate::scenario::{ReadKind, Role};
 /// A live viewer owes its user the segments that are signed this long after its start.
 const JOIN_MS: u64 = 1_000;
 /// A viewer that has waited this long may give up on video that is still pending.
-const PENDING_TIMEOUT_MS: u64 = 300_000;
+pub const PENDING_TIMEOUT_MS: u64 = 300_000;
 /// A viewer must end this long after the network has recovered and its show has ended.
 const EXIT_TIMEOUT_MS: u64 = 40_000;
 
