@@ -8,6 +8,8 @@ from audit.plan import Action, Phase, Plan, Relay
 
 PUBLISH_TIME = 8
 JOIN_TIME = 12
+# `gust publish` waits this long for an open broadcast whose homes it cannot reach.
+TAKEOVER_WAIT_S = 20
 BEHAVIOURS = (
     "alter,forge,drop_control,ack_and_drop",
     "withhold,lure,drop_control,ack_and_drop",
@@ -116,6 +118,20 @@ class Builder:
                 )
         self.add_phase("partition", time, end_time, True)
 
+    def insert_time(self, start_time: int, duration: int) -> None:
+        """Postpones everything after `start_time` by `duration`, and lengthens what spans it."""
+
+        def shift_time(time: float) -> float:
+            return time + duration if time > start_time else time
+
+        intervals: list[Action | Phase] = [*self.plan.actions, *self.plan.phases]
+        for interval in intervals:
+            interval.time = shift_time(interval.time)
+            interval.end_time = shift_time(interval.end_time)
+        for action in self.plan.actions:
+            action.span = [int(shift_time(time)) for time in action.span]
+        self.plan.end_time = shift_time(self.plan.end_time)
+
     def add_holder_loss(self, time: float, channel: str) -> None:
         """Erases the first two honest relays that hold a segment of `channel`."""
         for index, relay in enumerate(self.honest):
@@ -212,6 +228,7 @@ def build_keys(builder: Builder) -> None:
     for channel in ("equivocated", "stolen", "stolen-old", "split", "revoked", "bystander"):
         builder.add_fetch(155, channel, 5, 70)
         builder.add_fetch(160, channel, 71, 140)
+    builder.insert_time(65, TAKEOVER_WAIT_S)
 
 
 def build_copies(builder: Builder) -> None:
@@ -321,6 +338,7 @@ def build_mixed(builder: Builder) -> None:
         builder.add_rewind(130, channel, 155)
         builder.add_fetch(generator.uniform(start, end), channel, 5, start - 8).label = "outage"
         builder.add_fetch(160, channel, 5, 149)
+    builder.insert_time(60, TAKEOVER_WAIT_S)
 
 
 def build_upgrade(builder: Builder) -> None:
