@@ -4,6 +4,10 @@ import { WORKER_NAME } from "./decoding/messages";
 import { serveDecoding } from "./decoding/worker";
 import { serveSound } from "./decoding/worklet";
 
+/** For the page of a directory. */
+export const verifyListing: typeof import("./listing").verifyListing = async (...parameters) =>
+  (await import("./listing")).verifyListing(...parameters);
+
 // The audio thread lacks what the other modules use as they load.
 if ("registerProcessor" in globalThis) serveSound();
 else if ("document" in globalThis) await import("./player-element");

@@ -17,11 +17,20 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTION_COUNT: usize = 128;
 
 /// Serves `router` on `listener`. Dropping the future closes every connection.
-pub async fn serve_http(mut listener: TcpListener, router: Router) -> Infallible {
+pub async fn serve_http(listener: TcpListener, router: Router) -> Infallible {
+    serve_http_with_limit(listener, router, MAX_CONNECTION_COUNT).await
+}
+
+/// Like [`serve_http`], for a public site that holds up to `max_connection_count` connections.
+pub async fn serve_http_with_limit(
+    mut listener: TcpListener,
+    router: Router,
+    max_connection_count: usize,
+) -> Infallible {
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
-        if connections.len() >= MAX_CONNECTION_COUNT {
+        if connections.len() >= max_connection_count {
             connections.join_next().await;
         }
         let (stream, _) = Listener::accept(&mut listener).await;

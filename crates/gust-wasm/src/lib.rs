@@ -1,6 +1,7 @@
 //! [`gust_viewer::Viewer`] for browsers. `web/src/session.ts` does its I/O.
 
 mod file;
+mod listing;
 mod media;
 mod output;
 mod peer_cache;

@@ -34,15 +34,19 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run relays, a publisher and a viewer on this machine
+    /// Run relays, a few channels, a viewer and a front page on this machine
     Demo(commands::demo::DemoArgs),
     /// Create, delegate and revoke a channel's keys
     #[command(subcommand)]
     Key(commands::key::KeyCommand),
     /// Sign a stream and publish it
     Publish(commands::publish::PublishArgs),
+    /// Change your channel's name or title, also during a show
+    Profile(commands::profile::ProfileArgs),
     /// Send your live viewers to another channel
     Raid(commands::raid::RaidArgs),
+    /// List the live channels that ask to be listed, by estimated audience
+    List(commands::list::ListArgs),
     /// Watch a channel, writing its verified payload in order
     Watch(commands::watch::WatchArgs),
     /// Print a channel's verified state
@@ -64,6 +68,9 @@ enum Command {
     /// Export the browser player for a web server
     #[command(subcommand)]
     Player(commands::player::PlayerCommand),
+    /// Run a web site on which people find live channels
+    #[command(subcommand)]
+    Directory(commands::directory::DirectoryCommand),
     /// Run a local network of relay processes
     #[command(subcommand)]
     Cluster(commands::cluster::ClusterCommand),
@@ -98,6 +105,9 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Key(command) => commands::key::run_key_command(command).await,
         Command::Publish(args) => commands::publish::run_publish(args).await,
+        Command::Profile(args) => commands::profile::run_profile(args).await,
+        Command::List(args) => commands::list::run_list(args).await,
+        Command::Directory(command) => commands::directory::run_directory_command(command).await,
         Command::Raid(args) => commands::raid::run_raid(args).await,
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,

@@ -1,5 +1,6 @@
 //! The asynchronous client library. `docs/client-library.md` introduces it.
 
+mod directory;
 mod disk_thread;
 mod download;
 mod fetch;
@@ -23,6 +24,10 @@ mod submit;
 mod sync_thread;
 mod watch;
 
+pub use directory::{
+    AudienceQuery, ChannelChange, ChannelList, LiveChannel, RelayCounts, estimate_audience,
+    follow_channels, list_channels,
+};
 pub use download::download_text;
 pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gust_log::{
     ChannelAttribute, ChannelControl, ChannelProfile, ControlRecord, RecordKey, SAVED_DOMAIN_COUNT,
-    SessionKey,
+    SessionKey, SessionRecord,
 };
 use gust_wire::{ConnectionId, ControlMessage, Instant, Outbox};
 
@@ -21,6 +21,8 @@ pub(super) struct ProfileSender {
     /// The links that have stored it. Any honest one floods it.
     holders: Vec<ConnectionId>,
     retry_at: Instant,
+    /// The first sequence of this run.
+    first_sequence: Option<u64>,
 }
 
 impl ProfileSender {
@@ -30,16 +32,22 @@ impl ProfileSender {
             record: None,
             holders: Vec::new(),
             retry_at: Instant::default(),
+            first_sequence: None,
         }
     }
 
-    /// Signs the profile unless the network has it already, and again if its key is revoked.
+    /// Signs the profile unless the network has it already, and again if its key is revoked. One that the
+    /// streamer has set during this run stays.
     pub fn sign_profile(&mut self, key: &SessionKey, sequence: u64, control: &ChannelControl) {
         let is_due = match self.record {
             Some((_, serial)) => control.is_revoked(serial),
             None => control.profile() != self.profile,
         };
-        if is_due {
+        let first_sequence = *self.first_sequence.get_or_insert(sequence);
+        let is_replaced = control.profile_record().is_some_and(|attribute| {
+            attribute.sequence() > first_sequence && !control.is_revoked(attribute.serial())
+        });
+        if is_due && !is_replaced {
             let attribute = ChannelAttribute::sign(key, sequence, &self.profile);
             self.record = Some((
                 ControlRecord::ChannelAttribute(attribute),

@@ -14,11 +14,9 @@ use rustc_hash::FxHashMap;
 use crate::broadcasts::Broadcasts;
 use crate::control::ControlPlane;
 
-/// A withdrawal is kept this long. A directory asks for changes every few seconds.
+/// A withdrawal outlasts the show's last head, with which a colluder could otherwise keep it in a new client's list.
 const WITHDRAWAL_LIFETIME: Duration = Duration::from_secs(120);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
-/// Most entries that one page reads, withdrawn ones included.
-const MAX_SCANNED_COUNT: usize = 4 * MAX_LISTING_CHANGE_COUNT;
 
 /// It has at most one entry for each channel with a broadcast record.
 #[derive(Debug, Default)]
@@ -93,29 +91,17 @@ impl Listings {
         }
     }
 
-    pub fn create_page(
-        &self,
-        after: u64,
-        withdrawn_after: u64,
-        is_synchronized: bool,
-    ) -> ListingPage {
-        let mut page = ListingPage {
-            changes: Vec::new(),
-            next: self.latest_number,
-            latest: self.latest_number,
+    pub fn create_page(&self, after: u64, is_synchronized: bool) -> ListingPage {
+        let mut entries = (self.entries).range((Bound::Excluded(after), Bound::Unbounded));
+        let page = entries.by_ref().take(MAX_LISTING_CHANGE_COUNT);
+        let changes = page.map(|(_, it)| (it.channel, it.digest)).collect();
+        let next_number = entries.next().map(|(&number, _)| number);
+        ListingPage {
+            changes,
+            next: next_number.map_or(self.latest_number, |number| number - 1),
+            is_last: next_number.is_none(),
             is_synchronized,
-        };
-        let entries = (self.entries).range((Bound::Excluded(after), Bound::Unbounded));
-        for (index, (&number, entry)) in entries.enumerate() {
-            if page.changes.len() == MAX_LISTING_CHANGE_COUNT || index == MAX_SCANNED_COUNT {
-                page.next = number - 1;
-                break;
-            }
-            if !entry.is_withdrawn || number > withdrawn_after {
-                page.changes.push((entry.channel, entry.digest));
-            }
         }
-        page
     }
 }
 

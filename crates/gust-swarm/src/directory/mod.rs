@@ -58,14 +58,10 @@ impl Directory {
         let control = &context.control;
         let is_synchronized = control.is_synchronized(context.now);
         let answer = match message {
-            DirectoryMessage::GetChanges {
-                after,
-                withdrawn_after,
-            } => DirectoryMessage::Changes(self.listings.create_page(
-                after,
-                withdrawn_after,
-                is_synchronized && broadcasts.is_synchronized(),
-            )),
+            DirectoryMessage::GetChanges { after } => DirectoryMessage::Changes(
+                self.listings
+                    .create_page(after, is_synchronized && broadcasts.is_synchronized()),
+            ),
             DirectoryMessage::GetListed(channels) => {
                 let admitted = check_length(channels)?.filter(|&id| control.is_admitted(id));
                 let listed = admitted.filter_map(|id| find_listed(control, broadcasts, id));

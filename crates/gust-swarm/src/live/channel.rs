@@ -117,6 +117,9 @@ impl Channel {
             role,
             mode,
             is_sampled: previous.map_or(is_random_arrival, |previous| previous.is_sampled),
+            is_unreferred: previous.map_or(role == Role::Viewer && !is_insisting, |previous| {
+                previous.is_unreferred
+            }),
             transport,
             is_home: peer.relay.is_some_and(|relay| {
                 scope.rank_relays(HOME_COUNT);
@@ -277,6 +280,7 @@ impl Channel {
                 .subscribers
                 .get(connection)
                 .is_some_and(|subscriber| subscriber.is_sampled),
+            is_unreferred: (scope.subscribers.get(connection)).is_some_and(|it| it.is_unreferred),
             transport,
             is_home: false,
             is_thinned: false,

@@ -194,7 +194,7 @@ impl Live {
         let head = (self.table.get_feed(id)).and_then(|feed| feed.find_media_head());
         gust_wire::ChannelReport {
             pushed_count: entry.map_or(0, |entry| entry.usage.viewer_count as u32),
-            sampled_count: entry.map_or(0, |entry| entry.subscribers.count_sampled()),
+            subscriber_count: entry.map_or(0, |entry| entry.subscribers.count_unreferred()),
             head: head.map(|head| head.to_signed()),
             ..Default::default()
         }

@@ -46,6 +46,8 @@ pub(super) struct Subscriber {
     pub mode: SubscriptionMode,
     /// The viewer chose this relay at random. One that was referred says nothing about the audience.
     pub is_sampled: bool,
+    /// The viewer chose this relay at random, or as an introducer, which it keeps only if its sample has it.
+    pub is_unreferred: bool,
     pub transport: gust_wire::Transport,
     /// It and this relay are both homes of the channel.
     pub is_home: bool,
@@ -91,6 +93,7 @@ pub(super) struct Subscribers {
     /// The sum of [`ConnectionId::get_weight`] over the sampled viewers.
     sample_weight: u32,
     peak_viewer_count: u32,
+    unreferred_count: u32,
     demand_count: u32,
     pushed_home_count: u32,
     /// Viewer arrivals in the previous and the current surge period.
@@ -265,9 +268,9 @@ impl Subscribers {
         subscriber.group() != previous.group()
     }
 
-    /// Returns the sampled viewers in any mode.
-    pub fn count_sampled(&self) -> u32 {
-        self.sample_weight
+    /// Returns the viewers that are [`Subscriber::is_unreferred`], in any mode.
+    pub fn count_unreferred(&self) -> u32 {
+        self.unreferred_count
     }
 
     /// Returns the sampled viewers in any mode, plus those that a surge will add.
@@ -366,6 +369,9 @@ impl Subscribers {
         if subscriber.is_sampled {
             apply(&mut self.viewer_count);
             apply_weight(&mut self.sample_weight);
+        }
+        if subscriber.is_unreferred {
+            apply_weight(&mut self.unreferred_count);
         }
         if subscriber.is_home && subscriber.mode == SubscriptionMode::Push {
             apply(&mut self.pushed_home_count);

@@ -10,9 +10,9 @@ pub const MAX_QUERIED_CHANNEL_COUNT: usize = 48;
 
 define_messages! {
     pub enum DirectoryMessage {
-        /// Requests the listed channels whose latest change has a number above `after`. Those that are no longer
-        /// listed count only above `withdrawn_after`. Numbers are valid on one connection.
-        GetChanges { after: u64, withdrawn_after: u64 } = 0,
+        /// Requests the listed channels whose latest change has a number above `after`. One that is no longer
+        /// listed stays for two minutes. Numbers are valid on one connection.
+        GetChanges { after: u64 } = 0,
         /// Answers `GetChanges`.
         Changes(ListingPage) = 1,
         /// Requests the records of channels that `Changes` has named.
@@ -48,8 +48,8 @@ pub struct ListingPage {
     pub changes: Vec<(ChannelId, Option<u64>)>,
     /// The `after` of the next request.
     pub next: u64,
-    /// The number of the relay's latest change. The page is the last if `next` equals it.
-    pub latest: u64,
+    /// No later change exists yet.
+    pub is_last: bool,
     /// Otherwise the relay may lack records.
     pub is_synchronized: bool,
 }
@@ -61,8 +61,8 @@ pub struct ChannelReport {
     pub is_admitted: bool,
     /// Viewers to which the relay pushes parts.
     pub pushed_count: u32,
-    /// Viewers that chose the relay at random, for control records.
-    pub sampled_count: u32,
+    /// Viewers that have subscribed without a referral, as each does to five random relays.
+    pub subscriber_count: u32,
     /// The newest header in its memory whose part has media or ends its broadcast.
     pub head: Option<SignedHeader>,
     /// The channel's floor and conflict proof.

@@ -2,12 +2,15 @@
 
 pub mod cluster;
 pub mod demo;
+pub mod directory;
 pub mod export;
 pub mod fetch;
 pub mod key;
 mod key_show;
+pub mod list;
 pub mod network;
 pub mod player;
+pub mod profile;
 pub mod publish;
 pub mod raid;
 pub mod relay;

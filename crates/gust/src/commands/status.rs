@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use gust_log::Show;
-use gust_net::client::{StatusError, query_status};
-use gust_viewer::StallReason;
+use gust_net::client::{AudienceQuery, StatusError, query_status};
+use gust_viewer::{ChannelState, StallReason};
+use gust_wire::{Network, Transport};
 use serde_json::json;
 
 use crate::exit::UnconfirmedError;
@@ -32,10 +33,25 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let (link, config) = args.viewer.resolve_config().await?;
-    let status = match query_status(config, link.channel).await {
+    let status = match query_status(config.clone(), link.channel).await {
         Err(StatusError::UnconfirmedOffline { status, .. }) => *status,
         result => result?,
     };
+    let mut viewer_count = None;
+    if status.state == ChannelState::Live && !config.is_pinned {
+        let mut rng = fastrand::Rng::new();
+        let network = Network {
+            bootstrap: (config.known_peers).order_contacts(
+                &config.bootstrap,
+                Transport::Tls,
+                &mut rng,
+            ),
+            ..link.network
+        };
+        viewer_count = AudienceQuery::new(network, link.channel)
+            .estimate_viewer_count()
+            .await;
+    }
     let head_sequence = status.find_head_sequence();
     let show = status.show.as_ref();
     let show_id = show.map(|show| show.id().to_string());
@@ -60,6 +76,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             "name": status.profile.name(),
             "title": title,
             "show": show_id,
+            "viewer_count": viewer_count,
             "renditions": renditions,
             "first_sequence": first_sequence,
             "head_sequence": head_sequence,
@@ -88,6 +105,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         }
         let floor = Some(status.revocation_floor).filter(|&floor| floor > 0);
         let fields = [
+            ("viewers (estimate)", viewer_count),
             ("first sequence", first_sequence),
             ("head sequence", head_sequence),
             ("revocation floor", floor),

@@ -4,6 +4,7 @@ mod audit;
 mod catch_up;
 mod delivery;
 mod diagnostics;
+mod directory;
 mod export;
 mod first_contact;
 mod first_show;

@@ -1,28 +1,29 @@
-//! `gust demo`: relay processes, a publisher and a viewer on this machine.
+//! `gust demo`: relay processes, publishers, a viewer and a directory on this machine.
 
+mod channels;
 mod video;
 
 use std::io::IsTerminal;
 use std::path::Path;
-use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
+use futures_util::future::try_join_all;
 use gust_log::{ChannelId, LeaseDuration};
 use gust_net::client::Watcher;
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
-use gust_wire::ShareLink;
+use gust_wire::{Network, ShareLink};
 use indicatif::{DecimalBytes, ProgressBar};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::{Child, Command};
+use tokio::net::TcpListener;
 
+use self::channels::{DemoChannel, MAIN_PROGRAM, OTHER_PROGRAMS};
 use self::video::TestPicture;
 use super::cluster::{BrowserTransport, LocalCluster};
-use super::watch::web::spawn_player_server;
+use super::directory::spawn_directory;
 use crate::listener::EPHEMERAL_ADDRESS;
 use crate::options::create_share_link;
-use crate::process::create_child_command;
 use crate::shutdown::ShutdownSignal;
 
 const RELAY_COUNT: usize = 8;
@@ -55,52 +56,70 @@ pub async fn run_demo(args: DemoArgs) -> anyhow::Result<()> {
         LeaseDuration::default(),
         &[BrowserTransport::WebSocket, BrowserTransport::WebTransport],
     )?;
+    let mut other_channels = Vec::new();
     let result = run_broadcast(
         &mut cluster,
         directory.path(),
         args.duration.unwrap_or(default_duration),
+        &mut other_channels,
         &mut shutdown,
     )
     .await;
+    // A publisher that still writes would keep the directory from being removed.
+    for channel in &mut other_channels {
+        let _ = channel.publisher.kill().await;
+    }
     cluster.stop_relays().await;
     result
 }
 
+/// Adds the channels that only fill the front page to `other_channels`, whose processes the caller ends.
 async fn run_broadcast(
     cluster: &mut LocalCluster,
     directory: &Path,
     duration: Duration,
+    other_channels: &mut Vec<DemoChannel>,
     shutdown: &mut ShutdownSignal,
 ) -> anyhow::Result<()> {
     cluster.wait_until_ready(None).await?;
-    let channel = generate_identity(directory).await?;
-    let mut viewer = DemoViewer::new(Watcher::new(ViewerConfig::new(cluster.network()))?, channel);
-    let log_path = directory.join("publisher.log");
-    let picture = TestPicture::detect_encoder().await?;
-    let mut publisher = spawn_publisher(directory, &log_path, picture.as_ref())?;
-    print_instructions(
-        &create_share_link(channel, cluster.network()),
-        picture.is_some(),
-    )
-    .await?;
+    let network = cluster.network();
+    let mut pictures = Vec::from_iter(TestPicture::detect_encoder(MAIN_PROGRAM.picture).await?);
+    let mut channel = DemoChannel::spawn(directory, &MAIN_PROGRAM, pictures.first()).await?;
+    let mut viewer = DemoViewer::new(Watcher::new(ViewerConfig::new(network))?, channel.id);
+    for program in &OTHER_PROGRAMS {
+        if let Some(picture) = TestPicture::detect_encoder(program.picture).await? {
+            other_channels.push(DemoChannel::spawn(directory, program, Some(&picture)).await?);
+            pictures.push(picture);
+        }
+    }
+    let link = create_share_link(channel.id, network);
+    let encoders = pictures.iter().map(TestPicture::run_encoder);
+    let run_encoders = async {
+        tokio::try_join!(
+            print_instructions(&link, network, !pictures.is_empty()),
+            try_join_all(encoders)
+        )?;
+        std::future::pending::<anyhow::Result<()>>().await
+    };
     tokio::select! {
-        Some(result) = async { Some(picture.as_ref()?.run_encoder().await) } => result?,
+        result = run_encoders => result?,
         () = viewer.watch_until_end() => {}
         () = tokio::time::sleep(duration) => {}
         () = shutdown.recv() => {}
-        _ = publisher.wait() => bail!("the publisher stopped: {}", std::fs::read_to_string(&log_path)?.trim()),
+        _ = channel.publisher.wait() => bail!("the publisher stopped: {}", channel.read_log()?),
     }
-    if let Some(pid) = publisher.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+    if let Some(pid) = (channel.publisher.id()).and_then(|pid| Pid::from_raw(pid as i32)) {
         kill_process(pid, Signal::INT)?;
     }
-    let finish_broadcast = async { tokio::join!(viewer.watch_until_end(), publisher.wait()).1 };
+    let finish_broadcast =
+        async { tokio::join!(viewer.watch_until_end(), channel.publisher.wait()).1 };
     let status = tokio::time::timeout(END_TIMEOUT, finish_broadcast)
         .await
         .context("the broadcast did not end")??;
     ensure!(
         status.success(),
         "the publisher failed: {}",
-        std::fs::read_to_string(&log_path)?.trim()
+        channel.read_log()?
     );
     viewer.status_line.finish_and_clear();
     eprintln!(
@@ -110,65 +129,24 @@ async fn run_broadcast(
     Ok(())
 }
 
-async fn print_instructions(link: &ShareLink, is_video: bool) -> anyhow::Result<()> {
+async fn print_instructions(
+    link: &ShareLink,
+    network: &Network,
+    is_video: bool,
+) -> anyhow::Result<()> {
     // Under `cargo run`, `gust` is not on the PATH.
     let program = std::env::args_os().next().unwrap_or("gust".into());
     let program = program.display();
     if is_video {
-        let url = spawn_player_server(EPHEMERAL_ADDRESS, link, None).await?;
         eprintln!("Watch from another terminal with:\n  {program} watch '{link}' | mpv -\n");
-        eprintln!("Or open the player in a browser: {url}\n");
+        let listener = TcpListener::bind(EPHEMERAL_ADDRESS).await?;
+        let (url, _) = spawn_directory(listener, network.clone(), None).await?;
+        eprintln!("Or open the front page in a browser: {url}\n");
     } else {
         eprintln!("Streaming synthetic bytes. Install ffmpeg with libx264 to get a test picture.");
         eprintln!("Watch from another terminal with:\n  {program} watch '{link}'\n");
     }
     Ok(())
-}
-
-fn create_gust_command(directory: &Path, arguments: &[&str]) -> anyhow::Result<Command> {
-    let mut command = create_child_command(std::env::current_exe()?);
-    // The user's GUST_* defaults must not apply to the demo's network and keys.
-    command.args(arguments).current_dir(directory).env_clear();
-    Ok(command)
-}
-
-async fn generate_identity(directory: &Path) -> anyhow::Result<ChannelId> {
-    let output = create_gust_command(directory, &["key", "generate", "--output", "identity.key"])?
-        .output()
-        .await?;
-    ensure!(
-        output.status.success(),
-        "cannot generate a key: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
-    Ok(String::from_utf8(output.stdout)?.parse()?)
-}
-
-fn spawn_publisher(
-    directory: &Path,
-    log_path: &Path,
-    picture: Option<&TestPicture>,
-) -> anyhow::Result<Child> {
-    let arguments = [
-        "publish",
-        "--network",
-        "network.toml",
-        "--identity",
-        "identity.key",
-        "--state-directory",
-        "state",
-    ];
-    let mut command = create_gust_command(directory, &arguments)?;
-    if let Some(picture) = picture {
-        picture.configure_publisher(&mut command)?;
-    } else {
-        command.arg("--synthetic");
-    }
-    command
-        .stdout(Stdio::null())
-        .stderr(std::fs::File::create(log_path)?)
-        .spawn()
-        .context("cannot start the publisher")
 }
 
 /// Verifies the broadcast and shows its progress.

@@ -1,4 +1,4 @@
-//! The demo's test picture: ffmpeg in the role of OBS.
+//! The demo's test pictures: ffmpeg in the role of OBS.
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -11,25 +11,25 @@ use crate::commands::publish::stream_key::generate_stream_key;
 use crate::listener::reserve_port;
 use crate::process::create_child_command;
 
-/// 720p at 2 Mbit/s with 1 s keyframes, and a quiet beep each second. Only the picture is paced:
+/// Up to 2 Mbit/s with 1 s keyframes, and a quiet beep each second. Only the picture is paced:
 /// ffmpeg generates the audio to match.
-const ENCODER_ARGUMENTS: &str = "-v error \
-    -f lavfi -i testsrc2=s=1280x720:r=30,realtime \
+const ENCODER_ARGUMENTS: &str = "\
     -f lavfi -i aevalsrc='0.03*sin(2*PI*440*t)*lt(mod(t,1),0.05)':s=48000 \
-    -c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -g 30 \
+    -c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -force_key_frames expr:gte(t,n_forced) \
     -b:v 1900k -maxrate 1900k -bufsize 1900k -c:a aac -f flv";
 const LISTENER_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The RTMP address and stream key that the publisher and the encoder share.
 pub struct TestPicture {
+    source: &'static str,
     port_reservation: TcpSocket,
     stream_key: String,
 }
 
 impl TestPicture {
-    /// Returns `None` unless an ffmpeg that can encode the picture is installed.
-    pub async fn detect_encoder() -> anyhow::Result<Option<Self>> {
-        let trial = create_encoder_command()
+    /// Returns `None` unless an ffmpeg that can encode the picture of `source` is installed.
+    pub async fn detect_encoder(source: &'static str) -> anyhow::Result<Option<Self>> {
+        let trial = create_encoder_command(source)
             .args(["-t", "0.04", "-"])
             .output()
             .await;
@@ -37,6 +37,7 @@ impl TestPicture {
             return Ok(None);
         }
         Ok(Some(Self {
+            source,
             port_reservation: reserve_port()?,
             stream_key: generate_stream_key()?,
         }))
@@ -58,7 +59,7 @@ impl TestPicture {
             tokio::time::sleep(LISTENER_POLL_INTERVAL).await;
         }
         let url = format!("rtmp://{address}/live/{}", self.stream_key);
-        let output = create_encoder_command()
+        let output = create_encoder_command(self.source)
             .args(["-tcp_nodelay", "1", &url])
             .output()
             .await
@@ -70,9 +71,17 @@ impl TestPicture {
     }
 }
 
-fn create_encoder_command() -> Command {
+fn create_encoder_command(source: &str) -> Command {
     let mut command = create_child_command("ffmpeg");
     command
+        .args([
+            "-v",
+            "error",
+            "-f",
+            "lavfi",
+            "-i",
+            &format!("{source},realtime"),
+        ])
         .args(ENCODER_ARGUMENTS.split_whitespace())
         .stdout(Stdio::null());
     command

@@ -1,15 +1,18 @@
 //! `gust publish`: signs a stream and delivers it to the channel's relays.
 
+mod audience;
 mod capture_time;
 mod certificate;
 mod encoder;
 mod input;
 mod link;
 mod listeners;
+mod listing;
 mod record;
 mod report;
 mod source;
 pub mod stream_key;
+mod thumbnail;
 
 use std::fs::Metadata;
 use std::path::{Path, PathBuf};
@@ -23,13 +26,16 @@ use gust_net::client::{OpenError, Publication};
 use gust_publisher::{
     DEFAULT_MAX_SPOOL_BYTES, PublishError, PublisherConfig, PublisherEvent, PublisherPhase,
 };
+use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::input::InputOptions;
 use self::link::LinkPrinter;
+use self::listing::ListingOptions;
 use self::record::Recorder;
 use self::report::Reporter;
 use self::source::Source;
+use self::thumbnail::Thumbnails;
 use crate::credentials::{CredentialOptions, create_first_identity};
 use crate::events::EventWriter;
 use crate::exit::UsageError;
@@ -62,6 +68,8 @@ pub struct PublishArgs {
     /// Title of this broadcast, up to 140 characters
     #[arg(long)]
     title: Option<String>,
+    #[command(flatten)]
+    listing: ListingOptions,
     /// Lifetime of the session keys that are issued automatically with --identity
     #[arg(long, default_value = "10m", conflicts_with = "session_key", value_name = "DURATION", value_parser = parse_key_lifetime)]
     key_lifetime: Duration,
@@ -79,11 +87,18 @@ pub struct PublishArgs {
     events: Option<PathBuf>,
 }
 
+/// The work beside a show, for which its video never waits.
+struct ShowTasks {
+    thumbnails: Thumbnails,
+    viewer_counts: mpsc::Receiver<Option<u64>>,
+}
+
 pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
     let [name, title] = [&args.name, &args.title].map(|text| text.as_deref().unwrap_or_default());
     let profile =
         ChannelProfile::new(name, title).map_err(|error| UsageError(error.to_string()))?;
+    let (listing, thumbnails) = (args.listing.to_listing()?, args.listing.open_thumbnails()?);
     let given_credentials = (!args.credentials.is_missing())
         .then(|| args.credentials.read_credentials())
         .transpose()?;
@@ -102,6 +117,7 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     )?;
     let config = PublisherConfig {
         profile,
+        listing,
         key_lifetime: args.key_lifetime,
         max_spool_bytes: args.spool_mib << 20,
         connect_timeout: Some(CONNECT_TIMEOUT),
@@ -141,12 +157,20 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     }
     let mut link = LinkPrinter::new(config.credentials.channel(), network);
     let mut recorder = args.record.as_deref().map(Recorder::create).transpose()?;
+    let mut show_tasks = ShowTasks {
+        thumbnails,
+        viewer_counts: audience::spawn_estimates(
+            config.network.clone(),
+            config.credentials.channel(),
+        ),
+    };
     let result = forward_source(
         &mut source,
         &mut publication,
         &mut reporter,
         recorder.as_mut(),
         &mut link,
+        &mut show_tasks,
         &mut shutdown,
     )
     .await;
@@ -212,6 +236,7 @@ async fn forward_source(
     reporter: &mut Reporter,
     mut recorder: Option<&mut Recorder>,
     link: &mut LinkPrinter,
+    show_tasks: &mut ShowTasks,
     shutdown: &mut ShutdownSignal,
 ) -> anyhow::Result<()> {
     let mut status_timer = interval(STATUS_INTERVAL);
@@ -229,13 +254,20 @@ async fn forward_source(
                 }
             },
             chunk = source.chunks.recv(), if publication.is_accepting_input() => match chunk {
-                Some(Ok(chunk)) => publication.push_chunk(chunk)?,
+                Some(Ok(chunk)) => {
+                    show_tasks.thumbnails.offer_chunk(&chunk);
+                    publication.push_chunk(chunk)?
+                }
                 Some(Err(error)) => {
                     input_result = Err(error).context("cannot read the input");
                     publication.finish();
                 }
                 None => publication.finish(),
             },
+            image = show_tasks.thumbnails.next_image(), if show_tasks.thumbnails.is_pending() => {
+                image.map(|image| publication.set_thumbnail(image)).transpose()?;
+            }
+            Some(viewer_count) = show_tasks.viewer_counts.recv() => reporter.report_audience(viewer_count),
             () = shutdown.recv() => {
                 ensure!(source.request_stop(), "interrupted before everything was saved");
                 start_deadline = Some(tokio::time::Instant::now() + STOP_START_TIMEOUT);

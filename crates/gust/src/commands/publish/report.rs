@@ -25,6 +25,7 @@ pub struct Reporter {
     byte_counts: VecDeque<(Instant, u64)>,
     logged_at: Instant,
     show: ShowState,
+    viewer_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +45,7 @@ impl Reporter {
             byte_counts: VecDeque::new(),
             logged_at: Instant::now(),
             show: ShowState::NotStarted,
+            viewer_count: None,
         })
     }
 
@@ -116,6 +118,12 @@ impl Reporter {
         self.events.write_event(name, fields)
     }
 
+    /// Reports an estimate of the audience, or that it is unknown.
+    pub fn report_audience(&mut self, viewer_count: Option<u64>) {
+        self.viewer_count = viewer_count;
+        (self.events).write_event("audience", json!({"viewer_count": viewer_count}))
+    }
+
     /// See [`EventWriter::close`].
     pub fn close_events(&mut self) -> anyhow::Result<()> {
         self.events.close()
@@ -128,7 +136,8 @@ impl Reporter {
 
     /// Updates the status line. `detail` describes the source.
     pub fn show_status(&mut self, status: &PublisherStatus, detail: &str) {
-        let line = format_status(status, self.measure_bitrate(status.published_bytes), detail);
+        let bitrate = self.measure_bitrate(status.published_bytes);
+        let line = format_status(status, bitrate, self.viewer_count, detail);
         if !self.status_line.is_hidden() {
             self.status_line.set_message(line);
         } else if self.logged_at.elapsed() >= LOG_INTERVAL {
@@ -155,7 +164,12 @@ impl Reporter {
     }
 }
 
-fn format_status(status: &PublisherStatus, bits_per_second: f64, detail: &str) -> String {
+fn format_status(
+    status: &PublisherStatus,
+    bits_per_second: f64,
+    viewer_count: Option<u64>,
+    detail: &str,
+) -> String {
     let phase = match status.phase {
         PublisherPhase::Starting => "starting",
         PublisherPhase::Live if status.home_count == 0 => "offline",
@@ -169,6 +183,7 @@ fn format_status(status: &PublisherStatus, bits_per_second: f64, detail: &str) -
             bits_per_second / 1e6,
             status.home_count
         )),
+        viewer_count.map(|count| format!("about {count} watching")),
         status
             .saved_through
             .map(|sequence| format!("saved through {sequence}")),

@@ -1,0 +1,273 @@
+//! What a directory has verified about each listed channel, and which of them are live. No I/O.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+
+use gust_log::{
+    BroadcastId, BroadcastState, CLOCK_TOLERANCE_SECONDS, ChannelControl, ChannelId, ControlRecord,
+    LISTING_LIFETIME, ListedChannel, NetworkId, Rejection, SignedHeader, VerifiedBroadcastRecord,
+};
+use gust_wire::{ChannelReport, Contact};
+
+use super::live_channel::{ChannelChange, LiveChannel};
+use super::survey::{Roster, SurveyResult, SurveyTarget};
+
+/// A show is live while its newest verified media is at most this old. It covers the longest interval between
+/// surveys and a survey of 6,000 relays, and still removes a killed publisher within a minute.
+const MAX_HEAD_AGE_MS: u64 = 50_000;
+/// A head that is less than this ahead of the verified one is not worth its signature checks.
+const MIN_HEAD_ADVANCE_MS: u64 = 5_000;
+/// A closed show is remembered until no head of it can count.
+const CLOSED_LIFETIME_MS: u64 = 2 * MAX_HEAD_AGE_MS;
+/// Three times the target, and about 350 MB. Further channels are ignored until others end.
+const MAX_CHANNEL_COUNT: usize = 100_000;
+/// Records and digests for each channel. Relays lag each other by a version or two.
+const MAX_VERSION_COUNT: usize = 4;
+
+pub(super) struct Catalog {
+    network: NetworkId,
+    channels: HashMap<ChannelId, Entry>,
+    /// Channels that must not wait for the next periodic survey.
+    urgent: BTreeSet<ChannelId>,
+}
+
+struct Entry {
+    records: Vec<VerifiedBroadcastRecord>,
+    control: ChannelControl,
+    digests: VecDeque<u64>,
+    head: Option<Head>,
+    ended_broadcast: Option<BroadcastId>,
+    /// `None` until a survey has ended, since its last answer may bring a revocation.
+    is_admitted: Option<bool>,
+    viewer_count: Option<u64>,
+    is_wide: bool,
+    /// What [`Catalog::take_changes`] last reported, if it was live.
+    reported: Option<Fingerprint>,
+}
+
+#[derive(Clone, Copy)]
+struct Head {
+    broadcast: BroadcastId,
+    serial: u64,
+    time_ms: u64,
+}
+
+/// The record's hash, the floor, the profile's version and the audience.
+type Fingerprint = (gust_log::Hash, u64, Option<u64>, Option<u64>);
+
+impl Catalog {
+    pub fn new(network: NetworkId) -> Self {
+        Self {
+            network,
+            channels: HashMap::new(),
+            urgent: BTreeSet::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.channels.len()
+    }
+
+    /// Returns whether the version of `channel` with `digest` has been verified.
+    pub fn has_version(&self, channel: ChannelId, digest: u64) -> bool {
+        (self.channels.get(&channel)).is_some_and(|entry| entry.digests.contains(&digest))
+    }
+
+    /// Notes a relay's claim that the network no longer admits `channel`. A survey decides.
+    pub fn handle_denial_claim(&mut self, channel: ChannelId) {
+        if (self.channels.get(&channel)).is_some_and(|entry| entry.is_admitted != Some(false)) {
+            self.urgent.insert(channel);
+        }
+    }
+
+    pub fn insert_listed(&mut self, listed: &ListedChannel, now_ms: u64) -> Result<(), Rejection> {
+        let (channel, digest) = (listed.record.channel, listed.compute_digest());
+        if self.has_version(channel, digest) {
+            return Ok(());
+        }
+        let mut control = (self.channels.get(&channel)).map_or_else(
+            || ChannelControl::new(channel).with_network(self.network),
+            |entry| entry.control.clone(),
+        );
+        let record = listed.verify(self.network, &mut control)?;
+        if record.signed_at_ms > now_ms + CLOCK_TOLERANCE_SECONDS * 1000
+            || self.len() >= MAX_CHANNEL_COUNT && !self.channels.contains_key(&channel)
+        {
+            return Ok(());
+        }
+        let entry = self.channels.entry(channel).or_insert_with(|| Entry {
+            records: Vec::with_capacity(1),
+            control: control.clone(),
+            digests: VecDeque::new(),
+            head: None,
+            ended_broadcast: None,
+            is_admitted: None,
+            viewer_count: None,
+            is_wide: false,
+            reported: None,
+        });
+        entry.control = control;
+        entry.digests.truncate(MAX_VERSION_COUNT - 1);
+        entry.digests.push_front(digest);
+        let broadcast = record.broadcast;
+        entry.insert_record(record);
+        let is_current =
+            (entry.find_live_record(now_ms)).is_some_and(|it| it.broadcast >= broadcast);
+        if !is_current && entry.find_open_record(broadcast).is_some() {
+            self.urgent.insert(channel);
+        }
+        Ok(())
+    }
+
+    /// Applies what is signed in a home's `report`.
+    pub fn insert_report(&mut self, channel: ChannelId, report: ChannelReport, now_ms: u64) {
+        let Some(entry) = self.channels.get_mut(&channel) else {
+            return;
+        };
+        let mut records = report.control_records.iter().take(2);
+        if records.all(|record| entry.control.apply_record(record).is_ok())
+            && let Some(head) = report.head
+        {
+            entry.insert_head(head, now_ms);
+        }
+    }
+
+    pub fn insert_result(&mut self, channel: ChannelId, result: SurveyResult) {
+        if let Some(entry) = self.channels.get_mut(&channel) {
+            entry.is_admitted = result.is_admitted.or(entry.is_admitted);
+            (entry.viewer_count, entry.is_wide) = (result.viewer_count, result.is_wide);
+        }
+    }
+
+    /// Returns every channel that may be live, in the order of their IDs.
+    pub fn list_targets(&self) -> Vec<SurveyTarget> {
+        self.create_targets(self.channels.keys().copied().collect())
+    }
+
+    pub fn take_urgent_targets(&mut self) -> Vec<SurveyTarget> {
+        let urgent = std::mem::take(&mut self.urgent);
+        self.create_targets(urgent)
+    }
+
+    fn create_targets(&self, channels: BTreeSet<ChannelId>) -> Vec<SurveyTarget> {
+        let create_target = |channel| {
+            let entry = self.channels.get(&channel)?;
+            let open = (entry.records.iter()).filter_map(|it| entry.find_open_record(it.broadcast));
+            let newest = open.max_by_key(|record| record.broadcast)?;
+            Some(SurveyTarget {
+                channel,
+                holders: Some(newest.holders.clone()),
+                is_wide: entry.is_wide,
+            })
+        };
+        channels.into_iter().filter_map(create_target).collect()
+    }
+
+    /// Returns what has changed since the last call, and forgets the channels that cannot become live.
+    pub fn take_changes(&mut self, roster: &Roster, now_ms: u64) -> Vec<ChannelChange> {
+        let mut changes = Vec::new();
+        self.channels.retain(|&channel, entry| {
+            let record = entry.find_live_record(now_ms);
+            let fingerprint = record.map(|record| {
+                let profile_version = entry.control.profile_record().map(|it| it.version());
+                let floor = entry.control.floor();
+                (record.hash(), floor, profile_version, entry.viewer_count)
+            });
+            if fingerprint != entry.reported {
+                changes.push(record.map_or(ChannelChange::Offline(channel), |record| {
+                    ChannelChange::Live(Box::new(entry.describe_show(record, roster)))
+                }));
+                entry.reported = fingerprint;
+            }
+            fingerprint.is_some() || entry.compute_expiry_ms() > now_ms
+        });
+        changes
+    }
+}
+
+impl Entry {
+    fn insert_record(&mut self, record: VerifiedBroadcastRecord) {
+        match (self.records.iter_mut()).find(|other| other.has_same_register(&record)) {
+            Some(other) if record.supersedes(other) => *other = record,
+            Some(_) => {}
+            None => self.records.push(record),
+        }
+        if self.records.len() > MAX_VERSION_COUNT {
+            let control = &self.control;
+            let get_order =
+                |it: &VerifiedBroadcastRecord| (!control.is_revoked(it.serial()), it.broadcast);
+            self.records.sort_by_key(get_order);
+            self.records.remove(0);
+        }
+    }
+
+    fn insert_head(&mut self, header: SignedHeader, now_ms: u64) {
+        let head = Head {
+            broadcast: header.broadcast,
+            serial: header.serial(),
+            time_ms: header.position.sequence.saturating_mul(1000).min(now_ms),
+        };
+        let is_end = header.flags.is_end;
+        let is_advance = self.find_head().is_none_or(|known| {
+            head.broadcast > known.broadcast || head.time_ms >= known.time_ms + MIN_HEAD_ADVANCE_MS
+        });
+        if (is_end || header.length > 0 && is_advance)
+            && !self.control.is_revoked(head.serial)
+            && self.find_open_record(head.broadcast).is_some()
+            && self.control.create_verifier().verify_header(header).is_ok()
+        {
+            match is_end {
+                true => self.ended_broadcast = self.ended_broadcast.max(Some(head.broadcast)),
+                false => self.head = Some(head),
+            }
+        }
+    }
+
+    fn find_head(&self) -> Option<Head> {
+        (self.head).filter(|head| !self.control.is_revoked(head.serial))
+    }
+
+    /// Returns the record that speaks for `broadcast`, unless it ends the show.
+    fn find_open_record(&self, broadcast: BroadcastId) -> Option<&VerifiedBroadcastRecord> {
+        (self.records.iter())
+            .filter(|record| record.broadcast == broadcast)
+            .filter(|record| !self.control.is_revoked(record.serial()))
+            .max_by_key(|record| record.get_retention_order())
+            .filter(|record| record.state <= BroadcastState::Interrupted)
+            .filter(|_| self.ended_broadcast != Some(broadcast))
+    }
+
+    fn find_live_record(&self, now_ms: u64) -> Option<&VerifiedBroadcastRecord> {
+        let head = self.find_head()?;
+        (self.is_admitted == Some(true)
+            && !self.control.is_compromised()
+            && now_ms <= head.time_ms + MAX_HEAD_AGE_MS)
+            .then(|| self.find_open_record(head.broadcast))?
+    }
+
+    fn compute_expiry_ms(&self) -> u64 {
+        let get_expiry_ms = |record: &VerifiedBroadcastRecord| match record.state {
+            BroadcastState::Open | BroadcastState::Interrupted => {
+                record.signed_at_ms + LISTING_LIFETIME.as_millis() as u64
+            }
+            BroadcastState::Aborted | BroadcastState::Ended => {
+                record.signed_at_ms + CLOSED_LIFETIME_MS
+            }
+        };
+        self.records.iter().map(get_expiry_ms).max().unwrap_or(0)
+    }
+
+    fn describe_show(&self, record: &VerifiedBroadcastRecord, roster: &Roster) -> LiveChannel {
+        let mut control_records = self.control.to_records();
+        let profile_record = self.control.profile_record().cloned();
+        control_records.extend(profile_record.map(ControlRecord::ChannelAttribute));
+        let holders = (record.holders.iter()).filter_map(|&id| roster.find_relay(id));
+        LiveChannel {
+            record: record.clone(),
+            control_records,
+            floor: self.control.floor(),
+            profile: self.control.profile(),
+            viewer_count: self.viewer_count,
+            holders: holders.map(|relay| Contact::from_relay(relay)).collect(),
+        }
+    }
+}

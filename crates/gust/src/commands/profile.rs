@@ -1,0 +1,99 @@
+//! `gust profile`: changes a channel's name or title, also during a show.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{ArgGroup, Args};
+use gust_log::{
+    ChannelAttribute, ChannelControl, ChannelProfile, ControlRecord, NetworkId, SecretKey,
+    SessionKey, SessionRecord, delegate_key, restrict_key,
+};
+use gust_net::client::{query_network_time, query_records};
+use gust_net::files::generate_secret_key;
+use gust_publisher::{Credentials, PublishError};
+
+use crate::credentials::CredentialOptions;
+use crate::exit::UsageError;
+use crate::options::{NetworkOption, get_unix_ms};
+use crate::submit::submit_with_progress;
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("text").required(true).multiple(true))]
+pub struct ProfileArgs {
+    #[command(flatten)]
+    network: NetworkOption,
+    #[command(flatten)]
+    credentials: CredentialOptions,
+    /// New name, up to 64 characters [default: unchanged]
+    #[arg(long, group = "text")]
+    name: Option<String>,
+    /// New title, up to 140 characters [default: unchanged]
+    #[arg(long, group = "text")]
+    title: Option<String>,
+}
+
+pub async fn run_profile(args: ProfileArgs) -> anyhow::Result<()> {
+    let create_profile = |current: &ChannelProfile| {
+        let name = args.name.as_deref().or(current.name());
+        let title = args.title.as_deref().or(current.title());
+        ChannelProfile::new(name.unwrap_or_default(), title.unwrap_or_default())
+            .map_err(|error| UsageError(error.to_string()))
+    };
+    create_profile(&ChannelProfile::default())?;
+    let credentials = args.credentials.read_credentials()?;
+    let network = args.network.discover_network().await?;
+    let channel = credentials.channel();
+    let mut control = ChannelControl::new(channel).with_network(network.id());
+    for record in query_records(&network, &[channel.into()]).await?.values() {
+        match record.channel() {
+            Some(_) => control.apply_record(record)?,
+            None => control.apply_profile(record)?,
+        };
+    }
+    let unix_ms = query_network_time(&network, channel).await?;
+    let mut sequence = unix_ms.unwrap_or_else(get_unix_ms) / 1000;
+    // One key signs one version a second.
+    if (control.profile_record()).is_some_and(|current| current.sequence() >= sequence) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        sequence += 1;
+    }
+    let key = match credentials {
+        Credentials::Identity(identity) => issue_key(&identity, &control, sequence, network.id())?,
+        Credentials::Session(key) => key,
+    };
+    (key.delegation.check_network(network.id())).context("the key is for another network")?;
+    ensure!(
+        !control.is_revoked(key.delegation.serial),
+        PublishError::KeyRevoked
+    );
+    ensure!(
+        key.delegation.covers_sequence(sequence),
+        PublishError::KeyExpired
+    );
+    let attribute = ChannelAttribute::sign(&key, sequence, &create_profile(&control.profile())?);
+    ensure!(
+        (control.profile_record()).is_none_or(|current| current.version() < attribute.version()),
+        "a newer key has set the profile; use that key or --identity"
+    );
+    submit_with_progress(&network, ControlRecord::ChannelAttribute(attribute)).await
+}
+
+/// Returns a key whose profile at `sequence` is the next version after the current one. A newer serial would
+/// keep the encoder's exported key from ever setting the profile again.
+fn issue_key(
+    identity: &SecretKey,
+    control: &ChannelControl,
+    sequence: u64,
+    network: NetworkId,
+) -> anyhow::Result<SessionKey> {
+    let floor = control.floor();
+    ensure!(floor < u64::MAX, "the channel is retired");
+    let current = (control.profile_record()).filter(|current| current.serial() >= floor);
+    let (serial, offset) = current.map_or((floor, 0), |current| {
+        let offset = current.sequence() - current.delegation.first_sequence;
+        (current.serial(), offset + 1)
+    });
+    let sequences = sequence.saturating_sub(offset)..=sequence;
+    let key = delegate_key(identity, generate_secret_key()?, sequences, serial, floor);
+    Ok(restrict_key(key, identity, &network))
+}
