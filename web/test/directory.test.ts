@@ -41,6 +41,14 @@ describeSuite("directory", () => {
     await page.goto(momentUrl.href);
     await player.waitForFrames({ clipId: 1, state: "rewind" });
 
+    const link = await page.evaluate(() => document.querySelector("gust-player")!.currentSrc);
+    await page.goto(`${url}#${link}&t=${moment}`);
+    await page.waitForURL(/index\.html#/);
+    await player.waitForFrames({ clipId: 1, state: "rewind" });
+    await page.click("[name=moment]");
+    await page.getByText("Link copied").waitFor();
+    assert.match(await page.evaluate(() => navigator.clipboard.readText()), /#gust:\S+&t=\d+$/);
+
     await page.route("**/api/channels?*", async (route) => {
       const body = (await (await route.fetch()).json()) as { channels: { records: string }[] };
       for (const entry of body.channels)

@@ -7,11 +7,12 @@ use gust_log::MAX_SAMPLE_WEIGHT_MBIT;
 
 /// Random relays to which each viewer subscribes for control records.
 const SUBSCRIPTIONS_PER_VIEWER: f64 = 5.0;
-/// Standard deviations of a count that pass as chance.
-const DEVIATION_COUNT: f64 = 2.0;
+/// Standard deviations that pass as chance, of one relay's count and of their sum.
+const RELAY_DEVIATION_COUNT: f64 = 1.5;
+const TOTAL_DEVIATION_COUNT: f64 = 2.0;
 /// The share by which one relay's count may differ beyond chance, and by which all together may.
 const RELAY_TOLERANCE: f64 = 0.25;
-const TOTAL_TOLERANCE: f64 = 0.15;
+const TOTAL_TOLERANCE: f64 = 0.1;
 /// A sample without any subscription is still likely if this many were expected.
 const UNSEEN_COUNT: f64 = 3.0;
 /// The mean rises by a quarter or more in each round, and so passes any audience.
@@ -51,7 +52,8 @@ pub fn estimate_audience(counts: &[Option<RelayCounts>]) -> Option<u64> {
     });
     let total = sum_plausible_counts(&Vec::from_iter(shares));
 
-    let margin = TOTAL_TOLERANCE * total + DEVIATION_COUNT * (total * (1.0 - coverage)).sqrt();
+    let margin =
+        TOTAL_TOLERANCE * total + TOTAL_DEVIATION_COUNT * (total * (1.0 - coverage)).sqrt();
     let to_viewers = |count: f64| count.max(0.0) / (SUBSCRIPTIONS_PER_VIEWER * coverage);
     let pushed_count: f64 = answers.iter().map(|it| f64::from(it.pushed_count)).sum();
     let last_ranks = &answers[answers.len() * 3 / 4..];
@@ -91,7 +93,7 @@ fn sum_plausible_counts(counts_and_shares: &[(f64, f64)]) -> f64 {
     for _ in 0..MAX_ROUND_COUNT {
         let limit_count = |&(count, share): &(f64, f64)| {
             let expected: f64 = total * share;
-            let margin = RELAY_TOLERANCE * expected + DEVIATION_COUNT * expected.sqrt();
+            let margin = RELAY_TOLERANCE * expected + RELAY_DEVIATION_COUNT * expected.sqrt();
             count.clamp(expected - margin, (expected + margin).max(1.0))
         };
         let next_total: f64 = counts_and_shares.iter().map(limit_count).sum();
