@@ -7,6 +7,7 @@ use gust_log::{
 };
 use gust_viewer::fetch::{
     RecordingContents, RecordingError, RecordingReader, RecordingWriter, append_statements,
+    cut_recording,
 };
 
 use super::streams::{START, get_channel, sign_revocation, sign_stream};
@@ -267,5 +268,78 @@ fn earlier_versions_and_their_unfinished_files_still_open() {
         )
         .unwrap();
         assert_eq!(read_contents(&vouched).unwrap().statements.len(), 1);
+    }
+}
+
+/// Returns the recording that `sequences` of `bytes` give, unless it has none of them.
+fn cut_sequences(bytes: &[u8], sequences: std::ops::RangeInclusive<u64>) -> Option<Vec<u8>> {
+    let (input, mut output) = (std::io::Cursor::new(bytes), Vec::new());
+    let result = cut_recording(input, &mut output, get_channel(), |_| sequences);
+    result.unwrap().map(|_| output)
+}
+
+#[test]
+fn a_cut_keeps_the_revocations_and_vouches_that_lie_outside_it() {
+    let identity = derive_key("channel", 0);
+    let later_key =
+        gust_log::delegate_key(&identity, derive_key("later", 0), START..=START + 9, 2, 2);
+    let revoked = sign_stream(1, START..=START + 2, 0);
+    let parts = [
+        &revoked[..],
+        &create_stream(&later_key, START + 9..=START + 9, 0),
+    ]
+    .concat();
+    let vouch = later_key.sign_record(gust_log::Vouch {
+        channel: get_channel(),
+        delegation_hash: later_key.delegation.hash(),
+        delegated_sequence: START,
+        first_sequence: START,
+        last_hashes: vec![parts[4].header.hash(), parts[9].header.hash()],
+    });
+    let mut bytes = Vec::new();
+    let input = std::io::Cursor::new(write_recording(&parts));
+    append_statements(input, &mut bytes, get_channel(), |_| {
+        vec![Statement::Vouch(vouch)]
+    })
+    .unwrap();
+
+    let vouched = cut_sequences(&bytes, START + 1..=START + 1).unwrap();
+    assert_eq!(
+        read_recording(&vouched, get_channel()).unwrap(),
+        (parts[5..10].to_vec(), 2)
+    );
+    assert_eq!(read_contents(&vouched).unwrap().check_trust(), Ok(()));
+    let unvouched = cut_sequences(&bytes, START + 2..=START + 5).unwrap();
+    assert!(read_contents(&unvouched).unwrap().check_trust().is_err());
+    assert_eq!(cut_sequences(&bytes, START + 3..=START + 8), None);
+}
+
+#[test]
+fn a_cut_keeps_its_declared_gaps_and_never_claims_the_whole_show() {
+    let (parts, record) = sign_show();
+    let whole = write_show(&parts, &record).unwrap();
+    let cut = read_contents(&cut_sequences(&whole, START..=START + 1).unwrap()).unwrap();
+    assert_eq!(
+        (cut.sequences(), cut.find_whole_show()),
+        (Some(START..=START + 1), None)
+    );
+
+    let identity = SessionKey::from_identity(&derive_key("channel", 0));
+    let states = [SaveState::Saved, SaveState::Abandoned, SaveState::Saved];
+    let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+    (parts[..5].iter()).for_each(|part| writer.write_part(part).unwrap());
+    (writer.write_omission(&[sign_record(&identity, &states, BroadcastState::Ended)])).unwrap();
+    (parts[10..].iter()).for_each(|part| writer.write_part(part).unwrap());
+    let bytes = writer.finish(Vec::new()).unwrap();
+    for (sequences, segment_count, omission_count) in [
+        (START..=START + 2, 2, 1),
+        (START..=START + 1, 1, 0),
+        (START + 1..=u64::MAX, 1, 0),
+    ] {
+        let cut = read_contents(&cut_sequences(&bytes, sequences).unwrap()).unwrap();
+        assert_eq!(
+            (cut.segments.len(), cut.omissions.len()),
+            (segment_count, omission_count)
+        );
     }
 }

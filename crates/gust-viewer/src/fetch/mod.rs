@@ -35,6 +35,6 @@ pub use range::RangeFetcher;
 pub use reaction::{Action, MissingReason, OutputKind, Reaction, WaitFor, select_reaction};
 pub use recording::{
     RECORDING_MAGIC, RecordedProgress, RecordingContents, RecordingError, RecordingReader,
-    RecordingWriter, ShowError, TrustError, append_statements, read_claimed_channel,
+    RecordingWriter, ShowError, TrustError, append_statements, cut_recording, read_claimed_channel,
 };
 pub use types::{Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange};

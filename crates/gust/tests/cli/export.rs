@@ -263,3 +263,39 @@ fn clip_of_a_killed_publisher_verifies_after_a_revocation() {
     ));
     assert_failure(export, 0, "is left out");
 }
+
+#[test]
+fn a_cut_clip_verifies_and_has_the_frames_from_the_preceding_keyframe_on() {
+    let cluster = &Cluster::start(3, 3);
+    record_broadcast(cluster, &["-g 45", "-g 45 -vf hflip"]);
+    let list_pictures = |file: &str| {
+        let mut frames = decode_frames(&cluster.path("."), file);
+        frames.retain(|frame| frame.starts_with('0'));
+        frames
+    };
+    let whole = [list_pictures("0.flv"), list_pictures("1.flv")].concat();
+    let mut reader = gust_viewer::fetch::RecordingReader::new(
+        fs::File::open(cluster.path("recording")).unwrap(),
+        cluster.channel.parse().unwrap(),
+    )
+    .unwrap();
+    let parts = std::iter::from_fn(|| reader.read_part().unwrap());
+    let last_media = parts
+        .filter(|part| !part.payload.is_empty())
+        .last()
+        .unwrap();
+    let sequence = last_media.header.position.sequence;
+    let command = format!("export recording --output clip.mp4 --from {sequence} --to -0s");
+    assert_success(run_with_channel(cluster, &command));
+    assert_success(run_with_channel(cluster, "verify clip.mp4"));
+    let pictures = list_pictures("clip.mp4");
+    assert!(
+        [15, 60, 75, 120].contains(&pictures.len()),
+        "{}",
+        pictures.len()
+    );
+    assert!(whole.ends_with(&pictures));
+    let command = "export recording --output late.mp4 --from 1:00:00";
+    assert_failure(run_with_channel(cluster, command), 2, "has nothing from");
+    assert!(!cluster.path("late.mp4").exists());
+}

@@ -1,6 +1,7 @@
 //! Recordings: self-contained files of signed parts. `docs/storage-formats.md` specifies the format.
 
 mod contents;
+mod cut;
 mod progress;
 
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
@@ -15,6 +16,7 @@ use gust_wire::MAX_FRAME_LENGTH;
 use serde::{Deserialize, Serialize};
 
 pub use self::contents::{RecordingContents, TrustError};
+pub use self::cut::cut_recording;
 pub use self::progress::{RecordedProgress, ShowError};
 use super::branches::is_link_broken;
 

@@ -1,6 +1,7 @@
 //! `gust export`: turns a recording into an ordinary MP4 file with C2PA content credentials.
 
 mod credentials;
+mod range;
 
 use std::fs::File;
 use std::io::{BufReader, Read, Seek};
@@ -28,6 +29,8 @@ pub struct ExportArgs {
     /// The channel's identity key, which makes the credentials say that the streamer exported the file
     #[arg(long, value_name = "FILE")]
     identity: Option<PathBuf>,
+    #[command(flatten)]
+    range: range::RangeOptions,
     /// MP4 file to write, or - for standard output
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -55,6 +58,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         .and_then(StagedOutput::remove_on_shutdown)
         .with_context(describe_failure)?;
     let create_scratch = || output.create_scratch_file().with_context(describe_failure);
+    let recording = (args.range).cut_recording(recording, channel, create_scratch)?;
     let write_clip = |max_length: u64| -> anyhow::Result<_> {
         let (input, mut unsigned) = (
             BufReader::new((&recording).take(max_length)),
