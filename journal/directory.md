@@ -28,7 +28,3 @@ Every relay already holds every broadcast record, but an open record does not sa
 - A list was complete once three of five sources had answered and nothing new had come for 2 s. Three liars answered at once, while the two honest ones were silent and had yet
   to be replaced, and the list was empty. It now needs five complete sources, or to have tried every relay, or 12 s without progress.
 - A publisher whose profile equalled the network's signed none, and compared again at each segment. It would have undone `gust profile` a second later.
-
-## Cost
-
-@COST@

@@ -61,7 +61,10 @@ impl Directory {
 
 /// Reads events up to the next one named `name`, and returns its data.
 fn read_event(events: &mut impl BufRead, name: &str) -> Value {
-    let mut lines = events.lines().map(Result::unwrap);
+    // The stream's keep-alive lines would defeat a read timeout.
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    let lines = events.lines().map(Result::unwrap);
+    let mut lines = lines.take_while(|_| std::time::Instant::now() < deadline);
     assert!(lines.any(|line| line == format!("event: {name}")));
     serde_json::from_str(lines.next().unwrap().strip_prefix("data: ").unwrap()).unwrap()
 }

@@ -15,8 +15,10 @@ const RELAY_TOLERANCE: f64 = 0.25;
 const TOTAL_TOLERANCE: f64 = 0.1;
 /// A sample without any subscription is still likely if this many were expected.
 const UNSEEN_COUNT: f64 = 3.0;
-/// The mean rises by a quarter or more in each round, and so passes any audience.
-const MAX_ROUND_COUNT: usize = 100;
+/// Subscribers without a push, such as status queries, raise an estimate only from this many on.
+const MIN_RAISED_COUNT: f64 = 5.0;
+/// The sum rises by a tenth or more in each round while most counts are above it, and so reaches any audience.
+const MAX_ROUND_COUNT: usize = 200;
 /// An audience that may have this size needs more ranks. Colluders cannot make 20 viewers look so few.
 const WIDE_VIEWER_COUNT: f64 = 8.0;
 
@@ -63,12 +65,9 @@ pub fn estimate_audience(counts: &[Option<RelayCounts>]) -> Option<u64> {
         true => total,
         false => total - margin - UNSEEN_COUNT,
     };
-    let max_count = total + margin + UNSEEN_COUNT;
-    Some(
-        pushed_count
-            .clamp(to_viewers(min_count), to_viewers(max_count))
-            .round() as u64,
-    )
+    let lowest = Some(to_viewers(min_count)).filter(|&count| count >= MIN_RAISED_COUNT);
+    let highest = to_viewers(total + margin + UNSEEN_COUNT);
+    Some(pushed_count.clamp(lowest.unwrap_or(0.0), highest).round() as u64)
 }
 
 /// Returns whether the plain sum of either count implies an audience that needs the counts of more ranks.

@@ -115,6 +115,11 @@ impl Roster {
             for (question, report) in chunk.iter().zip(reports) {
                 let target_index = question.target_index as usize;
                 if let Some(rank) = question.rank {
+                    tracing::trace!(
+                        "rank {rank}, of roster weight {roster_weight}, reports {} pushes and {} subscribers",
+                        report.pushed_count,
+                        report.subscriber_count
+                    );
                     let tally = &mut tallies[target_index];
                     tally.admission_margin += if report.is_admitted { 1 } else { -1 };
                     tally.counts[usize::from(rank)] = Some(RelayCounts {
