@@ -71,8 +71,8 @@ pub use listing::{
 };
 pub use manifest::{Manifest, Rendition};
 pub use membership::{
-    Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
-    SoftwareVersion, WebTransportKey, is_valid_address,
+    AdvertisedLimits, Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement,
+    RelayCertificate, SoftwareVersion, WebTransportKey, is_valid_address,
 };
 pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};

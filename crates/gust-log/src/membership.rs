@@ -187,6 +187,20 @@ impl Field for WebTransportKey {
     const NUMBER: u8 = 3;
 }
 
+/// What a relay offers less of than its certificate allows. It can only lower the relay's ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdvertisedLimits {
+    /// The capacity that the relay can sustain, in Mbit/s.
+    pub capacity_mbit: u32,
+    /// Whether it saves video.
+    pub has_storage: bool,
+}
+
+impl Field for AdvertisedLimits {
+    type Record = RelayAdvertisement;
+    const NUMBER: u8 = 4;
+}
+
 /// Issue time in Unix milliseconds, so that a corrected failure domain replaces the earlier one.
 #[derive(Serialize, Deserialize)]
 struct CertificateSerial(u64);
@@ -260,6 +274,23 @@ impl Advertisement {
 
     /// Returns the key with which the relay accepts WebTransport sessions at `address`, over UDP.
     pub fn webtransport_key(&self) -> Option<WebTransportKey> {
+        self.get_field().ok().flatten()
+    }
+
+    /// Returns the certified weight, or the lower capacity that the relay advertises.
+    pub fn weight_mbit(&self) -> u32 {
+        let capacity_mbit = self
+            .get_limits()
+            .map_or(u32::MAX, |limits| limits.capacity_mbit);
+        self.certificate.weight_mbit.min(capacity_mbit.max(1))
+    }
+
+    /// Returns whether the relay saves video.
+    pub fn has_storage(&self) -> bool {
+        self.get_limits().is_none_or(|limits| limits.has_storage)
+    }
+
+    fn get_limits(&self) -> Option<AdvertisedLimits> {
         self.get_field().ok().flatten()
     }
 

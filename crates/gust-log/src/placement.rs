@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ChannelId, Hash, RelayCertificate};
+use crate::{Advertisement, ChannelId, Hash, RelayCertificate};
 
 /// Relays that store a channel and root its swarm.
 pub const HOME_COUNT: usize = 5;
@@ -26,11 +26,12 @@ const MAX_HOMES_PER_DOMAIN: usize = 2;
 /// Candidates kept beyond those requested, to replace the ones that the domain limit skips.
 const SHORTLIST_MARGIN: usize = 12;
 
-/// The fields of a certificate that ranking reads, packed for a linear scan.
+/// The fields of a roster entry that ranking reads, packed for a linear scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RankKey {
     salt: u64,
-    weight: u32,
+    weight: u16,
+    has_storage: bool,
     domain_hash: u32,
 }
 
@@ -40,11 +41,12 @@ impl RankKey {
         self.salt
     }
 
-    /// Returns the key with its weight and domain erased, for an order that depends on salts alone.
+    /// Returns the key with all but its salt erased, for an order that depends on salts alone.
     pub fn to_uniform(&self) -> Self {
         Self {
             salt: self.salt,
             weight: 1,
+            has_storage: true,
             domain_hash: 0,
         }
     }
@@ -54,10 +56,25 @@ impl From<&RelayCertificate> for RankKey {
     fn from(certificate: &RelayCertificate) -> Self {
         Self {
             salt: certificate.rank_salt,
-            weight: certificate.weight_mbit.clamp(1, MAX_RANK_WEIGHT_MBIT),
+            weight: clamp_weight(certificate.weight_mbit),
+            has_storage: true,
             domain_hash: hash_to_u64(certificate.domain.as_bytes()) as u32,
         }
     }
+}
+
+impl From<&Advertisement> for RankKey {
+    fn from(relay: &Advertisement) -> Self {
+        Self {
+            weight: clamp_weight(relay.weight_mbit()),
+            has_storage: relay.has_storage(),
+            ..Self::from(relay.certificate.content())
+        }
+    }
+}
+
+fn clamp_weight(weight_mbit: u32) -> u16 {
+    weight_mbit.clamp(1, MAX_RANK_WEIGHT_MBIT) as u16
 }
 
 /// Returns the indices into `relays` of the first `count` ranks of `channel`: the homes, then
@@ -77,7 +94,7 @@ pub fn compute_rank_order(channel: ChannelId, relays: &[RankKey], count: usize) 
 
 /// Returns the indices into `relays` of the first `count` storage candidates of `channel`: the
 /// homes, then further groups of five chosen like them. Unlike the rank order, it reaches a
-/// substitute in a small domain within a few entries.
+/// substitute in a small domain within a few entries. Relays without storage come last.
 pub fn compute_storage_order(channel: ChannelId, relays: &[RankKey], count: usize) -> Vec<usize> {
     let (mut order, _) = take_groups(channel, relays, count, count);
     order.truncate(count);
@@ -124,7 +141,7 @@ pub fn compute_sample_order(
 ) -> Vec<usize> {
     let mut best: Vec<(u64, usize)> = Vec::with_capacity(count + 1);
     for (index, relay) in relays.iter().enumerate() {
-        let entry = (key.compute_rank(relay.salt, relay.weight), index);
+        let entry = (key.compute_rank(relay.salt, relay.weight.into()), index);
         if (best.len() < count || best.last().is_some_and(|last| entry < *last))
             && is_eligible(index)
         {
@@ -162,8 +179,9 @@ impl OrderBound {
             })
         };
         let mut groups = order[..grouped_count.min(order.len())].chunks(HOME_COUNT);
-        // A relay of another domain would enter such a group with any score.
-        let max_score = match groups.any(lacks_domains) {
+        let lacks_storage = |group: &[usize]| group.iter().any(|&index| !relays[index].has_storage);
+        // A relay of another domain, or with storage, would enter such a group with any score.
+        let max_score = match groups.any(|group| lacks_domains(group) || lacks_storage(group)) {
             true => Some(u64::MAX),
             false => (order
                 .iter()
@@ -222,10 +240,11 @@ fn take_groups(
         .expect("a group can always be taken from all relays")
 }
 
-/// Returns a score that more than `count` relays almost surely reach.
+/// Returns a score that more than `count` relays with storage almost surely reach.
 fn estimate_score_bound(relays: &[RankKey], count: usize) -> u64 {
     let count = (count.min(relays.len()) + SHORTLIST_MARGIN) as u64;
-    let total_weight: u64 = relays.iter().map(|relay| u64::from(relay.weight)).sum();
+    let get_weight = |relay: &RankKey| u64::from(relay.weight) * u64::from(relay.has_storage);
+    let total_weight: u64 = relays.iter().map(get_weight).sum();
     (u64::MAX / total_weight.max(1)).saturating_mul(count + 3 * count.isqrt())
 }
 
@@ -253,8 +272,8 @@ fn compute_score(seed: u64, relay: &RankKey) -> u64 {
 }
 
 /// Removes the five best candidates with at most two per domain. If too few domains remain, the
-/// best candidates of any domain complete the group. Returns `None` in that case unless
-/// `has_all_relays`, since another domain may follow the candidates.
+/// best candidates of any domain complete the group, and then those without storage. Returns `None` in
+/// that case unless `has_all_relays`, since a better relay may follow the candidates.
 fn take_group(
     candidates: &mut Vec<Candidate>,
     relays: &[RankKey],
@@ -270,9 +289,12 @@ fn take_group(
                 .count()
                 < MAX_HOMES_PER_DOMAIN
         };
-        let best = match find_best(candidates, is_domain_available) {
+        let has_storage = |index: usize| relays[index].has_storage;
+        let is_preferred = |index| has_storage(index) && is_domain_available(index);
+        let best = match find_best(candidates, is_preferred) {
             None if !has_all_relays => return None,
-            best => best.or_else(|| find_best(candidates, |_| true)),
+            best => (best.or_else(|| find_best(candidates, has_storage)))
+                .or_else(|| find_best(candidates, |_| true)),
         };
         let Some(best) = best else { break };
         group.push(candidates.remove(best).index);

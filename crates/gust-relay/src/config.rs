@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use gust_log::ChannelId;
 use serde::{Deserialize, Serialize};
 
+use crate::traffic_quota::MIN_QUOTA_GB;
 use gust_net::files::{FileError, TomlFile};
 
 pub(super) const BYTES_PER_MB: u64 = 1_000_000;
@@ -47,6 +48,11 @@ pub struct RelayConfig {
 pub struct LimitsConfig {
     /// Hard cap on egress. Without it, admission control uses the certified weight.
     pub bandwidth_mbit: Option<NonZeroU32>,
+    /// Cap on the gigabytes sent and received in any 31 days.
+    #[serde(deserialize_with = "deserialize_traffic_gb")]
+    pub monthly_traffic_gb: Option<NonZeroU32>,
+    /// Whether the relay saves video.
+    pub storage: bool,
     /// Cap on stored segments, in megabytes.
     pub disk_mb: NonZeroU32,
     /// Cap on memory, in megabytes. The default follows the bandwidth and the system's limits.
@@ -135,6 +141,8 @@ impl Default for LimitsConfig {
         const {
             Self {
                 bandwidth_mbit: None,
+                monthly_traffic_gb: None,
+                storage: true,
                 // Twice a relay's share of two hours at the target scale.
                 disk_mb: NonZeroU32::new(100_000).unwrap(),
                 memory_mb: None,
@@ -162,6 +170,17 @@ fn deserialize_memory_mb<'de, D: serde::Deserializer<'de>>(
     }
 }
 
+fn deserialize_traffic_gb<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<NonZeroU32>, D::Error> {
+    match u32::deserialize(deserializer)? {
+        quota_gb @ ..MIN_QUOTA_GB => Err(serde::de::Error::custom(format!(
+            "limits.monthly_traffic_gb is {quota_gb}, but a relay needs at least {MIN_QUOTA_GB}"
+        ))),
+        quota_gb => Ok(NonZeroU32::new(quota_gb)),
+    }
+}
+
 impl TomlFile for RelayConfig {
     const FORMAT: &'static str = "gust-relay-config";
 }
@@ -174,6 +193,11 @@ impl RelayConfig {
 
     pub(super) fn get_marker_path(&self) -> PathBuf {
         (self.marker.clone()).unwrap_or_else(|| self.key.with_added_extension("marker"))
+    }
+
+    /// It is beside the marker, since a relay may lose its data directory at every restart.
+    pub(super) fn get_traffic_path(&self) -> PathBuf {
+        self.get_marker_path().with_extension("traffic")
     }
 
     pub(super) fn resolve_paths(mut self, config_path: &Path) -> Self {

@@ -86,10 +86,14 @@ pub(super) enum Problem {
         "no browser can reach it, because UDP does not arrive at its port; open or forward that port for UDP too, or set browser.webtransport = false"
     )]
     UdpUnreachable,
+    #[error(
+        "its traffic credit is spent, so it takes no viewers or new video until some has built up; raise limits.monthly_traffic_gb if this lasts"
+    )]
+    TrafficExhausted,
 }
 
 impl Problem {
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::Denied,
         Self::Expired,
         Self::Leaving,
@@ -111,6 +115,7 @@ impl Problem {
         Self::CertificateExpiring,
         Self::BrowserCertificateExpiring,
         Self::UdpUnreachable,
+        Self::TrafficExhausted,
     ];
 
     /// Returns the name in metrics and in the body of `/readyz`.
@@ -137,6 +142,7 @@ impl Problem {
             Self::CertificateExpiring => "certificate_expiring",
             Self::BrowserCertificateExpiring => "browser_certificate_expiring",
             Self::UdpUnreachable => "udp_unreachable",
+            Self::TrafficExhausted => "traffic_exhausted",
         }
     }
 
@@ -173,6 +179,7 @@ pub(super) struct HealthFacts {
     pub is_browser_certificate_expiring: bool,
     /// WebTransport is the only transport for browsers, and is not advertised.
     pub is_udp_unreachable: bool,
+    pub is_traffic_exhausted: bool,
     pub is_draining: bool,
     /// `None` unless the relay has departed.
     pub pending_handover_count: Option<usize>,
@@ -220,6 +227,7 @@ impl HealthFacts {
                 let lacks_address = self.lacks_address && self.uptime > START_UP_TIME;
                 is_member && !is_cut_off && (self.is_unreachable || lacks_address)
             }
+            Problem::TrafficExhausted => self.is_traffic_exhausted,
             Problem::UdpUnreachable => self.is_udp_unreachable,
             Problem::Draining => self.is_draining,
             Problem::Minority => is_without_quorum && !self.has_lost_state,

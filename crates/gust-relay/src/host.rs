@@ -19,6 +19,7 @@ use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 use super::certificate_expiry::CertificateExpiry;
 use super::limits::Limits;
 use super::marker::write_marker;
+use super::traffic_quota::Allowance;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
 
 /// Period at which an idle control store that is closed or deleted is opened again.
@@ -161,6 +162,14 @@ impl<N: RelayNode> RelayHost<N> {
         (self.status.write_failure).take_if(|(error, _)| *error == DiskError::Full);
         self.segment_store.set_quota(limits.disk_bytes);
         self.relay_mut().apply_settings(now, settings);
+    }
+
+    /// Applies `allowance`, and returns the new limits.
+    pub(super) fn apply_allowance(&mut self, allowance: Allowance) -> Limits {
+        self.status.limits.allowance = Some(allowance);
+        let limits = self.status.limits;
+        (self.relay_mut()).set_capacity(limits.get_live_mbit(), limits.cache_bytes);
+        limits
     }
 
     pub(super) fn begin_drain(&mut self, now: Now) {

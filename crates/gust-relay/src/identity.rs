@@ -12,6 +12,7 @@ use gust_wire::{Contact, Network, Transport, format_webtransport_address};
 use super::limits::Limits;
 use super::policy_history::{ChannelLists, record_lists};
 use super::server::derive_webtransport_key;
+use super::traffic_quota::TrafficQuota;
 use super::{BrowserConfig, RelayAddresses, RelayConfig, RelayError};
 use gust_net::client::discover_peers;
 use gust_net::files::{RelayKeyFile, TomlFile};
@@ -78,6 +79,7 @@ impl RelayIdentity {
         config: &RelayConfig,
         addresses: &RelayAddresses,
         serial: u64,
+        quota: &TrafficQuota,
     ) -> Result<(RelaySettings, Limits), RelayError> {
         let advertisement = RelayAdvertisement {
             certificate: self.certificate.clone(),
@@ -85,20 +87,24 @@ impl RelayIdentity {
             address: addresses.address.clone(),
             browser_url: addresses.browser_url.clone(),
         };
+        let mut limits = Limits::compute(&config.limits, self.certificate.weight_mbit);
+        limits.allowance = quota.compute_allowance(config.limits.monthly_traffic_gb);
         let mut fields = gust_wire::describe_build();
         if let Some(key) = &addresses.webtransport_key {
             fields = fields.with_field(key);
         }
+        if let Some(limits) = limits.to_advertised_limits() {
+            fields = fields.with_field(&limits);
+        }
         let advertisement = Signed::sign_with_fields(advertisement, fields, &self.key);
         let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
-        let limits = Limits::compute(&config.limits, self.certificate.weight_mbit);
         let lists = ChannelLists {
             allow: config.channels.allow.clone(),
             block: config.channels.block.clone(),
         };
         let settings = RelaySettings {
             learned_port: addresses.learned_port,
-            bandwidth_mbit: limits.bandwidth_mbit,
+            bandwidth_mbit: limits.get_live_mbit(),
             cache_bytes: limits.cache_bytes,
             memory_bytes: limits.memory_bytes,
             channel_policy: record_lists(&config.data_directory, lists, serial / 1000),

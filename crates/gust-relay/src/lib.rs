@@ -23,6 +23,7 @@ pub mod schedule;
 mod seeds;
 pub mod server;
 mod sockets;
+mod traffic_quota;
 
 use std::io;
 use std::net::SocketAddr;
@@ -56,6 +57,7 @@ use gust_net::files::FileError;
 use host::HostStatus;
 use reload::Reloader;
 use sockets::Sockets;
+use traffic_quota::TrafficQuota;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -205,8 +207,10 @@ impl<N: RelayNode> RunningRelay<N> {
         let records = RecordSet::from_stored(control_store.load_records()?, &identity.network);
         let broadcasts = broadcast_store.load_stored()?;
         let now = server_options.clock.now();
+        let mut quota = TrafficQuota::open(config.get_traffic_path(), now.unix_ms / 1000);
+        quota.record_usage(config.limits.monthly_traffic_gb, now.unix_ms / 1000, 0, 0);
         let (mut settings, limits) =
-            identity.build_settings(config, &sockets.addresses, now.unix_ms)?;
+            identity.build_settings(config, &sockets.addresses, now.unix_ms, &quota)?;
         settings.retention = retention;
         let marker_path = config.get_marker_path();
         settings.marker = marker::read_marker(&marker_path)?;
@@ -250,6 +254,7 @@ impl<N: RelayNode> RunningRelay<N> {
             identity,
             seeded_contacts,
             addresses.clone(),
+            quota,
             handle.clone(),
         );
         tasks.spawn(seeds::watch_seeds(Arc::clone(&reloader), handle.clone()));
@@ -257,6 +262,7 @@ impl<N: RelayNode> RunningRelay<N> {
         if let Some(reachability) = sockets.udp_reachability {
             tasks.spawn(reload::watch_udp_port(Arc::clone(&reloader), reachability));
         }
+        tasks.spawn(reload::watch_traffic(Arc::clone(&reloader)));
         tasks.spawn(limits::release_freed_memory());
         tasks.spawn(admin::serve_requests(sockets.admin, handle));
         Ok(Self {

@@ -4,13 +4,15 @@ use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
 
+use gust_log::AdvertisedLimits;
 use gust_swarm::RelaySettings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::config::{BYTES_PER_MB, LimitsConfig, MIN_MEMORY_MB};
+use super::traffic_quota::Allowance;
 use crate::server::{ServerLimits, UNCHARGED_BYTES_PER_CONNECTION};
 
-const BYTES_PER_MBIT: u64 = 125_000;
+pub(super) const BYTES_PER_MBIT: u64 = 125_000;
 /// File descriptors that incoming connections leave for stores, dialling and the admin server.
 const RESERVED_FILE_COUNT: usize = 512;
 /// The code, the stacks and the state of an idle relay.
@@ -34,6 +36,9 @@ pub(super) struct Limits {
     /// The configured cap, or else the certified weight.
     pub bandwidth_mbit: u32,
     is_bandwidth_capped: bool,
+    /// What the traffic quota allows of that.
+    pub allowance: Option<Allowance>,
+    has_storage: bool,
     pub disk_bytes: u64,
     /// The value of [`RelaySettings::memory_bytes`].
     pub memory_bytes: u64,
@@ -63,6 +68,8 @@ impl Limits {
         Self {
             bandwidth_mbit,
             is_bandwidth_capped: config.bandwidth_mbit.is_some(),
+            allowance: None,
+            has_storage: config.storage,
             disk_bytes: convert_mb(config.disk_mb),
             memory_bytes: STATE_SHARE_COUNT * share,
             cache_bytes: (config.cache_mb).map_or(default_cache_bytes.min(share), convert_mb),
@@ -76,19 +83,50 @@ impl Limits {
         }
     }
 
+    /// Returns the capacity up to which subscriptions are admitted.
+    pub fn get_live_mbit(&self) -> u32 {
+        (self.allowance)
+            .map_or(u32::MAX, |allowance| allowance.live_mbit)
+            .min(self.bandwidth_mbit)
+    }
+
     pub fn get_bytes_per_second(&self) -> u64 {
-        u64::from(self.bandwidth_mbit.max(1)) * BYTES_PER_MBIT
+        u64::from(self.get_live_mbit().max(1)) * BYTES_PER_MBIT
+    }
+
+    pub fn is_traffic_exhausted(&self) -> bool {
+        self.allowance
+            .is_some_and(|allowance| allowance.is_exhausted())
+    }
+
+    /// Returns the field of the advertisement, unless the relay offers all that is certified.
+    pub fn to_advertised_limits(self) -> Option<AdvertisedLimits> {
+        let capacity_mbit =
+            self.allowance
+                .map_or(u32::MAX, |allowance| match allowance.is_exhausted() {
+                    true => 1,
+                    false => allowance.mean_mbit,
+                });
+        let has_storage = self.has_storage && !self.is_traffic_exhausted();
+        (self.allowance.is_some() || !has_storage).then_some(AdvertisedLimits {
+            capacity_mbit,
+            has_storage,
+        })
     }
 
     pub fn to_server_limits(self) -> ServerLimits {
+        let egress_caps = [
+            (self.is_bandwidth_capped).then(|| u64::from(self.bandwidth_mbit) * BYTES_PER_MBIT),
+            self.allowance
+                .map(|allowance| allowance.egress_bytes_per_second),
+        ];
         ServerLimits {
             max_connections: self.connection_count,
             max_connections_per_address: self.connections_per_address,
             max_sessions: self.session_count,
             max_buffered_bytes: self.buffered_bytes,
             max_broadcast_bytes: self.broadcast_bytes,
-            egress_bytes_per_second: (self.is_bandwidth_capped)
-                .then(|| self.get_bytes_per_second()),
+            egress_bytes_per_second: egress_caps.into_iter().flatten().min(),
         }
     }
 }

@@ -1,11 +1,12 @@
 //! Applies a changed certificate, network file or configuration to a running relay.
 
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gust_wire::Contact;
 
 use super::seeds::{apply_seeded_contacts, cache_seeded_contacts};
+use super::traffic_quota::{SAVE_INTERVAL, TrafficQuota};
 use super::{RelayAddresses, RelayConfig, RelayError, RelayHost, RelayIdentity, RelayNode};
 use crate::server::{ServerHandle, UdpReachability};
 use gust_net::files::TomlFile;
@@ -15,6 +16,8 @@ use gust_transport::{Clock, SystemClock};
 const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Period at which the advertisement follows the reachability of the UDP port.
 const UDP_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Period at which traffic is charged to the quota.
+const TRAFFIC_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a running relay was last configured with.
 pub(super) struct Reloader<N> {
@@ -22,6 +25,7 @@ pub(super) struct Reloader<N> {
     identity: RelayIdentity,
     seeded_contacts: Vec<Contact>,
     addresses: RelayAddresses,
+    quota: TrafficQuota,
     handle: ServerHandle<RelayHost<N>>,
 }
 
@@ -31,6 +35,7 @@ impl<N: RelayNode> Reloader<N> {
         identity: RelayIdentity,
         seeded_contacts: Vec<Contact>,
         addresses: RelayAddresses,
+        quota: TrafficQuota,
         handle: ServerHandle<RelayHost<N>>,
     ) -> Arc<Mutex<Self>> {
         Arc::new(Mutex::new(Self {
@@ -38,6 +43,7 @@ impl<N: RelayNode> Reloader<N> {
             identity,
             seeded_contacts,
             addresses,
+            quota,
             handle,
         }))
     }
@@ -127,11 +133,38 @@ impl<N: RelayNode> Reloader<N> {
         identity: &RelayIdentity,
         seeded_contacts: &[Contact],
     ) -> Result<(), RelayError> {
-        let (mut settings, limits) =
-            identity.build_settings(config, &self.addresses, SystemClock.now().unix_ms)?;
+        let (mut settings, limits) = identity.build_settings(
+            config,
+            &self.addresses,
+            SystemClock.now().unix_ms,
+            &self.quota,
+        )?;
         apply_seeded_contacts(&mut settings.network, seeded_contacts);
-        self.handle.set_limits(limits.to_server_limits());
-        (self.handle).submit_task(move |host, now| host.apply_settings(now, settings, limits));
+        let handle = self.handle.clone();
+        self.handle.submit_task(move |host, now| {
+            host.apply_settings(now, settings, limits);
+            handle.set_limits(limits.to_server_limits());
+        });
+        Ok(())
+    }
+
+    /// Charges the traffic so far, and gives the relay its new allowance.
+    fn charge_traffic(&mut self, stored_bytes: u64) -> Result<(), RelayError> {
+        let (quota_gb, metrics) = (self.config.limits.monthly_traffic_gb, self.handle.metrics());
+        let transferred_bytes = metrics.sent_bytes.get() + metrics.received_bytes.get();
+        let earlier = self.quota.compute_allowance(quota_gb);
+        let time_seconds = SystemClock.now().unix_ms / 1000;
+        (self.quota).record_usage(quota_gb, time_seconds, transferred_bytes, stored_bytes);
+        let Some(allowance) = self.quota.compute_allowance(quota_gb) else {
+            return Ok(());
+        };
+        if earlier.is_some_and(|earlier| earlier.is_exhausted() != allowance.is_exhausted()) {
+            return self.submit_settings(&self.config, &self.identity, &self.seeded_contacts);
+        }
+        let handle = self.handle.clone();
+        (self.handle).submit_task(move |host, _| {
+            handle.set_limits(host.apply_allowance(allowance).to_server_limits())
+        });
         Ok(())
     }
 
@@ -166,6 +199,39 @@ pub(super) async fn watch_udp_port<N: RelayNode>(
         {
             tracing::warn!("cannot update the advertisement: {error}");
         }
+    }
+}
+
+/// Keeps the relay within its traffic quota, whenever the configuration has one.
+pub(super) async fn watch_traffic<N: RelayNode>(reloader: Arc<Mutex<Reloader<N>>>) {
+    let lock_reloader = || reloader.lock().unwrap_or_else(PoisonError::into_inner);
+    let (handle, mut save_time) = (lock_reloader().handle.clone(), Instant::now());
+    // A disk that hangs must not stop the accounting.
+    let mut saves = tokio::task::JoinSet::new();
+    while let Some(stats) = handle
+        .query_node(|host, _| host.relay().archive_stats())
+        .await
+    {
+        {
+            let mut reloader = lock_reloader();
+            if let Err(error) = reloader.charge_traffic(stats.stored_bytes + stats.shard_bytes) {
+                tracing::warn!("cannot apply the traffic quota: {error}");
+            }
+            if let Some(quota_gb) = reloader.config.limits.monthly_traffic_gb {
+                if let Some(Ok(Err(error))) = saves.try_join_next() {
+                    reloader.quota.record_save_failure(quota_gb, &error);
+                }
+                if saves.is_empty() && Instant::now() >= save_time {
+                    save_time = Instant::now() + SAVE_INTERVAL - TRAFFIC_POLL_INTERVAL;
+                    let (credit, path) = (
+                        reloader.quota.reserve_credit(),
+                        reloader.quota.path().to_owned(),
+                    );
+                    saves.spawn_blocking(move || credit.write_file(&path));
+                }
+            }
+        }
+        tokio::time::sleep(TRAFFIC_POLL_INTERVAL).await;
     }
 }
 

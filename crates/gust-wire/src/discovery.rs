@@ -110,7 +110,7 @@ impl StorageOrder {
 
     /// Returns how many answers list `relay`, and how many omit it although it ranks within them.
     fn count_votes(&self, relay: &Advertisement) -> (usize, usize) {
-        let key = RankKey::from(relay.certificate.content());
+        let key = RankKey::from(relay);
         let (mut listing_count, mut omission_count) = (0, 0);
         for answer in &self.answers {
             if answer.listed.contains(&relay.id()) {
@@ -129,8 +129,7 @@ impl StorageOrder {
 }
 
 fn list_keys(relays: &[Advertisement]) -> Vec<RankKey> {
-    let certificates = relays.iter().map(|relay| relay.certificate.content());
-    certificates.map(RankKey::from).collect()
+    relays.iter().map(RankKey::from).collect()
 }
 
 impl Deref for StorageOrder {

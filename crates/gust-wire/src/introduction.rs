@@ -234,16 +234,18 @@ impl Lookup {
     ) -> Result<(), Rejection> {
         let mut ranks = Vec::new();
         for relay in relays.iter().take(self.length) {
-            let rank =
-                (self.key).compute_rank(relay.certificate.rank_salt, relay.certificate.weight_mbit);
+            let rank = (self.key).compute_rank(relay.certificate.rank_salt, relay.weight_mbit());
             ranks.push(rank);
             if let Err(index) = self.relays.binary_search_by_key(&rank, |entry| entry.0)
                 && index < self.length
                 && let Some(contact) = Contact::from_advertisement(relay, self.transport)
                 && authorities.contains(&relay.certificate.authority)
                 && !relay.certificate.is_expired(unix_ms)
+                // A relay can sign entries with several capacities, of which the first counts.
+                && (self.relays[..index].iter()).all(|entry| entry.1.id != contact.id)
             {
                 relay.verify(authorities)?;
+                self.relays.retain(|entry| entry.1.id != contact.id);
                 self.relays.truncate(self.length - 1);
                 self.relays.insert(index, (rank, contact));
                 self.confirmation_count *= usize::from(index >= MIN_SEARCH_WIDTH);

@@ -171,7 +171,7 @@ fn add_websocket_entries<'a>(
 
 fn format_page(entries: &[&Entry<'_>]) -> String {
     let lines = entries.iter().map(|(contact, relay)| {
-        let (salt, weight_mbit) = (relay.certificate.rank_salt, relay.certificate.weight_mbit);
+        let (salt, weight_mbit) = (relay.certificate.rank_salt, relay.weight_mbit());
         format!("{} {salt:016x} {weight_mbit}\n", contact.address)
     });
     lines.collect()

@@ -319,3 +319,28 @@ fn every_browser_page_names_websocket_relays_after_its_own() {
         );
     }
 }
+
+#[test]
+fn a_relay_that_signs_several_capacities_takes_one_rank_of_a_sample() {
+    let authority = derive_key("authority", 0);
+    let (key, relay) = create_relay(&authority, 0, "d", 100);
+    let entries = [50, 100, 70, 99].map(|capacity_mbit| {
+        let limits = gust_log::AdvertisedLimits {
+            capacity_mbit,
+            has_storage: true,
+        };
+        let fields = gust_log::AddedFields::default().with_field(&limits);
+        Signed::sign_with_fields(relay.content().clone(), fields, &key)
+    });
+    let mut lookup = Lookup::new(
+        SampleKey {
+            value: 1,
+            page_bits: 0,
+        },
+        Transport::Tls,
+    );
+    lookup
+        .add_relays(&entries, &[authority.public_key()], 0)
+        .unwrap();
+    assert_eq!(lookup.to_contacts(), [Contact::from_relay(&relay)]);
+}

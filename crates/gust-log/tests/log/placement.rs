@@ -98,3 +98,72 @@ fn short_orders_match_full_ones_when_one_domain_holds_nearly_every_relay() {
         }
     }
 }
+
+fn create_limited_key(index: u64, capacity_mbit: u32, has_storage: bool) -> RankKey {
+    let (key, relay) = create_relay(
+        &derive_key("authority", 0),
+        index,
+        &format!("d{}", index % 9),
+        100,
+    );
+    let fields = AddedFields::default().with_field(&AdvertisedLimits {
+        capacity_mbit,
+        has_storage,
+    });
+    RankKey::from(&Signed::sign_with_fields(
+        relay.content().clone(),
+        fields,
+        &key,
+    ))
+}
+
+#[test]
+fn advertised_capacity_lowers_a_rank_and_never_raises_it() {
+    assert_eq!(
+        create_limited_key(0, u32::MAX, true),
+        create_limited_key(0, 100, true)
+    );
+    let relays = Vec::from_iter(
+        (0..200).map(|index| create_limited_key(index, [100, 10][index as usize % 2], true)),
+    );
+    let homes = generate_channels(1000)
+        .flat_map(|channel| compute_rank_order(channel, &relays, HOME_COUNT));
+    let limited_count = homes.filter(|index| index % 2 == 1).count();
+    assert!(
+        (400..550).contains(&limited_count),
+        "{limited_count} of 5,000"
+    );
+}
+
+#[test]
+fn relays_without_storage_rank_last_for_storage_and_stay_in_the_tiers() {
+    for storing_count in [3, 12, 150] {
+        let relays = Vec::from_iter(
+            (0..300).map(|index| create_limited_key(index, 100, index < storing_count as u64)),
+        );
+        let mut tier_indices = BTreeSet::new();
+        for channel in generate_channels(20) {
+            let order = compute_storage_order(channel, &relays, usize::MAX);
+            assert!(
+                order.len() == 300
+                    && order[..storing_count]
+                        .iter()
+                        .all(|&index| index < storing_count)
+            );
+            assert_eq!(compute_storage_order(channel, &relays, 20), order[..20]);
+            let ranks = compute_rank_order(channel, &relays, 25);
+            assert_eq!(ranks[..HOME_COUNT], order[..HOME_COUNT]);
+            tier_indices.extend(ranks[HOME_COUNT..].iter().copied());
+            // A cached order must notice any relay that changes it.
+            let bound = OrderBound::new(channel, &relays, &ranks, HOME_COUNT);
+            for index in 300..310 {
+                let extended = [&relays[..], &[create_limited_key(index, 100, true)]].concat();
+                assert!(
+                    bound.is_affected_by(&extended[300])
+                        || compute_rank_order(channel, &extended, 25) == ranks
+                );
+            }
+        }
+        assert!(tier_indices.range(storing_count..).count() > 50);
+    }
+}

@@ -20,6 +20,7 @@ fn list_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Vec<Metric> {
     let plain = [
         ("ready", "Whether /readyz succeeds", u64::from(snapshot.is_ready())),
         ("bandwidth_limit_bytes_per_second", "Egress up to which subscriptions are admitted", limits.get_bytes_per_second()),
+        ("traffic_credit_bytes", "Traffic that the monthly quota has in store, or 0 without a quota", limits.allowance.map_or(0, |allowance| allowance.credit_bytes)),
         ("disk_limit_bytes", "Quota of the stored segments", limits.disk_bytes),
         ("connection_limit", "Open connections beyond which incoming ones are refused", limits.connection_count as u64),
         ("viewers", "Viewers that receive payloads", stats.viewer_count as u64),

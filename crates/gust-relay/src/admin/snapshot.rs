@@ -45,6 +45,7 @@ impl Snapshot {
             is_browser_certificate_expiring: status.browser_expiry.is_expiring(now.unix_ms),
             is_udp_unreachable: status.is_webtransport_enabled
                 && !Transport::WebTransport.can_reach(&advertisement),
+            is_traffic_exhausted: limits.is_traffic_exhausted(),
             is_draining: status.is_draining,
             pending_handover_count: relay.count_pending_handovers(now),
             is_serving: relay.is_ready(now),

@@ -343,6 +343,12 @@ fn check_disk(config: &RelayConfig) -> Outcome {
             );
         }
     };
+    if !config.limits.storage {
+        return (
+            Verdict::Passed,
+            format!("{directory} is writable, and takes no video"),
+        );
+    }
     let used_bytes = measure_used_bytes(&config.data_directory.join("segments"));
     let (quota_bytes, used_mb) = (convert_mb(limit_mb), used_bytes / BYTES_PER_MB);
     let usable_bytes = used_bytes + free_bytes;

@@ -72,6 +72,11 @@ impl Environment<'_> {
             && self.is_responsible(channel)
     }
 
+    /// Like [`Self::is_storage_candidate`], but false on a relay without storage, which still takes statements.
+    pub fn accepts_video(&mut self, channel: ChannelId) -> bool {
+        self.control.advertisement().has_storage() && self.is_storage_candidate(channel)
+    }
+
     /// Returns whether a client may ask this relay for the holders of `channel`, even if its operator blocks it.
     pub fn is_responsible(&mut self, channel: ChannelId) -> bool {
         self.control.is_admitted(channel)

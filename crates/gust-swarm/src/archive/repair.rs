@@ -236,7 +236,7 @@ impl Repairs {
                 job.record_offer(now);
             }
         }
-        if !environment.is_storage_candidate(channel) {
+        if !environment.accepts_video(channel) {
             send_status(environment, connection, channel, ReplicaStatus::Refused);
             return Ok(());
         }

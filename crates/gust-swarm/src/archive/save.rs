@@ -82,6 +82,18 @@ impl Saves {
     }
 
     pub fn handle_live_part(&mut self, environment: &mut Environment, part: &Part) {
+        if !environment.control.advertisement().has_storage() {
+            let header = &part.header;
+            if header.flags.is_last {
+                self.send_refusal(
+                    environment,
+                    header.channel,
+                    header.position.sequence,
+                    &[Origin::Live],
+                );
+            }
+            return;
+        }
         let max_bytes = MIN_ASSEMBLY_BYTES.max(environment.catalog.max_buffered_bytes());
         if let Some(parts) = self
             .assembler
@@ -144,7 +156,7 @@ impl Saves {
             && self.upload_bytes < max_bytes
             && position.sequence <= now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
             && (!is_final || is_authorized(environment, &part.header))
-            && environment.is_storage_candidate(channel);
+            && environment.accepts_video(channel);
         if !is_acceptable {
             if is_final {
                 self.send_refusal(environment, channel, position.sequence, &[origin]);

@@ -37,7 +37,7 @@ pub(super) fn has_lost_most_ranks(
     if lapsed.is_empty() {
         return false;
     }
-    let get_rank_key = |relay: &Advertisement| RankKey::from(relay.certificate.content());
+    let get_rank_key = |relay: &Advertisement| RankKey::from(relay);
     let heard_from_seconds =
         (now_ms / 1000).saturating_sub(duration.get_majority_window().as_secs());
     let create_candidate = |relay: &Advertisement, is_lapsed| {

@@ -319,7 +319,7 @@ impl RelayList {
         id: RelayId,
         relay: Option<&Advertisement>,
     ) -> (usize, [Option<RankKey>; 2]) {
-        let key = relay.map(|relay| RankKey::from(relay.certificate.content()));
+        let key = relay.map(RankKey::from);
         let result @ (Ok(index) | Err(index)) = self.ids.binary_search(&id);
         let previous_key = result.ok().map(|index| self.rank_keys[index]);
         match (result, key.zip(relay.cloned())) {

@@ -100,7 +100,7 @@ impl Directory {
         let generation = roster.generation();
         self.roster_weight.take_if(|cached| cached.0 != generation);
         let sum_weights = || {
-            let weights = (roster.relays().iter()).map(|relay| relay.certificate.weight_mbit);
+            let weights = (roster.relays().iter()).map(|relay| relay.weight_mbit());
             let limited = weights.map(|weight| u64::from(weight.clamp(1, MAX_SAMPLE_WEIGHT_MBIT)));
             (generation, limited.sum())
         };

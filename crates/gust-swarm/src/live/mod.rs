@@ -72,8 +72,12 @@ impl Live {
         live
     }
 
+    pub fn set_capacity(&mut self, bandwidth_mbit: u32, cache_bytes: u64) {
+        (self.table.load).set_limits(bandwidth_mbit, cache_bytes);
+    }
+
     pub fn set_limits(&mut self, settings: &RelaySettings) {
-        (self.table.load).set_limits(settings.bandwidth_mbit, settings.cache_bytes);
+        self.set_capacity(settings.bandwidth_mbit, settings.cache_bytes);
         self.max_channel_count = (settings.memory_bytes / MEMORY_BYTES_PER_CHANNEL) as usize;
         self.eviction_threshold = self.max_channel_count;
     }

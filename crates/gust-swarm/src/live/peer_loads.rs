@@ -82,7 +82,7 @@ impl PeerLoads {
         if peer.served_at.replace(now).is_none() {
             peer.domain = relay.domain().clone();
         }
-        peer.capacity_bytes_per_second = convert_mbit(relay.certificate.weight_mbit)
+        peer.capacity_bytes_per_second = convert_mbit(relay.weight_mbit())
             .min(convert_mbit(MAX_RANK_WEIGHT_MBIT) * MAX_WEIGHT_FACTOR);
         peer.proximity_factor = proximity_factor;
     }

@@ -42,7 +42,7 @@ impl Placement {
             .map(|rank| rank as u32);
         let mut weights: Vec<_> = self
             .get_relays(roster, 0..roster.tier_shape().get_ranks(1).end)
-            .map(|relay| relay.certificate.weight_mbit)
+            .map(|relay| relay.weight_mbit())
             .collect();
         weights.sort_unstable();
         self.typical_weight_mbit = weights.get(weights.len() / 2).copied().unwrap_or(0);
@@ -59,15 +59,14 @@ impl Placement {
         if width <= HOME_COUNT {
             return 1;
         }
-        ((relay.certificate.weight_mbit / self.typical_weight_mbit.max(1)) as usize)
-            .clamp(1, MAX_REACH)
+        ((relay.weight_mbit() / self.typical_weight_mbit.max(1)) as usize).clamp(1, MAX_REACH)
     }
 
     /// Returns the capacity that `relay` has for viewers. Serving as a home and a parent takes about
     /// two thirds of the capped weight.
     pub fn compute_viewer_capacity(&self, relay: &Advertisement) -> u64 {
         let typical = u64::from(self.typical_weight_mbit.max(1));
-        let weight = u64::from(relay.certificate.weight_mbit).clamp(1, typical * MAX_WEIGHT_FACTOR);
+        let weight = u64::from(relay.weight_mbit()).clamp(1, typical * MAX_WEIGHT_FACTOR);
         weight - weight.min(typical) * 2 / 3
     }
 
@@ -78,7 +77,7 @@ impl Placement {
         // Fewer viewers choose a small relay.
         let [typical_weight, own_weight] = [
             self.typical_weight_mbit,
-            control.advertisement().certificate.weight_mbit,
+            control.advertisement().weight_mbit(),
         ]
         .map(|weight| weight.clamp(1, MAX_SAMPLE_WEIGHT_MBIT) as usize);
         let audience =

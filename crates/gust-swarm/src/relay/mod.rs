@@ -132,6 +132,11 @@ impl Relay {
         self.process_events();
     }
 
+    /// Replaces only [`RelaySettings::bandwidth_mbit`] and [`RelaySettings::cache_bytes`], which sends nothing.
+    pub fn set_capacity(&mut self, bandwidth_mbit: u32, cache_bytes: u64) {
+        self.live.set_capacity(bandwidth_mbit, cache_bytes);
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<RelayEvent> {
         self.events.pop_front()

@@ -6,6 +6,7 @@ mod fixture;
 mod full_relays;
 mod indexes;
 mod late_end;
+mod limited_relays;
 mod recording;
 mod redundancy;
 mod repair;

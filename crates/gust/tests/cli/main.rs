@@ -24,6 +24,7 @@ mod publish;
 mod publish_signals;
 mod recordings;
 mod relay;
+mod relay_limits;
 mod renditions;
 mod shows;
 mod simultaneous_start;

@@ -18,7 +18,7 @@ fn get_sequence(event: &Value) -> u64 {
 
 /// Fetches `sequences` with a cold client within the promised 10 s, and returns their payload.
 #[track_caller]
-fn fetch_payload(
+pub fn fetch_payload(
     cluster: &Cluster,
     channel: &str,
     sequences: &RangeInclusive<u64>,
@@ -32,7 +32,7 @@ fn fetch_payload(
 }
 
 /// Publishes `payload` over about three seconds until it is saved, and returns its sequences.
-fn publish_payload(cluster: &Cluster, name: &str, payload: &[u8]) -> RangeInclusive<u64> {
+pub fn publish_payload(cluster: &Cluster, name: &str, payload: &[u8]) -> RangeInclusive<u64> {
     let mut publisher = cluster.spawn_publisher(name, &["--input", "-"]);
     publisher.feed_stdin(payload, payload.len() / 3);
     assert_eq!(publisher.wait_for_exit(), Some(0));

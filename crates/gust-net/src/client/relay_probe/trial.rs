@@ -64,8 +64,7 @@ pub(super) async fn run_trial(
     relay: &Advertisement,
 ) -> io::Result<Trial> {
     let config = ViewerConfig::new(network).with_only_relay(Contact::from_relay(relay));
-    let viewer_count =
-        (relay.certificate.weight_mbit / WEIGHT_MBIT_PER_VIEWER).clamp(1, MAX_VIEWER_COUNT);
+    let viewer_count = (relay.weight_mbit() / WEIGHT_MBIT_PER_VIEWER).clamp(1, MAX_VIEWER_COUNT);
     let viewers = (0..viewer_count).map(|_| watch_channel(config.clone(), sample.channel));
     let (viewings, is_healthy) = join(try_join_all(viewers), monitor_health(relay)).await;
     let viewings = viewings?;
@@ -160,7 +159,7 @@ async fn monitor_health(relay: &Advertisement) -> bool {
 }
 
 async fn check_health(relay: &Advertisement) -> bool {
-    let half_weight_bytes_per_second = u64::from(relay.certificate.weight_mbit) * 125_000 / 2;
+    let half_weight_bytes_per_second = u64::from(relay.weight_mbit()) * 125_000 / 2;
     match &survey_health(vec![Contact::from_relay(relay)]).await[..] {
         [HealthAnswer::Health(health)] => {
             health.problems.is_empty()

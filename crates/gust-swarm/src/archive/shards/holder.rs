@@ -293,5 +293,5 @@ fn is_storable(environment: &mut Environment, manifest: &BlockManifest) -> bool 
     let latest_sequence = environment.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS;
     let retained = environment.catalog.compute_retained_from(environment.now)..=latest_sequence;
     retained.contains(manifest.content.sequences().end())
-        && environment.is_storage_candidate(manifest.channel)
+        && environment.accepts_video(manifest.channel)
 }

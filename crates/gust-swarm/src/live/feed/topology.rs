@@ -424,7 +424,7 @@ impl Topology {
                 self.is_candidate(scope, upstreams, relay.id(), self.attempt_count > 0)
             })
             .min_by_key(|&(index, relay)| {
-                let weight_mbit = relay.certificate.weight_mbit;
+                let weight_mbit = relay.weight_mbit();
                 (
                     links.is_suspected(relay.id()),
                     convert_mbit(weight_mbit) < status.bytes_per_second * MIN_PARENT_STREAM_COUNT,

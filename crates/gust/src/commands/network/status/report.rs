@@ -47,7 +47,9 @@ pub struct RelayRow {
     pub address: String,
     pub browser_url: Option<String>,
     pub webtransport_address: Option<String>,
+    /// The certified weight, or the lower capacity that the relay advertises.
     pub weight_mbit: u32,
+    pub has_storage: bool,
     pub renewed_at_seconds: Option<u64>,
     pub expires_at_seconds: u64,
     pub load: Option<Load>,
@@ -133,7 +135,7 @@ impl RelayRow {
             problems.extend(findings.iter().map(|finding| finding.as_label().into()));
         }
         let relay = &status.advertisement;
-        let weight_mbit = relay.certificate.weight_mbit;
+        let weight_mbit = relay.weight_mbit();
         Self {
             id: relay.id().to_string(),
             domain: relay.domain().to_string(),
@@ -146,6 +148,7 @@ impl RelayRow {
             webtransport_address: (relay.webtransport_key())
                 .map(|key| gust_wire::format_webtransport_address(&relay.address, key).to_string()),
             weight_mbit,
+            has_storage: relay.has_storage(),
             renewed_at_seconds: status.renewed_at_seconds,
             expires_at_seconds: relay.certificate.expires_at_seconds,
             load: (status.health.as_ref()).map(|health| Load::new(health, weight_mbit)),
