@@ -5,9 +5,10 @@
 mod listings;
 mod thumbnails;
 
-use gust_log::{ChannelId, MAX_SAMPLE_WEIGHT_MBIT, Rejection};
+use gust_log::{ChannelId, ListedChannel, MAX_SAMPLE_WEIGHT_MBIT, Rejection};
 use gust_wire::{
-    ChannelReport, ConnectionId, DirectoryMessage, MAX_QUERIED_CHANNEL_COUNT, Priority,
+    ChannelReport, ConnectionId, DirectoryMessage, MAX_FRAME_LENGTH, MAX_QUERIED_CHANNEL_COUNT,
+    Priority, measure_frame,
 };
 
 use self::listings::{Listings, find_listed};
@@ -65,7 +66,7 @@ impl Directory {
             DirectoryMessage::GetListed(channels) => {
                 let admitted = check_length(channels)?.filter(|&id| control.is_admitted(id));
                 let listed = admitted.filter_map(|id| find_listed(control, broadcasts, id));
-                DirectoryMessage::Listed(listed.collect())
+                DirectoryMessage::Listed(listed.filter(is_within_length_limit).collect())
             }
             DirectoryMessage::Survey {
                 request_id,
@@ -106,6 +107,12 @@ impl Directory {
         };
         self.roster_weight.get_or_insert_with(sum_weights).1
     }
+}
+
+/// Only added fields and a padded profile exceed it. They must not make an answer about other channels too long.
+fn is_within_length_limit(listed: &ListedChannel) -> bool {
+    let message = DirectoryMessage::Listed(vec![listed.clone()]).into();
+    measure_frame(&message) <= MAX_FRAME_LENGTH / MAX_QUERIED_CHANNEL_COUNT
 }
 
 fn check_length<T>(channels: Vec<T>) -> Result<impl Iterator<Item = T>, Rejection> {

@@ -216,34 +216,55 @@ fn measure_simulated_estimates() {
     }
 }
 
-/// Prints the extrapolated rows: viewers subscribe to five random relays, and one rank carries 100 of them.
+/// Returns the counts of a model in which viewers subscribe to five random relays, and one rank carries 100 of them.
+fn draw_counts(relay_count: usize, viewer_count: usize, seed: u64) -> Vec<Option<RelayCounts>> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let carrier_count = 5 + viewer_count.saturating_sub(150).div_ceil(100);
+    let mut counts = vec![[0; 2]; relay_count];
+    for _ in 0..viewer_count {
+        counts[rng.usize(..carrier_count)][0] += 1;
+        (0..5).for_each(|_| counts[rng.usize(..relay_count)][1] += 1);
+    }
+    let to_counts = |&[pushed_count, subscriber_count]: &[u32; 2]| {
+        Some(RelayCounts {
+            pushed_count,
+            subscriber_count,
+            weight_mbit: 1000,
+            roster_weight: 100 * relay_count as u32,
+        })
+    };
+    counts[..WIDE_RANK_COUNT].iter().map(to_counts).collect()
+}
+
+#[test]
+fn an_audience_whose_swarm_is_wider_than_the_asked_ranks_is_estimated_from_the_sample() {
+    let counts = draw_counts(6000, 150_000, 0);
+    assert!((105_000..=195_000).contains(&estimate_audience(&counts).unwrap()));
+    for [lowest, highest] in list_extremes(&counts, 6000, 50) {
+        assert!(
+            lowest >= 75_000 && highest <= 300_000,
+            "{lowest} to {highest}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn colluders_move_a_small_audience_in_a_large_network_by_under_a_factor_of_two() {
+    for [lowest, highest] in list_extremes(&draw_counts(6000, 20, 0), 6000, 50) {
+        assert!(
+            lowest >= 10 && highest <= 40,
+            "known issue: {lowest} to {highest}"
+        );
+    }
+}
+
+/// Prints the extrapolated rows.
 #[test]
 #[ignore = "a measurement"]
 fn measure_extrapolated_estimates() {
-    const RELAY_COUNT: usize = 6000;
-    let mut rng = fastrand::Rng::with_seed(0);
     for viewer_count in [20, 400, 1000, 2000, 10_000, 150_000] {
-        let carrier_count = 5 + usize::saturating_sub(viewer_count, 150).div_ceil(100);
-        let draw_counts = |_| {
-            let mut counts = vec![[0; 2]; RELAY_COUNT];
-            for _ in 0..viewer_count {
-                counts[rng.usize(..carrier_count)][0] += 1;
-                (0..5).for_each(|_| counts[rng.usize(..RELAY_COUNT)][1] += 1);
-            }
-            let to_counts = |&[pushed_count, subscriber_count]: &[u32; 2]| {
-                Some(RelayCounts {
-                    pushed_count,
-                    subscriber_count,
-                    weight_mbit: 1000,
-                    roster_weight: 100 * RELAY_COUNT as u32,
-                })
-            };
-            Vec::from_iter(counts[..WIDE_RANK_COUNT].iter().map(to_counts))
-        };
-        print_row(
-            RELAY_COUNT,
-            viewer_count,
-            &Vec::from_iter((0..200).map(draw_counts)),
-        );
+        let samples = (0..200).map(|seed| draw_counts(6000, viewer_count, seed));
+        print_row(6000, viewer_count, &Vec::from_iter(samples));
     }
 }
