@@ -1,6 +1,33 @@
 /* tslint:disable */
 /* eslint-disable */
 /**
+ * A [`gust_media::EncodedFrame`], with the field names of WebCodecs. Times are microseconds.
+ */
+export interface Frame {
+    data: Uint8Array<ArrayBuffer>;
+    timestamp: number;
+    decodeTimestamp: number;
+    type: "key" | "delta";
+}
+
+/**
+ * A [`gust_media::TrackFrames`].
+ */
+export interface Track {
+    codec: string;
+    description: Uint8Array<ArrayBuffer> | undefined;
+    /**
+     * The coded width and height of video, or the sample rate and channel count of audio.
+     */
+    dimensions: [number, number];
+    /**
+     * The width of a pixel divided by its height.
+     */
+    pixelAspect: number;
+    frames: Frame[];
+}
+
+/**
  * A [`gust_media::clip::ClipSection`] with times in seconds.
  */
 export interface FileSection {
@@ -34,6 +61,10 @@ export interface VerifiedFile {
      */
     gaps: [number, Gap][];
     /**
+     * Each change of the captions, with its time in `movie` in seconds.
+     */
+    captions: [number, string][];
+    /**
      * Why the signed payload is not video, in which case `movie` is empty.
      */
     mediaError: string | undefined;
@@ -59,25 +90,18 @@ export interface Gap {
 }
 
 /**
- * Missing video that no fragment follows.
- */
-export interface FinalGap {
-    /**
-     * Unix time on the publisher's clock.
-     */
-    endCaptureTimeMs: number;
-    reason: string;
-}
-
-/**
- * One `moof` and `mdat`, on a timeline without holes.
+ * Consecutive frames, on a timeline without holes.
  */
 export interface Fragment {
-    data: Uint8Array<ArrayBuffer>;
+    media: Media;
     /**
-     * The initialization segment, present exactly if the fragment starts with a keyframe.
+     * Playback can start at it.
      */
-    init: Uint8Array<ArrayBuffer> | undefined;
+    isKeyframe: boolean;
+    /**
+     * It is the first, or follows a gap or an encoder restart.
+     */
+    isDiscontinuity: boolean;
     hasNewInit: boolean;
     /**
      * False if only the audio advances, under a still picture or none.
@@ -115,10 +139,30 @@ export interface Fragment {
      */
     isPreroll: boolean;
     /**
+     * The captions on screen at its end, if the stream has had any.
+     */
+    caption: string | undefined;
+    /**
      * What is missing before the fragment.
      */
     gap: Gap | undefined;
 }
+
+/**
+ * Missing video that no fragment follows.
+ */
+export interface FinalGap {
+    /**
+     * Unix time on the publisher's clock.
+     */
+    endCaptureTimeMs: number;
+    reason: string;
+}
+
+/**
+ * The media of a fragment.
+ */
+export type Media = { kind: "boxes"; data: Uint8Array<ArrayBuffer>; init: Uint8Array<ArrayBuffer> | undefined } | { kind: "frames"; video: Track | undefined; audio: Track | undefined };
 
 /**
  * The sequences of a show.
@@ -193,6 +237,22 @@ export interface SessionStatus {
     isSeeking: boolean;
 }
 
+/**
+ * What a streamer has signed about a listed show.
+ */
+export interface VerifiedListing {
+    channel: string;
+    name?: string;
+    title?: string;
+    category?: string;
+    language?: string;
+    /**
+     * Unix seconds.
+     */
+    startedAt: number;
+    image?: Uint8Array<ArrayBuffer>;
+}
+
 
 /**
  * A verifying viewer. After each call, call `pollOutput` until it returns `undefined`.
@@ -201,11 +261,15 @@ export class BrowserViewer {
     free(): void;
     [Symbol.dispose](): void;
     /**
+     * Turns to the relays that have WebSocket, because UDP seems blocked. Returns false if none is known.
+     */
+    fallBackToWebSocket(): boolean;
+    /**
      * Returns the state of the session.
      */
     getStatus(): SessionStatus;
     /**
-     * Reports that a WebSocket closed or failed to open.
+     * Reports that a connection closed or failed to open.
      */
     handleClose(id: number, was_open: boolean): void;
     /**
@@ -213,11 +277,11 @@ export class BrowserViewer {
      */
     handleDisplayed(capture_time_ms: number): void;
     /**
-     * Processes a WebSocket message, which must be exactly one frame.
+     * Processes a message, which must be exactly one frame.
      */
     handleMessage(id: number, data: Uint8Array | number[]): void;
     /**
-     * Reports that a WebSocket opened.
+     * Reports that a connection opened.
      */
     handleOpen(id: number): void;
     /**
@@ -228,7 +292,7 @@ export class BrowserViewer {
      * Starts watching a share link live. `seed` is 32 secret random bytes. With `only_relay`, no
      * other relay is contacted. `seed_lists` are the texts of seed lists, or of their pages for `page_key`.
      */
-    constructor(link: string, only_relay: string | null | undefined, seed: Uint8Array | number[], seed_lists: string[], page_key: number);
+    constructor(link: string, only_relay: string | null | undefined, seed: Uint8Array | number[], seed_lists: string[], page_key: number, has_webtransport: boolean);
     /**
      * Returns the next command or event.
      */
@@ -238,9 +302,18 @@ export class BrowserViewer {
      */
     removeAudio(): void;
     /**
+     * Undoes that. A viewer that `is_isolated` also dials new relays at once.
+     */
+    resumeWebTransport(is_isolated: boolean): void;
+    /**
      * Plays from Unix time `seconds`. In an outage, it moves to the video before it if that follows `lower_bound`.
      */
     seekTo(seconds: number, lower_bound?: number | null): void;
+    /**
+     * Selects WebCodecs or Media Source Extensions for live video. After the first fragment it takes
+     * effect with `watchChannel`.
+     */
+    selectLiveDecoding(uses_web_codecs: boolean): void;
     /**
      * Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
      */
@@ -273,11 +346,17 @@ export function normalizeLink(text: string): string;
  */
 export function verifyFile(file: Uint8Array | number[]): VerifiedFile;
 
+/**
+ * Verifies the `records` of an open, listed show of the channel and network of `link`, and its `thumbnail`.
+ */
+export function verifyListing(link: string, records: Uint8Array | number[], thumbnail?: Uint8Array | number[] | null): VerifiedListing;
+
 export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembly.Module;
 
 export interface InitOutput {
     readonly memory: WebAssembly.Memory;
     readonly __wbg_browserviewer_free: (a: number, b: number) => void;
+    readonly browserviewer_fallBackToWebSocket: (a: number) => number;
     readonly browserviewer_getStatus: (a: number) => [number, number, number];
     readonly browserviewer_handleClose: (a: number, b: number, c: number) => void;
     readonly browserviewer_handleDisplayed: (a: number, b: number) => void;
@@ -285,16 +364,19 @@ export interface InitOutput {
     readonly browserviewer_handleOpen: (a: number, b: number) => void;
     readonly browserviewer_handleTimeout: (a: number) => void;
     readonly browserviewer_link: (a: number) => [number, number];
-    readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number) => [number, number, number];
+    readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number, i: number, j: number) => [number, number, number];
     readonly browserviewer_pollOutput: (a: number) => [number, number, number];
     readonly browserviewer_removeAudio: (a: number) => void;
+    readonly browserviewer_resumeWebTransport: (a: number, b: number) => void;
     readonly browserviewer_seekTo: (a: number, b: number, c: number, d: number) => [number, number];
+    readonly browserviewer_selectLiveDecoding: (a: number, b: number) => void;
     readonly browserviewer_selectRendition: (a: number, b: number, c: number, d: number, e: number) => void;
     readonly browserviewer_setPaused: (a: number, b: number) => void;
     readonly browserviewer_takeFinalGap: (a: number) => [number, number, number];
     readonly browserviewer_watchChannel: (a: number, b: number, c: number) => [number, number];
     readonly normalizeLink: (a: number, b: number) => [number, number, number, number];
     readonly verifyFile: (a: number, b: number) => [number, number, number];
+    readonly verifyListing: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number, number];
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;
     readonly __wbindgen_free: (a: number, b: number, c: number) => void;

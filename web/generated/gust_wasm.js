@@ -15,6 +15,14 @@ export class BrowserViewer {
         wasm.__wbg_browserviewer_free(ptr, 0);
     }
     /**
+     * Turns to the relays that have WebSocket, because UDP seems blocked. Returns false if none is known.
+     * @returns {boolean}
+     */
+    fallBackToWebSocket() {
+        const ret = wasm.browserviewer_fallBackToWebSocket(this.__wbg_ptr);
+        return ret !== 0;
+    }
+    /**
      * Returns the state of the session.
      * @returns {SessionStatus}
      */
@@ -26,7 +34,7 @@ export class BrowserViewer {
         return takeFromExternrefTable0(ret[0]);
     }
     /**
-     * Reports that a WebSocket closed or failed to open.
+     * Reports that a connection closed or failed to open.
      * @param {number} id
      * @param {boolean} was_open
      */
@@ -41,7 +49,7 @@ export class BrowserViewer {
         wasm.browserviewer_handleDisplayed(this.__wbg_ptr, capture_time_ms);
     }
     /**
-     * Processes a WebSocket message, which must be exactly one frame.
+     * Processes a message, which must be exactly one frame.
      * @param {number} id
      * @param {Uint8Array | number[]} data
      */
@@ -52,7 +60,7 @@ export class BrowserViewer {
         wasm.browserviewer_handleMessage(this.__wbg_ptr, val2, ptr0, len0);
     }
     /**
-     * Reports that a WebSocket opened.
+     * Reports that a connection opened.
      * @param {number} id
      */
     handleOpen(id) {
@@ -88,9 +96,11 @@ export class BrowserViewer {
      * @param {Uint8Array | number[]} seed
      * @param {string[]} seed_lists
      * @param {number} page_key
+     * @param {boolean} has_webtransport
      */
-    constructor(link, only_relay, seed, seed_lists, page_key) {
+    constructor(link, only_relay, seed, seed_lists, page_key, has_webtransport) {
         const val5 = +page_key;
+        const val6 = +has_webtransport;
         let ptr0, len0, ptr1, len1, ptr2, len2, ptr3, len3;
         try {
             ptr0 = passStringToWasm0(link, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
@@ -108,7 +118,7 @@ export class BrowserViewer {
             if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
             throw e;
         }
-        const ret = wasm.browserviewer_new(ptr0, len0, ptr1, len1, ptr2, len2, ptr3, len3, val5);
+        const ret = wasm.browserviewer_new(ptr0, len0, ptr1, len1, ptr2, len2, ptr3, len3, val5, val6);
         if (ret[2]) {
             throw takeFromExternrefTable0(ret[1]);
         }
@@ -134,6 +144,13 @@ export class BrowserViewer {
         wasm.browserviewer_removeAudio(this.__wbg_ptr);
     }
     /**
+     * Undoes that. A viewer that `is_isolated` also dials new relays at once.
+     * @param {boolean} is_isolated
+     */
+    resumeWebTransport(is_isolated) {
+        wasm.browserviewer_resumeWebTransport(this.__wbg_ptr, is_isolated);
+    }
+    /**
      * Plays from Unix time `seconds`. In an outage, it moves to the video before it if that follows `lower_bound`.
      * @param {number} seconds
      * @param {number | null} [lower_bound]
@@ -143,6 +160,14 @@ export class BrowserViewer {
         if (ret[1]) {
             throw takeFromExternrefTable0(ret[0]);
         }
+    }
+    /**
+     * Selects WebCodecs or Media Source Extensions for live video. After the first fragment it takes
+     * effect with `watchChannel`.
+     * @param {boolean} uses_web_codecs
+     */
+    selectLiveDecoding(uses_web_codecs) {
+        wasm.browserviewer_selectLiveDecoding(this.__wbg_ptr, uses_web_codecs);
     }
     /**
      * Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
@@ -231,6 +256,35 @@ export function verifyFile(file) {
     const ptr0 = passArray8ToWasm0(file, wasm.__wbindgen_malloc);
     const len0 = WASM_VECTOR_LEN;
     const ret = wasm.verifyFile(ptr0, len0);
+    if (ret[2]) {
+        throw takeFromExternrefTable0(ret[1]);
+    }
+    return takeFromExternrefTable0(ret[0]);
+}
+
+/**
+ * Verifies the `records` of an open, listed show of the channel and network of `link`, and its `thumbnail`.
+ * @param {string} link
+ * @param {Uint8Array | number[]} records
+ * @param {Uint8Array | number[] | null} [thumbnail]
+ * @returns {VerifiedListing}
+ */
+export function verifyListing(link, records, thumbnail) {
+    let ptr0, len0, ptr1, len1, ptr2, len2;
+    try {
+        ptr0 = passStringToWasm0(link, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        len0 = WASM_VECTOR_LEN;
+        ptr1 = passArray8ToWasm0(records, wasm.__wbindgen_malloc);
+        len1 = WASM_VECTOR_LEN;
+        ptr2 = isLikeNone(thumbnail) ? 0 : passArray8ToWasm0(thumbnail, wasm.__wbindgen_malloc);
+        len2 = WASM_VECTOR_LEN;
+    } catch (e) {
+        if (ptr2) { wasm.__wbindgen_free(ptr2, len2 * 1, 1); }
+        if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+        if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+        throw e;
+    }
+    const ret = wasm.verifyListing(ptr0, len0, ptr1, len1, ptr2, len2);
     if (ret[2]) {
         throw takeFromExternrefTable0(ret[1]);
     }
