@@ -485,7 +485,9 @@ impl RangeFetcher {
         self.update_listed_range(now, outbox);
         self.downloads.update_holders(now, &mut self.search, outbox);
         self.downloads
-            .cancel_unneeded(&mut self.search, outbox, |id| self.window.needs_segment(id));
+            .cancel_unneeded(now, &mut self.search, outbox, |id| {
+                self.window.needs_segment(id)
+            });
         if self.search.take_change() {
             self.window.invalidate_requests();
         }

@@ -204,6 +204,15 @@ impl Downloads {
                 (index as u64).wrapping_add(id.sequence) % holder_count,
             )
         });
+        // Rebuilds have rounds of their own, so that slow plain copies do not start a dozen at once.
+        let is_coded = |index: usize| search.holders()[index].is_coded(id.sequence);
+        let pending_rebuilds = (self.pipelines.iter().enumerate()).filter(|&(index, pipeline)| {
+            is_coded(index) && pipeline.find_request_time(id).is_some()
+        });
+        let mut rebuild_slots = 0..2 * pending_rebuilds.count().max(1);
+        candidates.retain(|&(_, index)| {
+            urgency == Urgency::LastChance || !is_coded(index) || rebuild_slots.next().is_some()
+        });
         for (_, index) in candidates.into_iter().take(request_count) {
             if self.pipelines[index].has_capacity(now, urgency != Urgency::Prefetch) {
                 let config = search.config();
@@ -242,9 +251,11 @@ impl Downloads {
         self.iter_pending(id).next().is_some()
     }
 
-    /// Cancels the pending requests for which `is_needed` is false.
+    /// Cancels the pending requests for which `is_needed` is false. A relay finishes a segment that it has started,
+    /// so if over [`MAX_WASTED_PARTS`] are to come, the connections that carry nothing else are closed.
     pub fn cancel_unneeded(
         &mut self,
+        now: Instant,
         search: &mut Search,
         outbox: &mut Outbox,
         is_needed: impl Fn(SegmentId) -> bool,
@@ -252,6 +263,16 @@ impl Downloads {
         for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
             for request in pipeline.cancel_downloads(&is_needed) {
                 search.send_message(outbox, index, ArchiveMessage::CancelGet { request });
+            }
+        }
+        let wasted_count: u32 = (self.pipelines.iter().map(Pipeline::count_cancelled_parts)).sum();
+        if wasted_count > MAX_WASTED_PARTS as u32 {
+            for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
+                if pipeline.is_cancelled() {
+                    search.reset_connection(outbox, index);
+                    let holder = &search.holders()[index];
+                    pipeline.update_connection(now, holder.epoch(), holder.round_trip());
+                }
             }
         }
     }

@@ -117,6 +117,17 @@ impl Pipeline {
         self.downloads.is_empty()
     }
 
+    /// Returns whether it has downloads, and all are cancelled.
+    pub fn is_cancelled(&self) -> bool {
+        !self.is_empty() && self.downloads.iter().all(|download| download.is_cancelled)
+    }
+
+    /// Returns the parts that cancelled downloads may still bring.
+    pub fn count_cancelled_parts(&self) -> u32 {
+        let cancelled = (self.downloads.iter()).filter(|download| download.is_cancelled);
+        cancelled.map(Download::count_remaining).sum()
+    }
+
     pub fn find_id(&self, request: u32) -> Option<SegmentId> {
         Some(self.downloads[self.find_index(request)?].segment.id())
     }

@@ -122,3 +122,39 @@ fn stalled_requests_are_not_repeated_at_busy_relays() {
         assert!(measure_fetch(mode, 100, downlink_mbit, 0, |_| {}).traffic_ratio <= 1.08);
     }
 }
+
+/// Returns the copies of a range that a viewer on a 5 Mbit/s link receives if the homes are slow and 15 relays have shards.
+fn measure_copies(segment_count: usize) -> f64 {
+    let parts = sign_branch(&[], 1, segment_count * 5, &[0; PART_LENGTH]);
+    let mut relays = create_relays();
+    for (index, relay) in relays[..20].iter_mut().enumerate() {
+        relay.store_parts(&parts);
+        relay.behaviour = match index {
+            0..5 => Behaviour::Busy { delay_ms: 2900 },
+            _ => Behaviour::Rebuild,
+        };
+    }
+    let config = FetchConfig {
+        mode: Playback,
+        ..configure_fetch(FIRST..=FIRST + segment_count as u64 - 1)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    network.downlink_bytes_per_ms = 5 * 125;
+    assert!(collect_parts(&network.finish_fetch()) == parts);
+    let copy_count = network.received_bytes as f64 / (parts.len() * PART_LENGTH) as f64;
+    println!(
+        "{segment_count} segments: {copy_count:.2} copies in {} ms",
+        network.time_ms
+    );
+    copy_count
+}
+
+#[test]
+fn slow_homes_do_not_make_every_shard_holder_fill_the_link() {
+    assert!(measure_copies(1) <= 3.0);
+}
+
+#[test]
+fn losers_of_repeated_requests_do_not_delay_the_later_segments() {
+    assert!(measure_copies(6) <= 2.0);
+}
