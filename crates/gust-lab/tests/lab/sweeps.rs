@@ -54,6 +54,16 @@ fn random_faults_rarely_stall_viewers_or_multiply_the_streamers_traffic() {
 }
 
 #[test]
+#[ignore = "simulates 4 large runs"]
+fn rewinds_advance_in_a_bandwidth_overload() {
+    let text = read_scenario("overload");
+    let reports = simulate_seeds(101..105, |seed| {
+        text.replacen("seed = 1\n", &format!("seed = {seed}\n"), 1)
+    });
+    assert_miss_count(&reports, 0, |report| !report.passed);
+}
+
+#[test]
 #[ignore = "simulates 53 large runs"]
 fn scenarios_of_known_issues_are_safe_on_other_seeds() {
     for (name, seed_count) in [

@@ -32,6 +32,7 @@ mod shards;
 mod statements;
 mod targets;
 
+pub(crate) use self::serve::Uplink;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -237,9 +238,9 @@ impl Archive {
         self.protocols.saves.add_publisher(channel, connection);
     }
 
-    /// Lets `byte_count` more bytes for readers overtake live viewers. Zero withdraws what is left.
-    pub(crate) fn grant_reader_allowance(&mut self, byte_count: u64) {
-        self.protocols.readers.grant_allowance(byte_count);
+    /// Tells the readers what live delivery leaves of the uplink.
+    pub(crate) fn grant_reader_allowance(&mut self, uplink: Uplink) {
+        self.protocols.readers.update_uplink(uplink);
     }
 
     /// Returns whether `connection` awaits a segment.

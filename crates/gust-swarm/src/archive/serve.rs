@@ -27,6 +27,18 @@ const MAX_EXPEDITED_BYTES: u64 = 1_500_000;
 /// All fetches together then take as much from live viewers as one of them.
 const EXPEDITED_BYTES_PER_SECOND: u64 = 250_000;
 
+/// What live delivery leaves of the uplink until the next tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Uplink {
+    #[default]
+    Spare,
+    /// Little. Each reader's oldest segment may overtake live viewers, within this many bytes.
+    Scarce(u64),
+    /// Nothing, so no segment starts unless it can overtake them. It would wait in the send queue
+    /// for as long as the overload lasts, where it can be neither cancelled nor moved.
+    Full(u64),
+}
+
 #[derive(Debug)]
 pub(super) struct Readers {
     expedite_budget: TokenBucket,
@@ -36,6 +48,9 @@ pub(super) struct Readers {
     unacknowledged_bytes: u64,
     /// Bytes that may overtake live viewers. A segment may overdraw it.
     allowance: i64,
+    uplink: Uplink,
+    /// The readers that wait for that allowance on a full uplink, longest first.
+    paced: VecDeque<ConnectionId>,
     /// The transfers of segments that must first be rebuilt from shards.
     rebuild_requests: VecDeque<SegmentRequest>,
 }
@@ -50,6 +65,8 @@ struct Reader {
     /// What is left of [`MAX_EXPEDITED_BYTES`].
     expedited_bytes: u64,
     is_starved: bool,
+    /// It is in [`Readers::paced`].
+    is_paced: bool,
     progressed_at: Instant,
     notified_at: Instant,
 }
@@ -60,6 +77,8 @@ struct Transfer {
     length: u64,
     renditions: RenditionSet,
     started_at: Instant,
+    /// Its length has been taken from the allowance.
+    is_paced: bool,
 }
 
 #[derive(Debug)]
@@ -80,6 +99,7 @@ impl Reader {
             window_bytes: MAX_WINDOW_BYTES / 8,
             expedited_bytes: 0,
             is_starved: false,
+            is_paced: false,
             progressed_at: now,
             notified_at: now,
         }
@@ -98,6 +118,8 @@ impl Default for Readers {
             starved: VecDeque::new(),
             unacknowledged_bytes: 0,
             allowance: 0,
+            uplink: Uplink::Spare,
+            paced: VecDeque::new(),
             rebuild_requests: VecDeque::new(),
         }
     }
@@ -128,14 +150,14 @@ impl Readers {
         self.rebuild_requests.pop_front()
     }
 
-    /// Lets `byte_count` more bytes overtake live viewers. Zero withdraws what is left.
-    pub fn grant_allowance(&mut self, byte_count: u64) {
-        let limit = if byte_count == 0 {
-            0
-        } else {
-            MAX_WINDOW_BYTES / 4
+    pub fn update_uplink(&mut self, uplink: Uplink) {
+        self.uplink = uplink;
+        self.allowance = match uplink {
+            Uplink::Spare => self.allowance.min(0),
+            Uplink::Scarce(byte_count) | Uplink::Full(byte_count) => {
+                (self.allowance + byte_count as i64).min(MAX_WINDOW_BYTES as i64 / 4)
+            }
         };
-        self.allowance = (self.allowance + byte_count as i64).min(limit as i64);
     }
 
     pub fn handle_get(
@@ -269,7 +291,23 @@ impl Readers {
             has_requests
         });
         self.resume_starved(environment);
+        self.resume_paced(environment);
         self.evict_silent_readers(environment);
+    }
+
+    fn is_allowance_awaited(&self) -> bool {
+        matches!(self.uplink, Uplink::Full(_)) && self.allowance <= 0
+    }
+
+    fn resume_paced(&mut self, environment: &mut Environment) {
+        while !self.is_allowance_awaited()
+            && let Some(connection) = self.paced.pop_front()
+        {
+            if let Some(reader) = self.connections.get_mut(&connection) {
+                reader.is_paced = false;
+                self.start_transfers(environment, connection);
+            }
+        }
     }
 
     /// Makes room for the starved readers. The newest silent readers give way, because on a full
@@ -315,6 +353,11 @@ impl Readers {
 
     /// Only a reader's oldest transfers overtake, so no later one can make its queue drop frames.
     fn choose_priority(&mut self, now: Instant, connection: ConnectionId, token: u64) -> Priority {
+        let mut transfers =
+            (self.connections.get(&connection).into_iter()).flat_map(|reader| &reader.transfers);
+        if transfers.any(|transfer| transfer.token == token && transfer.is_paced) {
+            return Priority::Relay;
+        }
         if let Some(reader) = self.connections.get_mut(&connection)
             && let Some(transfer) = reader
                 .transfers
@@ -344,9 +387,18 @@ impl Readers {
         let Some(reader) = self.connections.get_mut(&connection) else {
             return;
         };
-        loop {
+        let is_paced = matches!(self.uplink, Uplink::Full(_));
+        while !reader.queue.is_empty() {
+            if is_paced && reader.transfers.iter().any(|transfer| transfer.is_paced) {
+                return;
+            } else if is_paced && (reader.is_paced || self.allowance <= 0) {
+                if !std::mem::replace(&mut reader.is_paced, true) {
+                    self.paced.push_back(connection);
+                }
+                return;
+            }
             // Above a quarter of the limit each reader gets one segment, so slow ones cannot exclude the others.
-            let is_open = match reader.transfers.is_empty() {
+            let is_open = match is_paced || reader.transfers.is_empty() {
                 true => self.unacknowledged_bytes < environment.catalog.max_read_bytes(),
                 false => {
                     self.unacknowledged_bytes < environment.catalog.max_read_bytes() / 4
@@ -403,8 +455,10 @@ impl Readers {
                 length,
                 renditions,
                 started_at,
+                is_paced,
             });
             self.unacknowledged_bytes += length;
+            self.allowance -= length as i64 * i64::from(is_paced);
         }
         if reader.transfers.is_empty()
             && !reader.queue.is_empty()
@@ -430,6 +484,7 @@ mod tests {
                     length: 600_000,
                     renditions: RenditionSet::ALL,
                     started_at,
+                    is_paced: false,
                 };
                 readers
                     .connections
@@ -459,6 +514,7 @@ mod tests {
                 length: 100,
                 renditions: RenditionSet::ALL,
                 started_at,
+                is_paced: false,
             })
             .into();
         let mut readers = Readers {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_wire::Instant;
 
 use super::cpu_load::CpuLoad;
+use crate::archive::Uplink;
 
 /// Share of the capacity up to which new viewers are admitted.
 pub(super) const NEW_VIEWER_PERCENT: u64 = 97;
@@ -288,10 +289,18 @@ impl Load {
         spare.max(self.get_capacity_share(2 * READER_PERCENT))
     }
 
-    /// Returns the bytes of stored segments that may overtake live viewers in `interval`.
-    pub fn compute_reader_allowance(&self, interval: Duration) -> u64 {
-        let percent = READER_PERCENT * u64::from(self.compute_percent() >= MIN_STARVING_PERCENT);
-        self.get_capacity_share(percent) * interval.as_millis() as u64 / 1000
+    /// Returns what is left for the archive's readers in `interval`.
+    pub fn compute_reader_allowance(&self, interval: Duration) -> Uplink {
+        let byte_count =
+            self.get_capacity_share(READER_PERCENT) * interval.as_millis() as u64 / 1000;
+        let live_rate = self.total.bytes_per_second + self.burst_bytes;
+        if live_rate >= self.get_capacity_share(MAX_COMMITTED_PERCENT) {
+            Uplink::Full(byte_count)
+        } else if self.compute_percent() >= MIN_STARVING_PERCENT {
+            Uplink::Scarce(byte_count)
+        } else {
+            Uplink::Spare
+        }
     }
 
     /// Returns the peak load as a share of the capacity.

@@ -402,6 +402,11 @@ impl Relay {
         if !is_link && !self.sessions.contains(connection) {
             return;
         }
+        if self.sessions.detect_swarm_link(peer, &message)
+            && let Some(percent) = self.live.get_load_report()
+        {
+            (self.context.outbox).send_control(connection, SessionMessage::Load { percent });
+        }
         match message {
             Message::Session(message) => self.handle_session_message(peer, message),
             Message::Checkpoint(CheckpointMessage::Offer { id, entries })
@@ -550,11 +555,6 @@ impl Relay {
             .get(id)
             .ok_or(Rejection::NotAdmitted)?;
         self.sessions.promote_to_relay(connection);
-        if let Some(percent) = self.live.get_load_report() {
-            self.context
-                .outbox
-                .send_control(connection, SessionMessage::Load { percent });
-        }
         Ok(())
     }
 
@@ -624,7 +624,7 @@ impl Relay {
         (self.directory).handle_tick(&self.context, &mut self.broadcasts);
         if let Some(percent) = self.live.poll_load_report(now) {
             self.context.outbox.broadcast(
-                self.sessions.relay_connections().collect(),
+                self.sessions.swarm_connections().collect(),
                 SessionMessage::Load { percent },
                 Priority::Control,
             );

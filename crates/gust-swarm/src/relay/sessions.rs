@@ -36,6 +36,8 @@ const OVERFLOW_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Sessions {
     sessions: FxHashMap<ConnectionId, Session>,
     relay_connections: FxHashSet<ConnectionId>,
+    /// Those that belong to the peer's swarm. Its overlay and its archive have no use for load reports.
+    swarm_connections: FxHashSet<ConnectionId>,
     /// One entry for each session. The timeout is constant, so the deadlines are in order.
     idle_checks: VecDeque<(Instant, ConnectionId)>,
     overflow_notices: VecDeque<(Instant, ConnectionId)>,
@@ -69,6 +71,17 @@ impl Sessions {
         self.relay_connections.iter().copied()
     }
 
+    pub fn swarm_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.swarm_connections.iter().copied()
+    }
+
+    /// Records that `peer` has sent `message`, and returns whether that first shows a link of its swarm.
+    pub fn detect_swarm_link(&mut self, peer: Peer, message: &Message) -> bool {
+        peer.relay.is_some()
+            && matches!(message, Message::Live(_) | Message::Checkpoint(_))
+            && self.swarm_connections.insert(peer.connection)
+    }
+
     /// Returns the connections of relays that have missed their keepalive.
     pub fn iter_silent_relays(&self, now: Instant) -> impl Iterator<Item = ConnectionId> {
         self.relay_connections().filter(move |connection| {
@@ -97,6 +110,7 @@ impl Sessions {
     pub fn remove(&mut self, connection: ConnectionId) {
         self.sessions.remove(&connection);
         self.relay_connections.remove(&connection);
+        self.swarm_connections.remove(&connection);
     }
 
     pub fn get_key(&self, connection: ConnectionId) -> Option<RelayId> {

@@ -10,6 +10,7 @@ mod fixture;
 mod floods;
 mod forks;
 mod freshness;
+mod full_uplink;
 mod hostile_clients;
 
 mod outage;
