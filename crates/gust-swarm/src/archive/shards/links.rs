@@ -1,6 +1,6 @@
 //! The connections that a relay opens to the other holders of a block, one for each relay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId};
@@ -13,17 +13,28 @@ use crate::archive::settings::CANDIDATE_TIMEOUT;
 
 /// Longer than the interval between a channel's blocks, so that its spreader dials once.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for a link that has only asked for listings, while there are over [`MAX_KEPT_COUNT`] links. Audits reach
+/// 40 relays a second, which in a large network are never the same.
+const AUDIT_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_KEPT_COUNT: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct Links {
     connections: BTreeMap<RelayId, ConnectionId>,
-    /// When each was dialled or last carried an answer.
-    active_at: BTreeMap<ConnectionId, Instant>,
+    links: BTreeMap<ConnectionId, Link>,
+}
+
+#[derive(Debug)]
+struct Link {
+    /// When it was dialled or last carried an answer.
+    active_at: Instant,
+    /// The idle timeout that applies while there are many links.
+    min_timeout: Duration,
 }
 
 impl Links {
     pub fn is_dialled(&self, connection: ConnectionId) -> bool {
-        self.active_at.contains_key(&connection)
+        self.links.contains_key(&connection)
     }
 
     /// Sends `message` to `relay`, dialling if necessary, and returns the connection.
@@ -38,12 +49,16 @@ impl Links {
             let connection = outbox.connect(Contact::from_relay(relay));
             let hello = SessionMessage::Hello(environment.control.advertisement().clone());
             outbox.send_control(connection, hello);
-            self.active_at.insert(connection, environment.now.instant);
             connection
+        });
+        let link = self.links.entry(connection).or_insert(Link {
+            active_at: environment.now.instant,
+            min_timeout: AUDIT_IDLE_TIMEOUT,
         });
         // A relay that blocks the channel leaves a `List` unanswered.
         if !matches!(message, ShardMessage::List { .. }) {
             environment.silent_relays.expect_answer(connection);
+            link.min_timeout = IDLE_TIMEOUT;
         }
         let priority = match message {
             ShardMessage::Put(_) => Priority::Bulk,
@@ -54,13 +69,11 @@ impl Links {
     }
 
     pub fn record_answer(&mut self, now: Instant, connection: ConnectionId) {
-        self.active_at
-            .entry(connection)
-            .and_modify(|instant| *instant = now);
+        (self.links.entry(connection)).and_modify(|link| link.active_at = now);
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if self.active_at.remove(&connection).is_some() {
+        if self.links.remove(&connection).is_some() {
             self.connections.retain(|_, other| *other != connection);
         }
     }
@@ -71,15 +84,29 @@ impl Links {
         environment: &mut Environment,
         is_awaited: impl Fn(ConnectionId) -> bool,
     ) {
-        let now = environment.now.instant;
-        let idle = self.active_at.iter().filter(|&(&connection, &instant)| {
-            // A link that never answers is awaited by one job after another.
-            now - instant >= IDLE_TIMEOUT * (1 + u32::from(is_awaited(connection)))
-        });
-        for connection in idle.map(|(&connection, _)| connection).collect::<Vec<_>>() {
+        for connection in self.list_idle(environment.now.instant, is_awaited) {
             environment.outbox.close(connection);
             self.remove_connection(connection);
         }
+    }
+
+    fn list_idle(
+        &self,
+        now: Instant,
+        is_awaited: impl Fn(ConnectionId) -> bool,
+    ) -> BTreeSet<ConnectionId> {
+        let excess_count = self.links.len().saturating_sub(MAX_KEPT_COUNT);
+        let list_idle = |get_timeout: fn(&Link) -> Duration, count| {
+            let idle = self.links.iter().filter(|&(&connection, link)| {
+                let idle_duration = now - link.active_at;
+                // A link that never answers is awaited by one job after another.
+                idle_duration >= get_timeout(link)
+                    && (idle_duration >= 2 * IDLE_TIMEOUT || !is_awaited(connection))
+            });
+            BTreeSet::from_iter(idle.map(|(&connection, _)| connection).take(count))
+        };
+        let excess = list_idle(|link| link.min_timeout, excess_count);
+        &excess | &list_idle(|_| IDLE_TIMEOUT, usize::MAX)
     }
 }
 
@@ -101,4 +128,35 @@ pub fn list_candidates(
     candidates[..usual_count].rotate_left(HOME_COUNT.min(usual_count));
     candidates.retain(|relay| relay.id() != environment.placement.own_id());
     candidates
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_idle_audit_links_beyond_the_limit_close_early() {
+        let active_at = Instant::default();
+        let create_link = |index: usize| {
+            let min_timeout = [IDLE_TIMEOUT, AUDIT_IDLE_TIMEOUT][index % 2];
+            (
+                ConnectionId(index as u64),
+                Link {
+                    active_at,
+                    min_timeout,
+                },
+            )
+        };
+        let links = Links {
+            links: (0..MAX_KEPT_COUNT + 2).map(create_link).collect(),
+            ..Links::default()
+        };
+        let list_idle = |duration| links.list_idle(active_at + duration, |id| id.0 == 1);
+        assert!(list_idle(AUDIT_IDLE_TIMEOUT / 2).is_empty());
+        assert_eq!(
+            list_idle(AUDIT_IDLE_TIMEOUT),
+            [3, 5].map(ConnectionId).into()
+        );
+        assert_eq!(list_idle(IDLE_TIMEOUT).len(), MAX_KEPT_COUNT + 1);
+    }
 }
