@@ -22,7 +22,7 @@ const MAX_MEDIA_AGE: Duration = Duration::from_secs(3);
 const IDLE_CAPACITY: usize = 64;
 
 /// The messages of one connection and lane stay in order. The protocols of different lanes are
-/// independent, except that a control record must never be late.
+/// independent, except that a control record must never be late, and that nothing overtakes a `Hello`.
 #[derive(Clone, Copy)]
 enum Lane {
     Control,
@@ -65,6 +65,8 @@ struct Backlog {
     /// For each lane, the class that holds its messages, and their number.
     lanes: [Option<(CpuClass, usize)>; 3],
     close_reason: Option<CloseReason>,
+    /// A `Hello` is queued. Until it is handled, the node takes the sender for a client.
+    has_hello: bool,
 }
 
 impl InputQueue {
@@ -78,6 +80,12 @@ impl InputQueue {
     ) {
         let (lane, class) = classify_message(&message, is_newcomer);
         let backlog = self.backlogs.entry(connection).or_default();
+        backlog.has_hello |= is_hello(&message);
+        let class = if backlog.has_hello {
+            CpuClass::Control
+        } else {
+            class
+        };
         let (class, count) = backlog.lanes[lane as usize].get_or_insert((class, 0));
         *count += 1;
         let item = Item {
@@ -110,6 +118,9 @@ impl InputQueue {
             Ok(content) => content,
             Err(reason) => return Some(QueuedInput::Ready(Input::Closed { connection, reason })),
         };
+        if is_hello(&message) {
+            (self.backlogs.entry(connection)).and_modify(|backlog| backlog.has_hello = false);
+        }
         let is_closed = self.release_message(now, connection, lane);
         let is_expired = is_closed && is_request(&message)
             || now - item.arrival > MAX_MEDIA_AGE && is_live_media(&message);
@@ -208,6 +219,10 @@ fn classify_message(message: &Message, is_newcomer: bool) -> (Lane, CpuClass) {
     }
 }
 
+fn is_hello(message: &Message) -> bool {
+    matches!(message, Message::Session(SessionMessage::Hello(_)))
+}
+
 fn is_live_media(message: &Message) -> bool {
     matches!(
         message,
@@ -292,6 +307,19 @@ mod tests {
             ]
         );
         assert!(queue.backlogs.is_empty());
+    }
+
+    #[test]
+    fn nothing_overtakes_the_hello_of_its_connection() {
+        let (_, relay) = fixtures::create_relay(&fixtures::derive_key("authority", 0), 0, "a", 100);
+        let mut queue = InputQueue::default();
+        for message in [SessionMessage::Hello(relay).into(), PING, Message::Unknown] {
+            queue.push_message(START, CONNECTION, message, false);
+        }
+        assert!(!queue.has_input(CpuClass::Live) && !queue.has_input(CpuClass::Background));
+        assert_eq!(drain_names(&mut queue, START)[..2], ["Hello", "Ping"]);
+        queue.push_message(START, CONNECTION, PING, false);
+        assert!(queue.has_input(CpuClass::Live));
     }
 
     #[test]
