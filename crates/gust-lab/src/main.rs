@@ -14,10 +14,14 @@ use gust_lab::workload::Plan;
 use gust_lab::{bench, process, recheck};
 use tracing_subscriber::EnvFilter;
 
-/// The simulator frees most allocations on another thread than the one that made them.
-#[cfg(not(feature = "system-allocator"))]
+#[cfg(not(feature = "heap-profile"))]
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: gust_lab::allocator::Allocator = gust_lab::allocator::Allocator;
+
+#[cfg(feature = "heap-profile")]
+#[global_allocator]
+static ALLOCATOR: gust_lab::heap_profile::SamplingAllocator =
+    gust_lab::heap_profile::SamplingAllocator;
 
 /// Runs Gust under load, faults and malicious relays, and checks its properties.
 #[derive(Parser)]

@@ -128,6 +128,7 @@ impl ContactQueue {
                 && (entry.contact.id.zip(contact.id)).is_none_or(|(known, new)| known == new)
         });
         index.unwrap_or_else(|| {
+            self.entries.reserve_exact(1);
             self.entries.push(QueuedContact {
                 contact,
                 state: RequestState::Idle {

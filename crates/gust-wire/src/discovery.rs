@@ -1,6 +1,6 @@
 //! What every client's search for a channel's relays has in common.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,7 +50,8 @@ pub struct StorageOrder {
 
 #[derive(Debug)]
 struct Answer {
-    listed: BTreeSet<RelayId>,
+    /// Sorted by ID.
+    listed: Box<[Advertisement]>,
     /// It would have listed any relay that affects this.
     bound: OrderBound,
 }
@@ -71,7 +72,11 @@ impl StorageOrder {
     pub fn add_relays(&mut self, mut relays: Vec<Advertisement>) -> Result<(), Rejection> {
         relays.truncate(MAX_RELAYS_PER_MESSAGE);
         let answer = (relays.len() >= HOME_COUNT).then(|| Answer {
-            listed: relays.iter().map(|relay| relay.id()).collect(),
+            listed: {
+                let mut listed = Box::<[_]>::from(&relays[..]);
+                listed.sort_unstable_by_key(|relay| relay.id());
+                listed
+            },
             bound: {
                 let (keys, ranks) = (list_keys(&relays), Vec::from_iter(0..relays.len()));
                 OrderBound::new(self.channel, &keys, &ranks, 0)
@@ -113,7 +118,11 @@ impl StorageOrder {
         let key = RankKey::from(relay);
         let (mut listing_count, mut omission_count) = (0, 0);
         for answer in &self.answers {
-            if answer.listed.contains(&relay.id()) {
+            if (answer
+                .listed
+                .binary_search_by_key(&relay.id(), |listed| listed.id()))
+            .is_ok()
+            {
                 listing_count += 1;
             } else if answer.bound.is_affected_by(&key) {
                 omission_count += 1;

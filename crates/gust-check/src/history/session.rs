@@ -144,7 +144,7 @@ impl SessionLog {
                     self.sources.push((time, relay));
                 }
             }
-            other => self.entries.push((time, Entry::Other(other))),
+            other => self.push_entry(time, Entry::Other(other)),
         }
     }
 
@@ -169,7 +169,15 @@ impl SessionLog {
             rendition: self.rendition,
             intervals: Vec::new(),
         };
-        self.entries.push((time, Entry::Plays(Box::new(run))));
+        self.push_entry(time, Entry::Plays(Box::new(run)));
+    }
+
+    /// Most sessions have three entries, and doubling would leave half of their memory unused.
+    fn push_entry(&mut self, time: Time, entry: Entry) {
+        if self.entries.len() == self.entries.capacity() {
+            self.entries.reserve_exact(self.entries.len() / 8 + 1);
+        }
+        self.entries.push((time, entry));
     }
 }
 

@@ -10,7 +10,8 @@ pub(super) struct WorkMeter {
     index: u32,
     /// The second of the first of `samples`.
     first_second: i64,
-    samples: Vec<WorkSample>,
+    /// Encoded one after another, which takes a quarter of the memory.
+    samples: Vec<u8>,
     current: WorkSample,
     /// The end of the second that `current` covers.
     current_end_time: Time,
@@ -42,12 +43,7 @@ impl WorkMeter {
     /// Precedes a call that handles `input`, or else a timeout.
     pub fn begin_call(&mut self, time: Time, input: Option<&Input>) -> Call {
         while time >= self.current_end_time {
-            if self.samples.len() == self.samples.capacity() {
-                // Doubling would leave gigabytes unused among a million viewers.
-                self.samples.reserve_exact(self.samples.len() / 8 + 4);
-            }
-            self.samples.push(std::mem::take(&mut self.current));
-            self.current_end_time += SECOND;
+            self.finish_second();
         }
         let mut is_background = false;
         let weight = input.map_or(1, |input| input.connection().get_weight() as u32);
@@ -96,8 +92,12 @@ impl WorkMeter {
 
     /// Returns the record of the finished seconds, in which a relay had admitted `load`.
     pub fn take_record(&mut self, load: u32) -> Record {
-        let mut samples = std::mem::take(&mut self.samples);
-        samples.iter_mut().for_each(|sample| sample.load = load);
+        let (mut samples, mut remaining) = (Vec::new(), &self.samples[..]);
+        while let Ok((sample, rest)) = postcard::take_from_bytes(remaining) {
+            samples.push(WorkSample { load, ..sample });
+            remaining = rest;
+        }
+        self.samples.clear();
         let first_second = self.first_second;
         self.first_second += samples.len() as i64;
         let messages = self
@@ -122,8 +122,14 @@ impl WorkMeter {
 
     /// Returns the record of a client that has ended.
     pub fn finish(mut self) -> Record {
-        self.samples.push(self.current);
+        self.finish_second();
         self.take_record(0)
+    }
+
+    fn finish_second(&mut self) {
+        postcard::to_extend(&std::mem::take(&mut self.current), &mut self.samples)
+            .expect("a sample has only integers");
+        self.current_end_time += SECOND;
     }
 
     fn get_counts(&mut self, message_type: MessageType) -> &mut [u32; 2] {
@@ -132,6 +138,7 @@ impl WorkMeter {
             .iter()
             .position(|(other, _)| *other == message_type);
         let index = index.unwrap_or_else(|| {
+            self.messages.reserve_exact(1);
             self.messages.push((message_type, [0; 2]));
             self.messages.len() - 1
         });

@@ -10,6 +10,7 @@ mod event;
 mod history_file;
 mod host;
 mod initial_records;
+mod progress;
 mod record_log;
 mod shard;
 mod shared_segments;
@@ -20,12 +21,11 @@ mod transport;
 use std::io::{BufWriter, Write};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use gust_check::{FaultKind, History, Record, RelayIndex, SECOND, Time};
 use gust_swarm::control::RecordSet;
-use indicatif::{ProgressBar, ProgressStyle};
 use rand::prelude::*;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -33,11 +33,13 @@ use rustc_hash::FxHashMap;
 use self::broadcast_log::SharedRecords;
 use self::diagnosis::DiagnosisWriter;
 use self::event::{Event, EventKey, EventKind, HostControl};
+use self::progress::Progress;
 use self::shard::{Inbox, Shard};
 use self::shared_segments::SharedSegments;
 use self::topology::{HostId, Topology};
 pub use self::trace::TraceFilter;
 use crate::actors::Environment;
+use crate::allocator::release_free_pages;
 use crate::director::{Action, Director, EventIndex, RelayAction};
 
 use crate::workload::{Party, Plan, STREAMER_LEAD_TIME, derive_rng};
@@ -47,7 +49,7 @@ const RELAY_LEAD_TIME: Time = STREAMER_LEAD_TIME + 4 * SECOND;
 /// With fewer sessions than this per thread, synchronization costs more than the thread gains.
 const SESSIONS_PER_THREAD: usize = 5_000;
 /// Several shards per thread even out the work within a window.
-const SHARDS_PER_THREAD: usize = 4;
+const SHARDS_PER_THREAD: usize = 8;
 
 const NOTE: &str = "Simulated in virtual time. Nodes share rosters and payload bytes, and each payload hash is \
     computed once for all of them. A record remembers its signing key in place of an Ed25519 signature. Messages \
@@ -185,20 +187,15 @@ impl Simulation {
         mut self,
         mut diagnosis_writer: Option<DiagnosisWriter>,
     ) -> anyhow::Result<History> {
-        let start = std::time::Instant::now();
         let window_length = self.world.window_length;
         let windows =
             (-RELAY_LEAD_TIME).div_euclid(window_length)..self.end_time / window_length + 1;
-        let style =
-            ProgressStyle::with_template("simulating {wide_bar} {pos}/{len} s, {eta} left")?;
-        let progress = ProgressBar::new((self.end_time / SECOND) as u64).with_style(style);
+        let mut progress = Progress::new(self.end_time)?;
         let mut trace_output = BufWriter::new(std::io::stdout());
         for window in windows {
             let now = window * window_length;
             self.run_director(now);
-            let (world, inboxes) = (&self.world, &self.inboxes);
-            let shards = self.shards.par_iter_mut().enumerate().with_max_len(1);
-            shards.for_each(|(index, shard)| shard.run_window(world, inboxes, index, window));
+            self.run_shards(window);
             for (_, _, line) in self.collect_results(|results| &mut results.trace_lines) {
                 writeln!(trace_output, "{line}")?;
             }
@@ -206,29 +203,64 @@ impl Simulation {
                 self.world.segments.clear();
             }
             if now.rem_euclid(SECOND) < window_length {
-                progress.set_position((now / SECOND).max(0) as u64);
                 let event_count: u64 = self
                     .shards
                     .iter()
                     .map(|shard| shard.results.event_count)
                     .sum();
-                tracing::info!(virtual_s = now / SECOND, elapsed = ?start.elapsed(), event_count);
+                progress.report_time(now, event_count);
+                #[cfg(feature = "heap-profile")]
+                if now > 0 && now / SECOND % 10 == 9 {
+                    crate::heap_profile::print_profile(now / SECOND);
+                }
                 self.write_diagnosis(diagnosis_writer.as_mut())?;
                 (self
                     .shards
                     .par_iter_mut()
                     .try_for_each(Shard::flush_history))
                 .context("cannot write the history to a temporary file")?;
+                release_free_pages();
             }
         }
         trace_output.flush()?;
-        progress.finish_and_clear();
+        progress.finish();
         let (world, end_time) = (&self.world, self.end_time);
         self.shards
             .par_iter_mut()
             .for_each(|shard| shard.finish(world, end_time));
         self.write_diagnosis(diagnosis_writer.as_mut())?;
+        release_free_pages();
         self.into_history()
+    }
+
+    /// Each thread runs its own shards first, so that most memory is freed by the thread that allocated it.
+    /// It then takes the others' remaining ones from their ends.
+    fn run_shards(&mut self, window: i64) {
+        let (world, inboxes) = (&self.world, &self.inboxes);
+        let mut shards = Vec::from_iter(self.shards.iter_mut().enumerate());
+        let queues = (shards.chunks_mut(SHARDS_PER_THREAD)).map(|own| Mutex::new(own.iter_mut()));
+        let queues = Vec::from_iter(queues);
+        let run_queues = |thread_index: usize| {
+            for offset in 0..queues.len() {
+                let queue = &queues[(thread_index + offset) % queues.len()];
+                let take_shard = || {
+                    let mut queue = queue.lock().expect("no code panics while it holds a queue");
+                    if offset == 0 {
+                        queue.next()
+                    } else {
+                        queue.next_back()
+                    }
+                };
+                while let Some((index, shard)) = take_shard() {
+                    shard.run_window(world, inboxes, *index, window);
+                }
+            }
+        };
+        // A thread that gets no CPU time meanwhile delays nobody, since its job may run on another.
+        (0..queues.len())
+            .into_par_iter()
+            .with_max_len(1)
+            .for_each(|_| run_queues(rayon::current_thread_index().unwrap_or_default()));
     }
 
     fn write_diagnosis(&mut self, writer: Option<&mut DiagnosisWriter>) -> std::io::Result<()> {

@@ -26,7 +26,6 @@ pub struct MemoryStore {
 #[derive(Clone, Debug, Default)]
 struct Record {
     content: Content,
-    saved_at_seconds: Option<u64>,
     can_use_reserve: bool,
     is_evictable: bool,
     clock_seconds: u64,
@@ -38,6 +37,8 @@ enum Content {
     #[default]
     Evicted,
     Segment(Arc<[Part]>),
+    /// With [`super::WriteOptions::saved_at_seconds`], which few segments have.
+    LateSegment(Box<(Arc<[Part]>, u64)>),
     Statement(Statement),
     Shard(Box<Shard>),
 }
@@ -47,7 +48,15 @@ impl Record {
     fn get_parts(&self) -> &[Part] {
         match &self.content {
             Content::Segment(parts) => parts,
+            Content::LateSegment(segment) => &segment.0,
             _ => &[],
+        }
+    }
+
+    fn get_save_seconds(&self) -> Option<u64> {
+        match &self.content {
+            Content::LateSegment(segment) => Some(segment.1),
+            _ => None,
         }
     }
 
@@ -68,7 +77,9 @@ impl Record {
     fn create_response(&self, token: u64, result: Result<Location, DiskError>) -> DiskResponse {
         match self.content {
             Content::Shard(_) => DiskResponse::ShardWritten { token, result },
-            Content::Segment(_) | Content::Evicted => DiskResponse::Written { token, result },
+            Content::Segment(_) | Content::LateSegment(_) | Content::Evicted => {
+                DiskResponse::Written { token, result }
+            }
             Content::Statement(_) => DiskResponse::StatementWritten {
                 token,
                 result: result.map(|location| location.file),
@@ -109,8 +120,10 @@ impl MemoryStore {
             } => {
                 let record = Record {
                     length: parts.iter().map(measure_part).sum::<u64>() as u32,
-                    content: Content::Segment(share_parts(parts)),
-                    saved_at_seconds: options.saved_at_seconds,
+                    content: match options.saved_at_seconds {
+                        None => Content::Segment(share_parts(parts)),
+                        Some(seconds) => Content::LateSegment((share_parts(parts), seconds).into()),
+                    },
                     is_evictable: options.class.is_evictable(),
                     clock_seconds,
                     ..Record::default()
@@ -214,7 +227,7 @@ impl MemoryStore {
                 channel: header.channel,
                 id: SegmentId::from_last_header(header),
                 location: self.get_location(index),
-                saved_at_seconds: record.saved_at_seconds,
+                saved_at_seconds: record.get_save_seconds(),
                 is_evictable: record.is_evictable,
             })
         });

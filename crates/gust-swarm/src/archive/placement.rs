@@ -74,8 +74,8 @@ impl Placement {
         if cached.update(roster, channel, OrderKind::Storage, count)
             || *revision != roster.revision()
         {
-            let indices = cached.indices().iter();
-            *order = (indices.map(|&index| roster.relays()[index as usize].clone())).collect();
+            let indices = cached.iter_indices(0..usize::MAX);
+            *order = (indices.map(|index| roster.relays()[index].clone())).collect();
             *revision = roster.revision();
         }
         order.clone()

@@ -107,6 +107,9 @@ impl Exchange {
             self.links.entry(connection).or_default();
         }
         self.deferred.retain(|_, (_, until)| now < *until);
+        if self.deferred.is_empty() {
+            self.deferred.shrink_to_fit();
+        }
         if now >= self.next_comparison_at {
             self.next_comparison_at = now + COMPARISON_INTERVAL;
             if let Some(link) = self.rng.choice(self.links.values_mut()) {

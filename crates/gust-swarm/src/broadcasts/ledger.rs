@@ -31,6 +31,7 @@ pub(super) struct Ledger {
     version_budgets: FxHashMap<(ChannelId, bool), Instant>,
     /// The channels that have gained a record since [`Self::take_changed_channels`].
     changed_channels: Vec<ChannelId>,
+    next_pruning_at: Instant,
 }
 
 /// Why a record is offered.
@@ -65,6 +66,7 @@ impl Ledger {
             next_reading_at: now + READING_INTERVAL,
             version_budgets: FxHashMap::default(),
             changed_channels,
+            next_pruning_at: now,
         }
     }
 
@@ -153,13 +155,16 @@ impl Ledger {
 
     /// Ages the records. However long the relay was paused, that counts as one interval.
     pub fn expire_records(&mut self, now: Now) {
+        if now.instant >= self.next_pruning_at {
+            self.next_pruning_at = now.instant + VERSION_INTERVAL;
+            self.version_budgets
+                .retain(|_, full_at| *full_at > now.instant);
+            self.version_budgets.shrink_to_fit();
+        }
         if now.instant < self.next_reading_at {
             return;
         }
         self.next_reading_at = now.instant + READING_INTERVAL;
-        self.version_budgets
-            .retain(|_, full_at| *full_at > now.instant);
-        self.version_budgets.shrink_to_fit();
         self.readings.add_reading(now.unix_ms);
         self.writes.push_readings(self.readings.clone());
         self.horizon_ms = self.readings.compute_horizon_ms();

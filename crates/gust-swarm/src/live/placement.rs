@@ -37,8 +37,8 @@ impl Placement {
             return;
         }
         let own_index = roster.find_index(control.advertisement().id());
-        self.own_rank = (self.order.indices().iter())
-            .position(|&index| Some(index as usize) == own_index)
+        self.own_rank = (self.order.iter_indices(0..usize::MAX))
+            .position(|index| Some(index) == own_index)
             .map(|rank| rank as u32);
         let mut weights: Vec<_> = self
             .get_relays(roster, 0..roster.tier_shape().get_ranks(1).end)
@@ -100,22 +100,16 @@ impl Placement {
         roster: &'a Roster,
         ranks: Range<usize>,
     ) -> impl Iterator<Item = &'a Advertisement> {
-        let indices = self
-            .order
-            .indices()
-            .iter()
-            .take(ranks.end)
-            .skip(ranks.start);
-        indices.filter_map(|&index| roster.relays().get(index as usize))
+        (self.order.iter_indices(ranks)).filter_map(|index| roster.relays().get(index))
     }
 
     /// Returns whether `relay` is among the first `depth` ranks.
     pub fn is_within(&self, roster: &Roster, relay: RelayId, depth: usize) -> bool {
-        let indices = self.order.indices();
-        let prefix = &indices[..depth.min(indices.len())];
-        roster
-            .find_index(relay)
-            .is_some_and(|index| prefix.contains(&(index as u32)))
+        roster.find_index(relay).is_some_and(|index| {
+            self.order
+                .iter_indices(0..depth)
+                .any(|other| other == index)
+        })
     }
 }
 

@@ -118,7 +118,7 @@ impl Candidates {
             .position(|entry| entry.address == address)
         {
             Some(index) => &mut self.entries[index],
-            None => self.entries.push_mut(Candidate {
+            None => self.push_entry(Candidate {
                 contact,
                 address,
                 origin,
@@ -130,6 +130,11 @@ impl Candidates {
                 vote_count: 0,
             }),
         }
+    }
+
+    fn push_entry(&mut self, candidate: Candidate) -> &mut Candidate {
+        self.entries.reserve_exact(1);
+        self.entries.push_mut(candidate)
     }
 
     /// Adds the new `relays` of one relay's random sample.

@@ -7,6 +7,7 @@ use gust_wire::ConnectionId;
 
 use super::Frame;
 use super::egress::PRIORITIES;
+use super::packed_time::PackedTime;
 use crate::simulator::event::Scheduler;
 use crate::simulator::topology::{HostId, Path, Reachability};
 
@@ -42,29 +43,29 @@ pub(super) struct Connection {
     /// A `ConnectionReady` event is scheduled.
     pub is_waiting: bool,
     /// When the next frame may start.
-    pub ready_time: Time,
+    pub ready_time: PackedTime,
     /// When the newest sent packet arrives. Later ones never arrive before it.
-    pub last_arrival_time: Time,
+    pub last_arrival_time: PackedTime,
     /// The peer's downlink is congested until this time.
-    pub throttled_until: Time,
+    pub throttled_until: PackedTime,
     pub is_peer_throttled: bool,
     /// Received packets that wait for this host's downlink.
     pub waiting_packet_count: u32,
     pub queue: Option<Box<SendQueue<Frame>>>,
     /// How long frames with a hop have waited for the uplink while this connection was ready.
-    pub uplink_wait: Time,
-    last_read_time: Time,
+    pub uplink_wait: PackedTime,
+    last_read_time: PackedTime,
     /// The first and the latest write of the current run of media for a viewer.
-    media_times: [Time; 2],
+    media_times: [PackedTime; 2],
     /// When the newest write call began, the frames that waited for it, and the room left in it.
-    write_time: Time,
+    write_time: PackedTime,
     batched_frame_count: u32,
     batch_room: u32,
     /// When the first failed transmission was attempted, or `Time::MAX`.
-    blocked_since: Time,
+    blocked_since: PackedTime,
     unacknowledged_bytes: u32,
     window: u32,
-    round_start: Time,
+    round_start: PackedTime,
     round_bytes: u32,
 }
 
@@ -81,24 +82,29 @@ impl Connection {
             remote,
             is_established: false,
             is_waiting: false,
-            ready_time: now,
-            last_arrival_time: now,
-            throttled_until: now,
+            ready_time: now.into(),
+            last_arrival_time: now.into(),
+            throttled_until: now.into(),
             is_peer_throttled: false,
             waiting_packet_count: 0,
             queue: None,
-            uplink_wait: 0,
-            last_read_time: now,
-            media_times: [Time::MIN; 2],
-            write_time: Time::MIN,
+            uplink_wait: 0.into(),
+            last_read_time: now.into(),
+            media_times: [Time::MIN.into(); 2],
+            write_time: Time::MIN.into(),
             batched_frame_count: 0,
             batch_room: 0,
-            blocked_since: Time::MAX,
+            blocked_since: Time::MAX.into(),
             unacknowledged_bytes: 0,
             window: INITIAL_WINDOW,
-            round_start: now,
+            round_start: now.into(),
             round_bytes: 0,
         }
+    }
+
+    /// Returns when both pacing and the peer let the next frame start.
+    pub fn get_ready_time(&self) -> Time {
+        self.ready_time.get().max(self.throttled_until.get())
     }
 
     /// A frame may be committed if it can start by `horizon`.
@@ -106,13 +112,13 @@ impl Connection {
         let retry_time = now + MIN_RETRANSMISSION_TIMEOUT + 2 * path.delay;
         match path.reachability {
             Reachability::Open => {
-                self.blocked_since = Time::MAX;
+                self.blocked_since = Time::MAX.into();
                 self.unacknowledged_bytes = 0;
             }
             Reachability::Unacknowledged if self.unacknowledged_bytes < UNACKNOWLEDGED_LIMIT => {}
             reachability => {
-                self.blocked_since = self.blocked_since.min(now);
-                return match now - self.blocked_since {
+                self.blocked_since = self.blocked_since.get().min(now).into();
+                return match now - self.blocked_since.get() {
                     USER_TIMEOUT.. => Readiness::TimedOut,
                     elapsed if reachability == Reachability::Blocked => {
                         Readiness::WaitUntil(retry_time + elapsed)
@@ -121,7 +127,7 @@ impl Connection {
                 };
             }
         }
-        let ready_time = self.ready_time.max(self.throttled_until);
+        let ready_time = self.get_ready_time();
         if ready_time > horizon {
             Readiness::WaitUntil(ready_time)
         } else {
@@ -132,8 +138,8 @@ impl Connection {
     /// Returns the class in which a relay reads what has just arrived.
     pub fn classify_read(&mut self, scheduler: &Scheduler) -> CpuClass {
         let (now, peer) = (scheduler.now, self.remote.host);
-        let is_recent = |time: Time| now.saturating_sub(time) < NEWCOMER_INTERVAL;
-        let is_joining = is_recent(std::mem::replace(&mut self.last_read_time, now))
+        let is_recent = |time: PackedTime| now - time.get() < NEWCOMER_INTERVAL;
+        let is_joining = is_recent(std::mem::replace(&mut self.last_read_time, now.into()))
             && !is_recent(self.media_times[1]);
         if scheduler.topology.is_relay(peer) {
             CpuClass::Control
@@ -145,12 +151,12 @@ impl Connection {
     }
 
     pub fn record_media_write(&mut self, now: Time) {
-        self.media_times = [self.get_media_start(now), now];
+        self.media_times = [self.get_media_start(now), now].map(PackedTime::from);
     }
 
     /// Returns since when the peer has been sent media without interruption.
     pub fn get_media_start(&self, now: Time) -> Time {
-        match self.media_times {
+        match self.media_times.map(PackedTime::get) {
             [first, latest] if now.saturating_sub(latest) < NEWCOMER_INTERVAL => first,
             _ => now,
         }
@@ -160,7 +166,7 @@ impl Connection {
     /// the frames of the same instant, and with those that it was queued with.
     pub fn begin_write(&mut self, now: Time, length: u32) -> bool {
         let is_batched =
-            self.batch_room > 0 && (self.write_time == now || self.batched_frame_count > 0);
+            self.batch_room > 0 && (self.write_time.get() == now || self.batched_frame_count > 0);
         self.batched_frame_count = self.batched_frame_count.saturating_sub(1);
         if !is_batched {
             let counts = self
@@ -168,7 +174,7 @@ impl Connection {
                 .iter()
                 .flat_map(|queue| PRIORITIES.map(|priority| queue.count_frames(priority)));
             self.batched_frame_count = counts.sum::<usize>() as u32;
-            (self.write_time, self.batch_room) = (now, WRITE_BATCH_LENGTH);
+            (self.write_time, self.batch_room) = (now.into(), WRITE_BATCH_LENGTH);
         }
         self.batch_room = self.batch_room.saturating_sub(length);
         !is_batched
@@ -176,23 +182,24 @@ impl Connection {
 
     /// Returns when the last of `length` bytes leaves, if the first is available at `start`.
     pub fn pace_bytes(&mut self, start: Time, length: u32, path: &Path) -> Time {
-        let start = start.max(self.ready_time);
+        let start = start.max(self.ready_time.get());
+        let mut round_start = self.round_start.get();
         let round_trip = 2 * path.delay;
-        if start >= self.round_start + round_trip {
+        if start >= round_start + round_trip {
             self.window = self.window.max(2 * self.round_bytes).min(MAX_WINDOW);
-            (self.round_start, self.round_bytes) = (start, 0);
+            (round_start, self.round_bytes) = (start, 0);
         }
         self.round_bytes += length;
         while self.round_bytes > self.window {
             self.round_bytes -= self.window;
-            self.round_start += round_trip;
+            round_start += round_trip;
             self.window = (2 * self.window).min(MAX_WINDOW);
         }
         let transmit = |byte_count: u32| (byte_count as f32 / path.bytes_per_micro) as Time;
         self.unacknowledged_bytes += length;
-        self.ready_time =
-            (start + transmit(length)).max(self.round_start + transmit(self.round_bytes));
-        self.ready_time
+        self.round_start = round_start.into();
+        (self.ready_time)
+            .advance_to((start + transmit(length)).max(round_start + transmit(self.round_bytes)))
     }
 }
 

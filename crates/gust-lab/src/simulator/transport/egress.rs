@@ -81,7 +81,7 @@ impl Transport {
             return;
         };
         if let Some(hop) = &mut frame.hop {
-            hop.uplink_wait = -connection.uplink_wait;
+            hop.uplink_wait = -connection.uplink_wait.get();
         }
         if frame.length > add_tls_overhead(MAX_FRAME_LENGTH) {
             return scheduler
@@ -270,16 +270,16 @@ impl Transport {
         let packet_count = frame.length.div_ceil(PACKET_LENGTH) as i32;
         let is_lost =
             path.loss > 0.0 && self.rng.random::<f32>() >= (1.0 - path.loss).powi(packet_count);
-        let ready_time = connection.ready_time.max(connection.throttled_until);
+        let ready_time = connection.get_ready_time();
         let sent_time = connection.pace_bytes(start, frame.length, path);
         let arrival_time = sent_time
             + path.delay
             + self.rng.random_range(0..=scheduler.topology.jitter)
             + if is_lost { 2 * path.delay } else { 0 };
         if let Some(hop) = &mut frame.hop {
-            connection.uplink_wait += (start - ready_time.max(hop.queued_time)).max(0);
-            hop.uplink_wait =
-                (hop.uplink_wait + connection.uplink_wait).min(start - hop.queued_time);
+            let total_wait = connection.uplink_wait.get() + start - ready_time.max(hop.queued_time);
+            let total_wait = connection.uplink_wait.advance_to(total_wait);
+            hop.uplink_wait = (hop.uplink_wait + total_wait).min(start - hop.queued_time);
             // The whole wait goes to the resource that was the last to become free.
             hop.cpu_wait = if is_cpu_bound { hop.uplink_wait } else { 0 };
             hop.transmit_duration =
@@ -299,8 +299,8 @@ impl Connection {
         arrival_time: Time,
         packet: Packet,
     ) {
-        self.last_arrival_time = self.last_arrival_time.max(arrival_time);
-        self.schedule_arrival(scheduler, id, self.last_arrival_time, packet);
+        let arrival_time = self.last_arrival_time.advance_to(arrival_time);
+        self.schedule_arrival(scheduler, id, arrival_time, packet);
     }
 
     /// A reset is not retransmitted: a peer that misses it finds out when it next sends.

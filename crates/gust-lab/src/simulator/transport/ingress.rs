@@ -72,7 +72,7 @@ impl Transport {
             return None;
         };
         if let Packet::Throttle(time) = packet {
-            connection.throttled_until = time;
+            connection.throttled_until = time.into();
             self.resume_connection(scheduler, id);
             return None;
         }

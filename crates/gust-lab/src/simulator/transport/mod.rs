@@ -4,6 +4,7 @@ mod connection;
 mod cpu;
 mod egress;
 mod ingress;
+mod packed_time;
 mod receive;
 mod table;
 
