@@ -1,0 +1,42 @@
+# Rewinds that played nothing for 10 s
+
+**Problem.** The only property that the whole of `gusthaven-600` violated was P4, by rewinds. `overload.toml` had the same symptom. We expected one cause, and the
+traces showed two. All figures are simulated, one run each.
+
+## The viewer filled its own link
+
+`gusthaven-600`, weight 4, seed 202: a viewer on 20 Mbit/s, 200 ms from the homes, rewound to a segment of 1.2 MB. Slow start delayed the first part of each holder by 0.6 s,
+so every untried holder looked six times faster. Each round tripled the requests, and the last asked 13 holders of shards at once, each of which rebuilt a block of 20 s.
+The segment arrived after 2.3 s. The other 19 copies followed for 10 s, because `CancelGet` withdraws only a request that has not started.
+
+Copies of the range received, with busy homes, 15 holders of shards and 5 Mbit/s (`fetch::latency`):
+
+| | 1 segment | 4 | 6 | 16 |
+|---|---|---|---|---|
+| Before | 9.6 | 3.05 | 2.37 | 1.66 |
+| Rebuilds have rounds of their own, starting with two | 2.0 | 2.80 | 3.17 | 1.66 |
+| Connections with only cancelled transfers are closed, above 16 parts | 9.6 | 3.05 | 2.37 | 1.41 |
+| **Both** | 2.0 | 1.50 | 1.33 | 1.41 |
+
+The single segment takes 2.8 s in place of 6.7. A relay could instead remove a cancelled segment from its send queue. That needs a tag on encoded frames, and leaves what the kernel holds.
+
+## The relay's queue starved
+
+In `overload.toml` live parts fill the uplinks for 15 s. A segment that had entered the lowest send queue stayed there throughout, and as its reader's oldest transfer it
+also kept every later one from using the 3% that may overtake live viewers. The viewer soon had such a transfer at all five holders.
+
+| Option | Verdict |
+|---|---|
+| A floor for the lowest queue | Not built. Shards and floods would share it, and it would go to cancelled segments too |
+| Move a waiting segment to a higher queue | Not built. Both drivers would need to know where a segment ends |
+| Send it again at a higher priority | Not built. The reader takes a repeated part for a fault |
+| **From 94% of the uplink, start a segment only when it can overtake** | Chosen. Readers take turns, and a request waits where it can be cancelled |
+
+| Violations of P4 | Seed 101 | Seed 102 |
+|---|---|---|
+| Before | 8 | |
+| The viewer's two changes | 7 | 1 |
+| And the relay's | 0 | 0 |
+
+The live share did not change: 91.1 and 93.7% against 91.1 and 93.9%. The relay knows only its configured bandwidth, so one that has less still starves its readers.
+Small networks did not reproduce the fault on seven seeds. In two of them an overload delayed saves beyond 10 s instead, before and after, which was not traced.
