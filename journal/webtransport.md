@@ -39,6 +39,8 @@ wtransport was chosen over web-transport-quinn, whose current version brings a s
 quinn has no limit on unsent bytes like `TCP_NOTSENT_LOWAT`, and does not say how many it holds. Each written chunk counts itself out when quinn drops it, which gives
 both that limit and the charge to the memory budget.
 
+The first guess for an idle session's memory was 48 KiB. 600 sessions from Chromium took 68 KiB each, over eight times a TCP connection's allowance, so sessions have their own limit.
+
 ## quinn's BBR does not leave its start-up on a live stream
 
 Its window then grows by every acknowledged byte, and it paces by the window. With 2 Mbit/s on a link of 3 Mbit/s and 60 ms:
@@ -60,6 +62,11 @@ handshakes and those that failed or were cancelled in the last five minutes. A r
 - The player cancels no handshake, and pauses while nothing answers. An outage of 30 s costs 7 dials, after which each waits 0.6 s.
 - A relay withdraws its key while its UDP port is closed. Every relay behind a router that forwards only TCP, as the earlier manual said, would otherwise have become a silent entry
   with the upgrade. A dial-back over QUIC would have needed a client and messages. One datagram beside each TCP dial needs neither, and the relay sees it arrive itself.
+
+## The fallback
+
+In Chromium on one busy host, the first frame came 795 to 998 ms after the navigation on a WebSocket network, and 1,102 to 1,280 ms with 100 silent WebTransport relays ranked first
+(four alternating runs each). Chromium and Firefox each stayed live for 75 s on a cluster with only WebTransport.
 
 ## Open
 

@@ -27,8 +27,8 @@ const MIN_DEFAULT_SHARE_BYTES: u64 = 256 << 20;
 const MIN_MULTI_ARENA_BYTES: u64 = 512_000_000;
 /// An idle connection takes a little less than it may hold uncharged.
 const BYTES_PER_CONNECTION: u64 = 2 * UNCHARGED_BYTES_PER_CONNECTION as u64;
-/// The state of an idle QUIC connection and its session, with a full receive window.
-const BYTES_PER_SESSION: u64 = 64 << 10;
+/// An idle WebTransport session takes 68 KiB, and a full receive window 16.
+const BYTES_PER_SESSION: u64 = 84 << 10;
 const RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]

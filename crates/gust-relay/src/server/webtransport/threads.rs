@@ -109,3 +109,25 @@ impl Drop for QuicThreads {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_start_as_connections_arrive_and_their_busy_time_is_load() {
+        let threads = QuicThreads::start(2).unwrap();
+        let mut runtimes =
+            Vec::from_iter((0..CONNECTIONS_PER_THREAD).map(|_| threads.assign_runtime()));
+        assert_eq!(threads.lock_threads().len(), 1);
+        runtimes.extend((0..2 * CONNECTIONS_PER_THREAD).map(|_| threads.assign_runtime()));
+        assert_eq!(threads.lock_threads().len(), 2);
+
+        let busy_time = Duration::from_millis(200);
+        runtimes[0].spawn(async move { thread::sleep(busy_time) });
+        while runtimes[0].metrics().worker_total_busy_duration(0) < busy_time {
+            thread::sleep(Duration::from_millis(10));
+        }
+        assert!(threads.update_cpu_load(busy_time, 0.5) > 0.6);
+    }
+}
