@@ -70,3 +70,9 @@ Simulated, with the six hours' replacements in two minutes, 300 cold fetches:
 | 108 | 1.3, 1.2 s | 6.9, 2.6 s | 4, 0 |
 
 Three fetches of seed 107 fail either way. The checker finds no honest relay that they can reach among their 16 seeds.
+
+With that change the whole scenario passes on seed 107, which had 12 such violations.
+
+**The outage of seed 105 is open.** Six viewers of one channel stall for 10 to 13 s. The publisher's trace shows its homes declining to spread blocks, so that it
+uploaded shards itself, on an uplink of six times the stream. Then its push home left. For 15 s it changed the push home about once a second and sent parts to
+several homes, while its dials took seconds. That its own uplink was full is inferred from those delays, not measured.

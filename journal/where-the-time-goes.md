@@ -75,3 +75,5 @@ checked every machine first, and cost 64. The three runs at a tenth cost 7.
 
 **Question.** The tenth runs beside other work, but `gusthaven` needs 32 idle cores and most of 64 GB. Does it fit in those and in 30 minutes, does it pass,
 and what fails at 6,000 relays that does not at 600? One separate machine of that size answers it.
+
+The same machine then runs `processes-1000`, which needs 32 idle cores: do 1,000 real relays keep every property with colluders, churn, a raid, a fork and a revocation?
