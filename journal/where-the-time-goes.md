@@ -77,3 +77,15 @@ checked every machine first, and cost 64. The three runs at a tenth cost 7.
 and what fails at 6,000 relays that does not at 600? One separate machine of that size answers it.
 
 The same machine then runs `processes-1000`, which needs 32 idle cores: do 1,000 real relays keep every property with colluders, churn, a raid, a fork and a revocation?
+
+## 1,000 real relays on one machine
+
+Real, 7365fd59, 32 cores, emulated links, 5 KB segments in 200 ms parts, 200 colluders, 11 relays replaced and 8 asleep, one run each.
+
+| Channels; viewers; raid | Machine busy | Live | Part p50, p99 | Join p99 | Revocation, proof | Verdict |
+|---|---|---|---|---|---|---|
+| 50; 1,000; 2,500 | 100% from the 20th second, 1,500 runnable threads | 8% | Infinite | Infinite | Never everywhere | Void: the generator was 2.4 s late |
+| 10; 200; 600 | 17% idle network, 45% steady, 90 to 99% after the failures | 100% | 432, 1,704 ms | 1,450 ms | 5.9, 2.0 s | Valid. Fails P7 alone: the raided streamer's traffic grew 2.04 times |
+
+The first size was scaled down from the run on 132 machines, which was a wrong guess: the emulator's threads take about as much CPU as the relays' own. As before, relays that share
+a full machine do not recover, because each is late without being busy. In the second run the peak came with 20 relays restarting and the fork, not with the raid.

@@ -126,12 +126,13 @@ fn a_20_mbit_stream_arrives_whole_beside_viewers_that_stop_reading() {
     assert!(peak_kb < 100_000, "{peak_kb} kB");
 }
 
+/// The resident share of the program file is left out: the kernel chooses it, and all relays share it.
 #[test]
-fn an_idle_relay_uses_under_30_mb() {
+fn an_idle_relay_uses_under_6_mb_besides_its_program() {
     let cluster = Cluster::start(10, 5);
     for relay in &cluster.relays {
-        let resident_kb = read_memory_kb(relay.pid, "VmRSS");
-        assert!(resident_kb < 30_000, "{resident_kb} kB");
+        let resident_kb = read_memory_kb(relay.pid, "RssAnon");
+        assert!(resident_kb < 6000, "{resident_kb} kB");
     }
 }
 
