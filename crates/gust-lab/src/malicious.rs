@@ -72,7 +72,7 @@ pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
         "backdate_freshness needs --session-key"
     );
     let mut environment = RelayEnvironment::open(&config)?;
-    environment.server_options.broadcast_encoder = gust_malicious::encode_tampered_frame;
+    environment.server_options.broadcast_encoder = gust_malicious::encode_invalid_frame;
     let mut relay = RunningRelay::start_with(&config, environment, |relay| {
         let colluders = vec![relay.advertisement().clone()];
         let mut relay = MaliciousRelay::new(relay);

@@ -10,6 +10,7 @@ mod broadcast_set;
 mod conflict;
 mod control;
 mod delegation;
+mod delta;
 mod field;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
@@ -53,6 +54,7 @@ pub use control::{ChannelControl, ControlRecord, OriginKey, RecordKey, RecordKin
 pub use delegation::{
     Delegated, Delegation, IdentityFreshness, SessionRecord, compute_min_serial, restrict_key,
 };
+pub use delta::PartDelta;
 pub use field::{AddedFields, Field, MAX_ADDED_FIELDS_LENGTH};
 pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};
 pub use hash::Hash;

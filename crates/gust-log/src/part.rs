@@ -10,8 +10,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::rendition::Slices;
 use crate::{Hash, SignedHeader};
 
-/// An unverified part. It is self-contained, so one encoding serves every connection and no
-/// dropped message makes a later one unverifiable.
+/// An unverified part. It is self-contained, so no dropped message makes a later one unverifiable.
+/// Connections and stores abbreviate it as a [`crate::PartDelta`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// The header and its delegation.

@@ -91,7 +91,7 @@ impl<T: Record> Signed<T> {
         )
     }
 
-    fn from_envelope(content: T, fields: AddedFields, signature: [u8; 64]) -> Self {
+    pub(crate) fn from_envelope(content: T, fields: AddedFields, signature: [u8; 64]) -> Self {
         let hash = hash_record(&content, &fields);
         Self::new(content, fields, signature, hash)
     }

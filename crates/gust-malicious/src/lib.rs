@@ -20,7 +20,7 @@ use self::attack::Attack;
 pub use self::attack::AttackSettings;
 pub use self::behaviour::Behaviour;
 pub use self::ingest::IngestLinks;
-pub use self::malformed::{encode_invalid_frame, encode_tampered_frame};
+pub use self::malformed::encode_invalid_frame;
 
 /// The generator of every draw. Its output is the same in every version.
 type SeededRng = rand_xoshiro::Xoshiro256PlusPlus;

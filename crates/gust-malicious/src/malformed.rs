@@ -36,8 +36,3 @@ pub fn encode_invalid_frame(message: &Message) -> Option<Vec<u8>> {
         .copy_from_slice(&((length - FRAME_PREFIX_LENGTH) as u32).to_le_bytes());
     Some(frame)
 }
-
-/// The encoder for the server of a [`super::MaliciousRelay`].
-pub fn encode_tampered_frame(message: &Message) -> Vec<u8> {
-    encode_invalid_frame(message).unwrap_or_else(|| encode_frame(message))
-}

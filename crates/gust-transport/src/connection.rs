@@ -60,6 +60,7 @@ pub struct Connection {
     incomplete_record: Vec<u8>,
     assembler: FrameAssembler,
     queue: SendQueue<OutgoingFrame>,
+    sent_parts: gust_wire::DeltaContext,
     /// Final socket bytes that no `write` has accepted yet.
     unwritten: Vec<u8>,
     phase: Phase,
@@ -126,6 +127,7 @@ impl Connection {
             incomplete_record: Vec::new(),
             assembler: FrameAssembler::default(),
             queue: SendQueue::default(),
+            sent_parts: Default::default(),
             unwritten: Vec::new(),
             phase: Phase::Active,
         }
@@ -390,10 +392,10 @@ impl Connection {
             && output.len() + plaintext.len() < WRITE_BATCH_LENGTH
             && let Some(frame) = self.queue.pop(lowest_priority)
         {
+            let bytes = frame.to_bytes(&mut self.sent_parts);
             if self.websocket.is_some() {
-                websocket::append_binary_header(frame.len(), plaintext);
+                websocket::append_binary_header(bytes.len(), plaintext);
             }
-            let bytes = frame.to_bytes();
             if bytes.len() < MIN_UNCOPIED_LENGTH {
                 plaintext.extend_from_slice(&bytes);
             } else {

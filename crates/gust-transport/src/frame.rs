@@ -1,12 +1,13 @@
 //! Frames on their way to a socket, and the reassembly of frames from one.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
+use gust_log::Part;
 use gust_wire::{
-    FRAME_PREFIX_LENGTH, LiveMessage, Message, PartRange, decode_frame, encode_frame,
-    get_frame_length, measure_frame,
+    DeltaContext, FRAME_PREFIX_LENGTH, LiveMessage, Message, PartRange, encode_delta_frame,
+    encode_frame, get_frame_length, measure_frame,
 };
 
 use super::TransportError;
@@ -27,39 +28,60 @@ pub enum OutgoingFrame {
 }
 
 pub struct EncodedFrame {
-    bytes: Vec<u8>,
-    part: Option<PartRange>,
-    /// Includes `bytes` until the last recipient has sent or dropped the frame.
+    encoding: Encoding,
+    length: usize,
+    /// Includes `length` until the last recipient has sent or dropped the frame.
     total_bytes: Option<Arc<AtomicUsize>>,
+}
+
+enum Encoding {
+    Other(Vec<u8>),
+    /// A live part is encoded on demand, since most are needed only as a delta.
+    Part {
+        part: Part,
+        whole: OnceLock<Vec<u8>>,
+        delta: OnceLock<Vec<u8>>,
+    },
 }
 
 impl Drop for EncodedFrame {
     fn drop(&mut self) {
         if let Some(total_bytes) = &self.total_bytes {
-            total_bytes.fetch_sub(self.bytes.len(), Relaxed);
+            total_bytes.fetch_sub(self.length, Relaxed);
         }
     }
 }
 
 impl OutgoingFrame {
-    /// Encodes `message` now.
+    /// Encodes `message` once, however often the frame is cloned.
     pub fn encode(message: &Message) -> Self {
-        Self::from_encoding(message, encode_frame(message), None)
+        Self::from_encoding(message, None, None)
     }
 
-    /// The frame's length counts towards `total_bytes` for as long as it exists.
+    /// Uses `bytes`, if given, in place of the encoding of `message`. The frame's length counts towards
+    /// `total_bytes` for as long as it exists.
     pub fn from_encoding(
         message: &Message,
-        bytes: Vec<u8>,
+        bytes: Option<Vec<u8>>,
         total_bytes: Option<Arc<AtomicUsize>>,
     ) -> Self {
+        let length = bytes
+            .as_ref()
+            .map_or_else(|| measure_frame(message), Vec::len);
         if let Some(total_bytes) = &total_bytes {
-            total_bytes.fetch_add(bytes.len(), Relaxed);
+            total_bytes.fetch_add(length, Relaxed);
         }
-        let part = PartRange::from_message(message);
+        let encoding = match get_live_part(message) {
+            Some(part) => {
+                let whole = bytes.map_or_else(OnceLock::new, OnceLock::from);
+                let (part, delta) = (part.clone(), whole.clone());
+                Encoding::Part { part, whole, delta }
+            }
+            None => Encoding::Other(bytes.unwrap_or_else(|| encode_frame(message))),
+        };
         Self::Encoded(Arc::new(EncodedFrame {
-            bytes,
-            part,
+            encoding,
+            length,
             total_bytes,
         }))
     }
@@ -72,11 +94,11 @@ impl OutgoingFrame {
         }
     }
 
-    /// Returns the encoded length.
+    /// Returns the encoded length, which that of a delta frame does not exceed.
     #[allow(clippy::len_without_is_empty, reason = "a frame is never empty")]
     pub fn len(&self) -> usize {
         match self {
-            Self::Encoded(frame) => frame.bytes.len(),
+            Self::Encoded(frame) => frame.length,
             Self::Deferred { length, .. } => *length,
         }
     }
@@ -86,23 +108,37 @@ impl OutgoingFrame {
         match self {
             Self::Encoded(_) => true,
             Self::Deferred { message, .. } => {
-                matches!(&**message, Message::Live(LiveMessage::Part(part)) if part.payload.is_shared())
+                get_live_part(message).is_some_and(|part| part.payload.is_shared())
             }
         }
     }
 
-    /// Returns the encoding.
-    pub fn to_bytes(&self) -> Cow<'_, [u8]> {
+    /// Returns the encoding for the connection that has `context`, on which it must be written next.
+    pub fn to_bytes(&self, context: &mut DeltaContext) -> Cow<'_, [u8]> {
         match self {
-            Self::Encoded(frame) => Cow::Borrowed(&frame.bytes),
-            Self::Deferred { message, .. } => encode_frame(message).into(),
+            Self::Encoded(frame) => Cow::Borrowed(match &frame.encoding {
+                Encoding::Other(bytes) => bytes,
+                Encoding::Part { part, delta, .. } if context.record_sent(&part.header) => {
+                    delta.get_or_init(|| encode_delta_frame(part))
+                }
+                Encoding::Part { part, whole, .. } => {
+                    whole.get_or_init(|| encode_frame(&LiveMessage::Part(part.clone()).into()))
+                }
+            }),
+            Self::Deferred { message, .. } => Cow::Owned(match get_live_part(message) {
+                Some(part) if context.record_sent(&part.header) => encode_delta_frame(part),
+                _ => encode_frame(message),
+            }),
         }
     }
 
     /// Returns the live part that the frame carries.
     pub fn get_part(&self) -> Option<PartRange> {
         match self {
-            Self::Encoded(frame) => frame.part,
+            Self::Encoded(frame) => match &frame.encoding {
+                Encoding::Part { part, .. } => Some(PartRange::from_part(part)),
+                Encoding::Other(_) => None,
+            },
             Self::Deferred { message, .. } => PartRange::from_message(message),
         }
     }
@@ -118,10 +154,18 @@ impl OutgoingFrame {
     }
 }
 
-/// Reassembles messages from a byte stream. It holds memory only while a frame is incomplete.
+fn get_live_part(message: &Message) -> Option<&Part> {
+    match message {
+        Message::Live(LiveMessage::Part(part)) => Some(part),
+        _ => None,
+    }
+}
+
+/// Reassembles messages from a byte stream. It holds a buffer only while a frame is incomplete.
 #[derive(Default)]
 pub(super) struct FrameAssembler {
     incomplete_frame: Vec<u8>,
+    context: DeltaContext,
 }
 
 impl FrameAssembler {
@@ -138,7 +182,7 @@ impl FrameAssembler {
         let frame = &mut self.incomplete_frame;
         while !bytes.is_empty() {
             if frame.is_empty()
-                && let Some((message, length)) = decode_frame(bytes)?
+                && let Some((message, length)) = self.context.decode_frame(bytes)?
             {
                 messages.push(message);
                 bytes = &bytes[length..];
@@ -150,7 +194,7 @@ impl FrameAssembler {
             (fragment, bytes) = bytes.split_at(missing_length.min(bytes.len()));
             frame.reserve_exact(missing_length);
             frame.extend_from_slice(fragment);
-            if let Some((message, _)) = decode_frame(frame)? {
+            if let Some((message, _)) = self.context.decode_frame(frame)? {
                 messages.push(message);
                 *frame = Vec::new();
             }

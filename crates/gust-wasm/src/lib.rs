@@ -19,8 +19,8 @@ use gust_viewer::{
     ViewerConfig, ViewerEvent, ViewerState,
 };
 use gust_wire::{
-    CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
-    Node, Now, PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame,
+    CloseReason, Command, ConnectionId, DeltaContext, FrameError, Input, Instant, KnownPeers,
+    LinkError, Message, Node, Now, PROTOCOL_NAME, ShareLink, Transport, encode_frame,
 };
 use wasm_bindgen::prelude::*;
 
@@ -77,6 +77,8 @@ pub struct BrowserViewer {
     raid_serial: Option<u64>,
     is_video: bool,
     is_audio_removed: bool,
+    /// One for each connection that has delivered a frame.
+    delta_contexts: Vec<(u32, DeltaContext)>,
     outputs: VecDeque<Output>,
 }
 
@@ -137,6 +139,7 @@ impl BrowserViewer {
             raid_serial: None,
             is_video: true,
             is_audio_removed: false,
+            delta_contexts: Vec::new(),
             outputs: VecDeque::new(),
         })
     }
@@ -222,14 +225,17 @@ impl BrowserViewer {
     #[wasm_bindgen(js_name = handleMessage)]
     pub fn handle_message(&mut self, id: u32, data: &[u8]) {
         let connection = ConnectionId(id.into());
-        let input = match decode_frame(data) {
+        let mut context = self.take_delta_context(id);
+        let decoded = context.decode_frame(data);
+        self.delta_contexts.push((id, context));
+        let input = match decoded {
             Ok(Some((Message::Unknown, _))) => return,
             Ok(Some((message, length))) if length == data.len() => Input::Message {
                 connection,
                 message,
             },
             result => {
-                self.outputs.push_back(Output::Close { connection: id });
+                self.close_connection(id);
                 let error = result.err().unwrap_or(FrameError::Malformed);
                 Input::Closed {
                     connection,
@@ -243,6 +249,7 @@ impl BrowserViewer {
     /// Reports that a connection closed or failed to open.
     #[wasm_bindgen(js_name = handleClose)]
     pub fn handle_close(&mut self, id: u32, was_open: bool) {
+        self.take_delta_context(id);
         let connection = ConnectionId(id.into());
         let reason = if was_open {
             CloseReason::Disconnected
@@ -432,12 +439,20 @@ impl BrowserViewer {
                 message,
                 ..
             } => self.queue_message(&connections, &message),
-            Command::Close { connection } => {
-                self.outputs.push_back(Output::Close {
-                    connection: connection.0 as u32,
-                });
-            }
+            Command::Close { connection } => self.close_connection(connection.0 as u32),
         }
+    }
+
+    fn close_connection(&mut self, id: u32) {
+        self.take_delta_context(id);
+        self.outputs.push_back(Output::Close { connection: id });
+    }
+
+    fn take_delta_context(&mut self, id: u32) -> DeltaContext {
+        let index = self.delta_contexts.iter().position(|entry| entry.0 == id);
+        index.map_or_else(Default::default, |index| {
+            self.delta_contexts.swap_remove(index).1
+        })
     }
 
     fn queue_message(&mut self, connections: &[ConnectionId], message: &Message) {

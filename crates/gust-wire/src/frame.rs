@@ -88,18 +88,29 @@ pub fn get_frame_length(buffer: &[u8]) -> Result<Option<usize>, FrameError> {
 /// Bytes after the known fields are ignored. An unknown type, or an unknown enum variant or record
 /// version in a field, gives [`Message::Unknown`].
 pub fn decode_frame(buffer: &[u8]) -> Result<Option<(Message, usize)>, FrameError> {
-    let Some(frame) = get_frame_length(buffer)?.and_then(|length| buffer.get(..length)) else {
+    let Some((code, fields, length)) = split_frame(buffer)? else {
         return Ok(None);
     };
-    let (code, fields) = frame[FRAME_PREFIX_LENGTH..]
-        .split_first_chunk()
-        .ok_or(FrameError::Malformed)?;
-    let message_type = MessageType::from_code(*code);
+    let message_type = MessageType::from_code(code);
     let message = match message_type.decode_fields(&mut postcard::Deserializer::from_bytes(fields))
     {
         Ok(message) => message,
         Err(DeserializerError::Custom(_)) => Message::Unknown,
         Err(_) => return Err(FrameError::Malformed),
     };
-    Ok(Some((message, frame.len())))
+    Ok(Some((message, length)))
+}
+
+/// The code, the fields and the length of a frame.
+type FrameParts<'a> = ([u8; CODE_LENGTH], &'a [u8], usize);
+
+/// Splits the frame that starts `buffer`, or returns `None` if it is incomplete.
+pub(crate) fn split_frame(buffer: &[u8]) -> Result<Option<FrameParts<'_>>, FrameError> {
+    let Some(frame) = get_frame_length(buffer)?.and_then(|length| buffer.get(..length)) else {
+        return Ok(None);
+    };
+    let (code, fields) = frame[FRAME_PREFIX_LENGTH..]
+        .split_first_chunk()
+        .ok_or(FrameError::Malformed)?;
+    Ok(Some((*code, fields, frame.len())))
 }

@@ -6,6 +6,7 @@
 mod cadence;
 mod chain_ends;
 mod contact_queue;
+mod delta_frame;
 mod discovery;
 mod frame;
 mod introduction;
@@ -33,6 +34,7 @@ pub use chain_ends::{
     is_checkpoint,
 };
 pub use contact_queue::{ContactQueue, Deferral, QueuedContact};
+pub use delta_frame::{DeltaContext, encode_delta_frame, measure_delta_frame};
 pub use discovery::{
     MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
 };

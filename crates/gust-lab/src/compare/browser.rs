@@ -9,7 +9,7 @@ use gust_log::ChannelId;
 use gust_net::{Clock, SystemClock};
 use gust_viewer::{StartAt, Viewer, ViewerConfig, ViewerEvent};
 use gust_wire::{
-    CloseReason, Command, ConnectionId, Input, Message, Node, Transport, decode_frame, encode_frame,
+    CloseReason, Command, ConnectionId, DeltaContext, Input, Message, Node, Transport, encode_frame,
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -107,6 +107,7 @@ impl Socket {
         let stream = endpoint.connect_stream().await?;
         let (mut socket, _) = tokio_tungstenite::client_async(&*self.url, stream).await?;
         self.inputs.send(Input::Connected { connection, peer })?;
+        let mut context = DeltaContext::default();
         loop {
             tokio::select! {
                 message = messages.recv() => match message {
@@ -115,7 +116,7 @@ impl Socket {
                 },
                 received = socket.next() => {
                     let frame = received.context("the relay closed the socket")??.into_data();
-                    let (message, _) = decode_frame(&frame)?.context("the frame is incomplete")?;
+                    let (message, _) = context.decode_frame(&frame)?.context("the frame is incomplete")?;
                     self.inputs.send(Input::Message { connection, message })?;
                 }
             }

@@ -174,7 +174,7 @@ impl Machine {
         relay_environment.retention =
             Duration::from_secs_f64(self.environment.plan.scenario.retention_s);
         relay_environment.server_options.clock = self.clock.clone();
-        relay_environment.server_options.broadcast_encoder = gust_malicious::encode_tampered_frame;
+        relay_environment.server_options.broadcast_encoder = gust_malicious::encode_invalid_frame;
         relay_environment.server_options.dialer = self.network.create_relay_dialer(party);
         if let Some(disk) = &self.disk {
             drop(relay_environment.control_store);

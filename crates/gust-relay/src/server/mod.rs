@@ -34,7 +34,7 @@ use std::thread;
 use std::time::Duration;
 
 use gust_log::{RelayId, SecretKey};
-use gust_wire::{Message, Node, Now, encode_frame};
+use gust_wire::{Message, Node, Now};
 use mio::Waker;
 use tokio::sync::oneshot;
 
@@ -97,8 +97,8 @@ pub struct ServerOptions {
     pub clock: Arc<dyn Clock>,
     /// Opens outgoing connections.
     pub dialer: Dialer<tokio::net::TcpStream>,
-    /// Encodes the message of a broadcast. Test doubles replace it to send invalid frames.
-    pub broadcast_encoder: fn(&Message) -> Vec<u8>,
+    /// Returns bytes to broadcast in place of a message's frame. Test doubles send invalid frames with it.
+    pub broadcast_encoder: fn(&Message) -> Option<Vec<u8>>,
     /// Cores to use. With 1, everything runs on the node's thread.
     pub core_count: usize,
     /// Connections that each thread then holds before another thread starts.
@@ -134,7 +134,7 @@ impl Default for ServerOptions {
         Self {
             clock: Arc::new(SystemClock),
             dialer: Arc::new(|address| Box::pin(socket::connect_stream(address))),
-            broadcast_encoder: encode_frame,
+            broadcast_encoder: |_| None,
             core_count: thread::available_parallelism().map_or(1, usize::from),
             // Writing a part to this many viewers takes about 5 ms.
             connections_per_thread: 256,

@@ -10,7 +10,7 @@ use gust_log::Part;
 use gust_swarm::archive::{DiskError, Location};
 use gust_wire::Shard;
 
-use super::format::{decode_record, encode_file_header};
+use super::format::{decode_record, encode_file_header, encode_segment_file_header};
 use super::shard_file;
 use crate::{FileSystem, WritableFile};
 
@@ -70,10 +70,19 @@ impl Directory {
         Ok(files)
     }
 
-    /// Creates a file with a header, and makes its name durable.
+    /// Creates a statement or shard file with its header, and makes its name durable.
     pub fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+        self.create_with_header(path, &encode_file_header())
+    }
+
+    /// The same for the segment file with the number `file`.
+    pub fn create_segment_file(&self, file: u32) -> io::Result<Box<dyn WritableFile>> {
+        self.create_with_header(&self.get_segment_path(file), &encode_segment_file_header())
+    }
+
+    fn create_with_header(&self, path: &Path, header: &[u8]) -> io::Result<Box<dyn WritableFile>> {
         let mut file = self.file_system.create_file(path)?;
-        file.append(&encode_file_header())?;
+        file.append(header)?;
         self.file_system.sync_path(&self.path)?;
         Ok(file)
     }

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
-use gust_log::{ChannelId, Hash, Part, Statement};
+use gust_log::{ChannelId, Hash, Part, PartDelta, Statement};
 use gust_swarm::archive::{Location, StoredSegment};
 use gust_wire::SegmentId;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-/// Version of the segment, index, statement and clock files.
-pub(super) const SEGMENT_FORMAT_VERSION: u32 = 1;
+/// Version of the segment files. Version 1 has no deltas.
+pub(super) const SEGMENT_FORMAT_VERSION: u32 = 2;
+/// Version of the index, statement, shard and clock files.
+const METADATA_FORMAT_VERSION: u32 = 1;
 /// Magic, version and checksum.
 pub(super) const FILE_HEADER_LENGTH: usize = 16;
 pub(super) const RECORD_HEADER_LENGTH: usize = 111;
@@ -25,6 +27,15 @@ const SAVE_TIME_TAG: u8 = 127;
 /// The same for the entry that marks all files of its number as evictable.
 const EVICTABLE_TAG: u8 = 126;
 const RECORD_MAGIC: &[u8; 4] = b"GREC";
+/// Starts the body of a record of version 2. In version 1 this byte belongs to a count of parts, which is never 0.
+const DELTA_BODY_TAG: u8 = 0;
+
+#[derive(Serialize, Deserialize)]
+enum StoredPart {
+    Whole(Part),
+    /// It keeps the payload's hash, so that a read need not compute it.
+    Delta(PartDelta),
+}
 
 /// Describes one record. An index file is a copy of its segment file's record headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +112,16 @@ pub(super) fn encode_record(
 ) -> Option<RecordHeader> {
     let last_header = &parts.last()?.header;
     buffer.resize(RECORD_HEADER_LENGTH, 0);
-    postcard::to_extend(parts, &mut *buffer).ok()?;
+    let predecessors = [None].into_iter().chain(parts.iter().map(Some));
+    let stored = parts.iter().zip(predecessors).map(|(part, previous)| {
+        match previous
+            .is_some_and(|previous| PartDelta::is_expandable(&part.header, &previous.header))
+        {
+            true => StoredPart::Delta(PartDelta::from_part(part)),
+            false => StoredPart::Whole(part.clone()),
+        }
+    });
+    postcard::to_extend(&(DELTA_BODY_TAG, Vec::from_iter(stored)), &mut *buffer).ok()?;
     let header = RecordHeader {
         channel: last_header.channel,
         id: SegmentId::from_last_header(last_header),
@@ -123,11 +143,31 @@ pub(super) fn verify_record(record: &[u8]) -> Option<&[u8]> {
 }
 
 pub(super) fn decode_record(record: &[u8]) -> Option<Vec<Part>> {
-    postcard::from_bytes_exact(verify_record(record)?).ok()
+    let body = verify_record(record)?;
+    let Some(entries) = body.strip_prefix(&[DELTA_BODY_TAG]) else {
+        return postcard::from_bytes_exact(body).ok();
+    };
+    let mut parts: Vec<Part> = Vec::new();
+    for stored in postcard::from_bytes_exact::<Vec<StoredPart>>(entries).ok()? {
+        parts.push(match stored {
+            StoredPart::Whole(part) => part,
+            StoredPart::Delta(delta) => delta.expand_part(&parts.last()?.header),
+        });
+    }
+    Some(parts)
 }
 
+/// Returns the header of every file but a segment file.
 pub(super) fn encode_file_header() -> Vec<u8> {
-    append_checksum([&FILE_MAGIC[..], &SEGMENT_FORMAT_VERSION.to_le_bytes()].concat())
+    encode_version(METADATA_FORMAT_VERSION)
+}
+
+pub(super) fn encode_segment_file_header() -> Vec<u8> {
+    encode_version(SEGMENT_FORMAT_VERSION)
+}
+
+fn encode_version(version: u32) -> Vec<u8> {
+    append_checksum([&FILE_MAGIC[..], &version.to_le_bytes()].concat())
 }
 
 /// Returns the version in the file header that starts `bytes`, unless the header is corrupt.

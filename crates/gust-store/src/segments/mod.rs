@@ -40,7 +40,9 @@ pub struct StoreOptions {
 pub enum SegmentStoreError {
     #[error("cannot open the segment store at {path}")]
     Io { path: PathBuf, source: io::Error },
-    #[error("{path} has segment format version {version}; expected {SEGMENT_FORMAT_VERSION}")]
+    #[error(
+        "{path} has segment format version {version}; expected at most {SEGMENT_FORMAT_VERSION}"
+    )]
     UnsupportedVersion { path: PathBuf, version: u32 },
 }
 

@@ -129,7 +129,7 @@ fn check_version(path: &Path) -> Result<(), SegmentStoreError> {
         .ok()
         .and_then(|()| format::decode_file_version(&file_header))
     {
-        None | Some(SEGMENT_FORMAT_VERSION) => Ok(()),
+        None | Some(1..=SEGMENT_FORMAT_VERSION) => Ok(()),
         Some(version) => Err(SegmentStoreError::UnsupportedVersion {
             path: path.to_owned(),
             version,

@@ -552,7 +552,7 @@ impl Writer {
             .create_directory(&directory.path, 0o777)?;
         // An index can outlive a segment file that was deleted by hand.
         directory.remove_files(number)?;
-        let file = directory.create_file(&directory.get_segment_path(number))?;
+        let file = directory.create_segment_file(number)?;
         // Repair would replace each unreadable record with another, until the quota is used up.
         if let Err(error) = directory.check_readable(number) {
             return directory.remove_files(number).and(Err(error));

@@ -534,7 +534,7 @@ fn statements_survive_a_power_loss_and_expire_with_their_segment() {
 #[test]
 fn newer_format_version_is_an_error() {
     let (directory, _) = create_store(&[]);
-    let header = b"GUSTSEGS\x02\0\0\0";
+    let header = b"GUSTSEGS\x03\0\0\0";
     fs::write(
         directory.path().join(FIRST_FILE),
         [&header[..], &crc32fast::hash(header).to_le_bytes()].concat(),
@@ -543,7 +543,7 @@ fn newer_format_version_is_an_error() {
     let result = SegmentStore::open(directory.path(), StoreOptions::new(u64::MAX), drop);
     assert!(matches!(
         result,
-        Err(SegmentStoreError::UnsupportedVersion { version: 2, .. })
+        Err(SegmentStoreError::UnsupportedVersion { version: 3, .. })
     ));
 }
 

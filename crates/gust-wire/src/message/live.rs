@@ -31,7 +31,7 @@ define_messages! {
             relays: Vec<Advertisement>,
             retry_after_ms: u16,
         } = 3,
-        /// A part: pushed, requested, or sent by a publisher.
+        /// A part: pushed, requested, or sent by a publisher. Number 254 is its [delta frame](crate::DeltaContext).
         Part(Part) = 4,
         /// Announces that the sender holds or can fetch this part and those before it.
         Header(SignedHeader) = 5,
@@ -112,14 +112,19 @@ pub struct PartRange {
 impl PartRange {
     /// Returns the range of the live part that `message` carries, if it carries one.
     pub fn from_message(message: &Message) -> Option<Self> {
-        let Message::Live(LiveMessage::Part(Part { header, .. })) = message else {
-            return None;
-        };
-        Some(Self {
+        match message {
+            Message::Live(LiveMessage::Part(part)) => Some(Self::from_part(part)),
+            _ => None,
+        }
+    }
+
+    /// Returns the range of `part` alone.
+    pub fn from_part(Part { header, .. }: &Part) -> Self {
+        Self {
             channel: header.channel,
             first: header.position,
             last: header.position,
-        })
+        }
     }
 
     /// Returns whether every part of `other` is in this range.

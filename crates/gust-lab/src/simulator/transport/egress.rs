@@ -6,7 +6,7 @@ use gust_malicious::encode_invalid_frame;
 use gust_transport::{PushOutcome, SendQueue};
 use gust_wire::{
     CloseReason, ConnectionId, LiveMessage, MAX_FRAME_LENGTH, Message, PartRange, Priority,
-    measure_frame,
+    measure_delta_frame, measure_frame,
 };
 use rand::prelude::*;
 
@@ -58,7 +58,7 @@ impl Frame {
     pub(super) fn new(message: Message, hop: Option<Box<Hop>>) -> Self {
         let (length, record_tags) = tag_serialized_records(|| measure_frame(&message));
         Self {
-            length: add_tls_overhead(length),
+            length: add_tls_overhead(measure_delta_frame(&message).unwrap_or(length)),
             is_invalid: encode_invalid_frame(&message).is_some(),
             content: (message, record_tags).into(),
             hop,

@@ -133,7 +133,7 @@ async fn serve_relay() {
     };
     let config = RelayConfig::load(config_path.as_ref()).unwrap();
     let mut environment = RelayEnvironment::open(&config).unwrap();
-    environment.server_options.broadcast_encoder = encode_later_frames;
+    environment.server_options.broadcast_encoder = |message| Some(encode_later_frames(message));
     let mut notes = std::fs::File::create(get_notes_path(&config_path)).unwrap();
     environment.record_observer = Box::new(move |record| {
         if let ControlRecord::ChannelAttribute(attribute) = record
