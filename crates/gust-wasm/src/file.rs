@@ -43,7 +43,7 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
         split_movie(file, &clip)
     } else {
         let (mut movie, mut scratch) = (Cursor::new(Vec::new()), Cursor::new(Vec::new()));
-        match write_clip(&file[..], channel, &mut movie, &mut scratch) {
+        match write_clip(&file[..], channel, &[], &mut movie, &mut scratch) {
             Ok(clip) => split_movie(movie.into_inner(), &clip),
             Err(ClipError::Media(error)) => Err(error),
             Err(error) => return Err(error.into()),

@@ -85,6 +85,14 @@ impl StagedOutput {
         self.file.as_file()
     }
 
+    /// Makes the data so far durable if the destination is a regular file, which shortens [`Self::commit`].
+    pub fn sync_file(&self) -> io::Result<()> {
+        match self.destination {
+            Destination::File(_) => self.as_file().sync_data(),
+            _ => Ok(()),
+        }
+    }
+
     /// Creates an unnamed file on the same file system.
     pub fn create_scratch_file(&self) -> io::Result<File> {
         tempfile::tempfile_in(self.file.path().parent().unwrap_or(Path::new(".")))

@@ -21,6 +21,9 @@ use layout::{ClipVersion, FILE_TYPE, Layout, encode_chain_header};
 pub(crate) use movie::Movie;
 pub use sections::ClipSection;
 
+/// The file position of the C2PA box.
+pub const MANIFEST_OFFSET: u64 = FILE_TYPE.len() as u64;
+
 /// Why a clip cannot be written, or is not authentic.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
@@ -74,14 +77,17 @@ pub fn is_mp4(prefix: &[u8]) -> bool {
 }
 
 /// Verifies the signatures of `recording` and writes its highest rendition to the empty `output`.
-/// `scratch` is empty temporary storage. The caller must check the trust of the returned contents.
+/// `manifest_box` is empty, or reserves the space of the C2PA box at [`MANIFEST_OFFSET`]. `scratch` is empty
+/// temporary storage. The caller must check the trust of the returned contents.
 pub fn write_clip(
     recording: impl Read,
     channel: ChannelId,
+    manifest_box: &[u8],
     output: &mut (impl Write + Seek),
     scratch: &mut (impl Read + Write + Seek),
 ) -> Result<Clip, ClipError> {
     output.write_all(FILE_TYPE)?;
+    output.write_all(manifest_box)?;
     output.write_all(&encode_large_header(b"mdat", 0))?;
     let media_offset = output.stream_position()?;
     let (movie, contents, version) = split_recording(
@@ -101,7 +107,7 @@ pub fn write_clip(
     output.write_all(&chain_header)?;
     scratch.rewind()?;
     io::copy(scratch, output)?;
-    output.seek(SeekFrom::Start(FILE_TYPE.len() as u64))?;
+    output.seek(SeekFrom::Start(MANIFEST_OFFSET + manifest_box.len() as u64))?;
     output.write_all(&encode_large_header(b"mdat", media_size))?;
     output.flush()?;
     let media = media_offset..media_offset + media_size;
@@ -131,7 +137,7 @@ pub fn verify_clip(clip: &mut (impl Read + Seek), channel: ChannelId) -> Result<
     let mut hash_range = |range: &Range<u64>| {
         clip.seek(SeekFrom::Start(range.start))?;
         let mut hasher = blake3::Hasher::new();
-        io::copy(&mut clip.take(range.end - range.start), &mut hasher).map(|_| hasher.finalize())
+        (hasher.update_reader(clip.take(range.end - range.start))).map(|hasher| hasher.finalize())
     };
     if hash_range(&layout.media)? != expected_media.finalize() {
         return Err(ClipError::Altered("its media data is not the signed media"));
@@ -166,6 +172,8 @@ fn split_recording(
         let skips_positions = next_position
             .replace(part.header.next_position())
             .is_some_and(|next| next != part.header.position);
+        // The whole payload ends the entry that was read last, and the played one is a slice of it.
+        let payload_end = part.payload.as_ptr_range().end.addr();
         let (part, mut bytes) = (PlayedPart::from(&part), consumed.borrow_mut());
         if skips_positions {
             match max_version >= ClipVersion::LinkGaps && movie.is_continued_by(&part) {
@@ -174,7 +182,9 @@ fn split_recording(
             }
         }
         if !part.payload.is_empty() {
-            let offset = memchr::memmem::rfind(&bytes, &part.payload)
+            let offset = (payload_end.checked_sub(part.payload.as_ptr().addr()))
+                .and_then(|distance| bytes.len().checked_sub(distance))
+                .filter(|&offset| bytes[offset..].starts_with(&part.payload))
                 .ok_or(Mp4Error::Unsupported("a payload is not stored verbatim"))?;
             handle_piece(&bytes[..offset], &part.payload)?;
             bytes.drain(..offset + part.payload.len());

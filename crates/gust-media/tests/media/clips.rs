@@ -69,6 +69,7 @@ pub fn export_clip(parts: &[Part]) -> Vec<u8> {
     write_clip(
         &recording[..],
         get_channel(),
+        &[],
         &mut clip,
         &mut Cursor::new(Vec::new()),
     )

@@ -3,12 +3,13 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{Read, Seek, Write};
+use std::os::unix::fs::FileExt;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use c2pa::{Builder, Context, Reader, SigningAlg, ValidationState};
 use ed25519_dalek::{Signature, VerifyingKey};
 use gust_log::{ChannelId, SecretKey};
+use gust_media::clip::{Clip, MANIFEST_OFFSET};
 use gust_viewer::fetch::RecordingContents;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, DnType,
@@ -21,6 +22,11 @@ use crate::exit::VerificationError;
 
 const FORMAT: &str = "video/mp4";
 const ASSERTION_LABEL: &str = "org.gust.recording";
+/// The media is hashed in blocks of this size. The library reads a single hash's data 256 MiB at a time.
+const BLOCK_SIZE: u64 = 4 << 20;
+/// Space for a manifest, and for each block's hash in it.
+const MANIFEST_SIZE: u64 = 16 << 10;
+const BLOCK_HASH_SIZE: u64 = 40;
 /// A PKCS #8 document for Ed25519 is this prefix and the seed (RFC 8410 section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
@@ -63,20 +69,47 @@ impl RecordingAssertion {
     }
 }
 
-/// Copies the clip `input`, which holds `contents`, to `output` with a signed manifest.
+/// Returns zeros with room for the manifest of a clip that has at most `media_size` bytes of media.
+pub fn reserve_manifest(media_size: u64) -> Vec<u8> {
+    let size = MANIFEST_SIZE + BLOCK_HASH_SIZE * media_size.div_ceil(BLOCK_SIZE);
+    vec![0; size as usize]
+}
+
+/// Writes the box `bytes`, extended to `size` with zeros, which readers ignore after a manifest store.
+fn write_manifest(file: &File, mut bytes: Vec<u8>, size: usize) -> anyhow::Result<()> {
+    ensure!(
+        bytes.len() <= size,
+        "the manifest has {} bytes; expected at most {size}",
+        bytes.len()
+    );
+    bytes.resize(size, 0);
+    bytes[..4].copy_from_slice(&(size as u32).to_be_bytes());
+    Ok(file.write_all_at(&bytes, MANIFEST_OFFSET)?)
+}
+
+/// Writes a signed manifest into the `reserved_size` bytes that `file`, which holds `clip`, has for it.
 pub fn add_credentials(
-    input: &mut File,
-    output: &mut (impl Read + Write + Seek + Send),
-    contents: &RecordingContents,
+    mut file: &File,
+    clip: &Clip,
+    reserved_size: usize,
     identity: Option<&SecretKey>,
 ) -> anyhow::Result<Exporter> {
+    let contents = &clip.contents;
     let channel = contents.control.channel();
     let exporter = if identity.is_some() {
         Exporter::Streamer
     } else {
         Exporter::Other
     };
-    let mut builder = Builder::from_context(Context::new()).with_definition(json!({
+    let (chain, key) = issue_certificates(channel, identity)?;
+    let signer = c2pa::create_signer::from_keys(
+        chain.as_bytes(),
+        key.serialize_pem().as_bytes(),
+        SigningAlg::Ed25519,
+        None,
+    )?;
+    let mut builder = Builder::from_context(Context::new().with_signer(signer)).with_definition(json!({
+        "format": FORMAT,
         "title": format!("Broadcast of {channel}"),
         "claim_generator_info": [{"name": "Gust", "version": env!("CARGO_PKG_VERSION")}],
         "assertions": [
@@ -89,14 +122,16 @@ pub fn add_credentials(
             {"label": ASSERTION_LABEL, "data": RecordingAssertion::new(contents, exporter)},
         ],
     }))?;
-    let (chain, key) = issue_certificates(channel, identity)?;
-    let signer = c2pa::create_signer::from_keys(
-        chain.as_bytes(),
-        key.serialize_pem().as_bytes(),
-        SigningAlg::Ed25519,
-        None,
-    )?;
-    builder.sign(signer.as_ref(), FORMAT, input, output)?;
+    write_manifest(file, builder.placeholder(FORMAT)?, reserved_size)?;
+    builder.set_bmff_hash_fixed_leaf_size((BLOCK_SIZE >> 10) as usize);
+    let mut block = Vec::new();
+    for offset in clip.media.clone().step_by(BLOCK_SIZE as usize) {
+        block.resize(BLOCK_SIZE.min(clip.media.end - offset) as usize, 0);
+        file.read_exact_at(&mut block, offset)?;
+        builder.hash_bmff_mdat_bytes(0, &block, true)?;
+    }
+    builder.update_hash_from_stream(FORMAT, &mut file)?;
+    write_manifest(file, builder.sign_embeddable(FORMAT)?, reserved_size)?;
     Ok(exporter)
 }
 

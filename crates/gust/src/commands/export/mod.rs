@@ -4,7 +4,7 @@ mod credentials;
 mod range;
 
 use std::fs::File;
-use std::io::{BufReader, Read, Seek};
+use std::io::{self, BufReader, BufWriter, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
@@ -18,6 +18,9 @@ use crate::exit::{UsageError, VerificationError};
 use crate::options::ChannelArgument;
 use crate::output_file::OutputKind;
 use crate::staged_output::StagedOutput;
+
+/// Of the files that are read and written, so that a system call covers many parts.
+const BUFFER_SIZE: usize = 256 << 10;
 
 #[derive(Args, Debug)]
 pub struct ExportArgs {
@@ -51,62 +54,86 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
             "--identity is not the key of {channel}; omit it to export another streamer's recording"
         )));
     }
-    let recording = File::open(&args.recording)
+    let mut recording = File::open(&args.recording)
         .with_context(|| format!("cannot read {}", args.recording.display()))?;
     let describe_failure = || format!("cannot write {}", args.output.display());
     let output = StagedOutput::create_with_kind(&args.output, OutputKind::Clip)
         .and_then(StagedOutput::remove_on_shutdown)
         .with_context(describe_failure)?;
     let create_scratch = || output.create_scratch_file().with_context(describe_failure);
+    // The size of the credentials, which precede the media, depends on that of the recording.
+    if !recording.metadata()?.is_file() {
+        let mut copy = create_scratch()?;
+        io::copy(&mut recording, &mut copy)
+            .with_context(|| format!("cannot read {}", args.recording.display()))?;
+        copy.rewind()?;
+        recording = copy;
+    }
     let recording = (args.range).cut_recording(recording, channel, create_scratch)?;
-    let write_clip = |max_length: u64| -> anyhow::Result<_> {
-        let (input, mut unsigned) = (
-            BufReader::new((&recording).take(max_length)),
-            create_scratch()?,
-        );
-        let clip = clip::write_clip(input, channel, &mut unsigned, &mut create_scratch()?)
-            .map_err(|error| match error {
-                ClipError::Media(_) => error.into(),
-                error => classify_error(error),
-            })?;
+    let recording_size = recording.metadata()?.len();
+    let manifest_box = credentials::reserve_manifest(recording_size);
+    let write_clip = |length: u64| -> anyhow::Result<_> {
+        (&recording).rewind()?;
+        output.as_file().set_len(0)?;
+        output.as_file().rewind()?;
+        let input = BufReader::with_capacity(BUFFER_SIZE, (&recording).take(length));
+        let mut writer = BufWriter::with_capacity(BUFFER_SIZE, output.as_file());
+        let clip = clip::write_clip(
+            input,
+            channel,
+            &manifest_box,
+            &mut writer,
+            &mut create_scratch()?,
+        )
+        .map_err(|error| match error {
+            ClipError::Media(_) => error.into(),
+            error => classify_error(error),
+        })?;
         clip.check_decodable().map_err(ClipError::Media)?;
-        Ok((unsigned, clip.has_variable_shape(), clip.contents))
+        Ok(clip)
     };
-    let (mut unsigned, mut has_variable_shape, mut contents) = write_clip(u64::MAX)?;
+    let mut clip = write_clip(recording_size)?;
     // A clip is verified as a whole, so one segment without a vouch would invalidate all of it.
-    if let Some((length, last)) = contents.find_vouched_length().zip(contents.segments.last())
-        && (&recording).rewind().is_ok()
+    if let Some((length, last)) = clip
+        .contents
+        .find_vouched_length()
+        .zip(clip.contents.segments.last())
     {
         eprintln!(
             "note: the partial sequence {} is left out: the streamer has not vouched for it",
             last.sequence
         );
-        drop(unsigned);
-        (unsigned, has_variable_shape, contents) = write_clip(length)?;
+        clip = write_clip(length)?;
     }
+    let contents = &clip.contents;
     contents
         .check_trust()
         .map_err(|error| VerificationError(error.to_string()))?;
-    unsigned.rewind()?;
-    let exporter = credentials::add_credentials(
-        &mut unsigned,
-        &mut output.as_file(),
-        &contents,
-        identity.as_ref(),
-    )
-    .context("cannot add the content credentials")?;
+    // The media reaches the disk while it is hashed.
+    let (exporter, sync_result) = std::thread::scope(|scope| {
+        let sync = scope.spawn(|| output.sync_file());
+        let exporter = credentials::add_credentials(
+            output.as_file(),
+            &clip,
+            manifest_box.len(),
+            identity.as_ref(),
+        );
+        (exporter, sync.join().expect("a sync does not panic"))
+    });
+    sync_result.with_context(describe_failure)?;
+    let exporter = exporter.context("cannot add the content credentials")?;
     output.commit().with_context(describe_failure)?;
     eprintln!(
         "wrote {}: {} segments of {channel}, {exporter}",
         args.output.display(),
         contents.segments.len()
     );
-    if has_variable_shape {
+    if clip.has_variable_shape() {
         eprintln!(
             "note: the aspect ratio changes; a player that scales a track to one size needs the ranges exported separately"
         );
     }
-    super::verify::print_omissions(&contents);
+    super::verify::print_omissions(contents);
     Ok(())
 }
 
