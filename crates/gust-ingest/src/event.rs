@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gust_media::transmux::{MediaChunk, StreamFormat, TransmuxError, TransmuxWarning};
 
-/// About three seconds of chunks. A full queue applies back-pressure to the encoder.
-pub(crate) const EVENT_QUEUE_CAPACITY: usize = 16;
+/// Two to three seconds of chunks of the default length. A full queue applies back-pressure to the encoder.
+pub(crate) const EVENT_QUEUE_CAPACITY: usize = 64;
 
 /// How frames become chunks.
 #[derive(Clone)]

@@ -23,7 +23,7 @@ relays = [
   { group = "c", count = 1, site = "north", domain = "c", mbit_s = 100, disk_mib = 64 },
 ]
 network = { sites = ["north", "south"], rtt_ms = [[2, 200], [200, 2]] }
-channels = { count = 1, zipf_s = 1, site_weights = [1, 0], size_kb = [20], size_weights = [1] }
+channels = { count = 1, zipf_s = 1, site_weights = [1, 0], part_ms = 200, size_kb = [20], size_weights = [1] }
 viewers = { count = 4, site_weights = [0, 1], stay_median_s = 60, link_mbit_s = [20], link_rtt_ms = [0], link_weights = [1] }
 "#;
 

@@ -5,12 +5,15 @@ use std::ops::Deref;
 use crate::rejection::ensure;
 use crate::rendition::Slices;
 use crate::{
-    ChannelId, MAX_INIT_LENGTH, NetworkId, Part, Payload, Rejection, RenditionSet, SignedHeader,
+    ChannelId, Delegation, MAX_INIT_LENGTH, NetworkId, Part, PartHeader, Payload, Rejection,
+    RenditionSet, Signed, SignedHeader,
 };
 
-/// Headers remembered per channel: 1.6 s of 200 ms parts, which covers the delay between a
+/// Headers remembered per channel: 0.5 s at 30 parts a second, which covers the delay between a
 /// header from a standby and the same header from the source.
-const HEADER_CACHE_SIZE: usize = 8;
+const HEADER_CACHE_SIZE: usize = 14;
+/// Delegations remembered: those before and after a change of keys.
+const DELEGATION_CACHE_SIZE: usize = 2;
 
 /// A header whose signatures chain to the identity key. It may still be revoked or expired.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,7 +31,9 @@ pub struct VerifiedPart(Part);
 pub struct ChannelVerifier {
     channel: ChannelId,
     network: Option<NetworkId>,
-    cache: [Option<SignedHeader>; HEADER_CACHE_SIZE],
+    headers: [Option<Signed<PartHeader>>; HEADER_CACHE_SIZE],
+    /// The latest first.
+    delegations: [Option<Signed<Delegation>>; DELEGATION_CACHE_SIZE],
     next_cache_index: usize,
 }
 
@@ -38,7 +43,8 @@ impl ChannelVerifier {
         Self {
             channel,
             network: None,
-            cache: Default::default(),
+            headers: Default::default(),
+            delegations: Default::default(),
             next_cache_index: 0,
         }
     }
@@ -108,15 +114,21 @@ impl ChannelVerifier {
             header.delegation.check_network(network)?;
         }
         if !header.record.is_verified() {
-            for cached in self.cache.iter().flatten() {
-                header.record.copy_verification(&cached.record);
-                header.delegation.copy_verification(&cached.delegation);
+            for cached in self.headers.iter().flatten() {
+                header.record.copy_verification(cached);
+            }
+            for cached in self.delegations.iter().flatten() {
+                header.delegation.copy_verification(cached);
             }
         }
         let is_new = !header.record.is_verified();
         header.verify(self.channel)?;
         if is_new {
-            self.cache[self.next_cache_index] = Some(header.clone());
+            if self.delegations[0].as_ref() != Some(&header.delegation) {
+                self.delegations.rotate_right(1);
+            }
+            self.delegations[0] = Some(header.delegation.clone());
+            self.headers[self.next_cache_index] = Some(header.record.clone());
             self.next_cache_index = (self.next_cache_index + 1) % HEADER_CACHE_SIZE;
         }
         Ok(())

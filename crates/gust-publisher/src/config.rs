@@ -13,6 +13,8 @@ use gust_wire::{Instant, Network};
 pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(600);
 /// Longest lifetime of any session key.
 pub const MAX_KEY_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// Most media in a part: one picture at up to 30 a second, and three at 60. See `journal/part-length.md`.
+pub const DEFAULT_PART_DURATION: Duration = Duration::from_millis(50);
 /// Default spool limit: 70 minutes at 2 Mbit/s, or 7 minutes at 20 Mbit/s.
 pub const DEFAULT_MAX_SPOOL_BYTES: u64 = 1 << 30;
 /// Highest signing rate: 48 Mbit/s, so that a 20 Mbit/s stream can catch up after a stall.

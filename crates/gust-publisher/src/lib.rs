@@ -20,7 +20,7 @@ mod submit;
 pub use clock_query::ClockQuery;
 pub use config::{
     Chunk, ChunkError, Credentials, DEFAULT_KEY_LIFETIME, DEFAULT_MAX_SPOOL_BYTES,
-    MAX_BYTES_PER_SECOND, MAX_KEY_LIFETIME, PublisherConfig, SegmentHint,
+    DEFAULT_PART_DURATION, MAX_BYTES_PER_SECOND, MAX_KEY_LIFETIME, PublisherConfig, SegmentHint,
 };
 pub use discovery::AnsweringRelay;
 pub use disk::{

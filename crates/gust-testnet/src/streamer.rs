@@ -10,7 +10,7 @@ use gust_publisher::{
 };
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
-/// The default of `gust publish --part-duration`.
+/// Longer than the default of `gust publish --part-duration`, since a test's time grows with its parts.
 const DEFAULT_CHUNK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A publisher's state directory. A clone is a backup.

@@ -135,7 +135,7 @@ pub struct Channels {
     pub site_weights: Vec<f64>,
     #[serde(default = "get_default::<1000, _>")]
     pub segment_ms: u32,
-    #[serde(default = "get_default::<200, _>")]
+    #[serde(default = "get_default::<DEFAULT_PART_MS, _>")]
     pub part_ms: u32,
     #[serde(default)]
     pub byte_stream: bool,
@@ -293,6 +293,8 @@ impl Scenario {
 pub fn convert_milliseconds(milliseconds: f64) -> Time {
     convert_seconds(milliseconds / 1000.0)
 }
+
+const DEFAULT_PART_MS: u32 = gust_publisher::DEFAULT_PART_DURATION.as_millis() as u32;
 
 fn get_default<const VALUE: u32, T: From<u32>>() -> T {
     VALUE.into()

@@ -21,6 +21,12 @@ pub fn read_scenario(name: &str) -> String {
     std::fs::read_to_string(path).unwrap()
 }
 
+/// Returns the scenario `text` with five parts a second, which take a third of the time to simulate.
+pub fn lengthen_parts(text: &str) -> String {
+    assert!(text.contains("\n[channels]\n"));
+    text.replace("\n[channels]\n", "\n[channels]\npart_ms = 200\n")
+}
+
 pub fn is_violated(report: &Report, property: Property) -> bool {
     report
         .violations

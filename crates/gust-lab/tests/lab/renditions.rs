@@ -3,9 +3,11 @@
 use gust_lab::explore::simulate_scenario;
 use gust_lab::simulator::SimulatorOptions;
 
+use crate::known_issues::lengthen_parts;
+
 #[test]
 fn slow_sources_cause_no_lasting_drop_in_quality() {
-    let scenario = include_str!("../../../../scenarios/slow-sources.toml");
+    let scenario = &lengthen_parts(include_str!("../../../../scenarios/slow-sources.toml"));
     let report = simulate_scenario(scenario, &SimulatorOptions::default()).unwrap();
     assert!(report.passed, "{report}");
     assert!(report.figures.rendition_shares[&0] > 0.93, "{report}");
@@ -14,7 +16,7 @@ fn slow_sources_cause_no_lasting_drop_in_quality() {
 #[test]
 fn step_down_in_quality_waits_for_a_keyframe() {
     for seed in [1, 2] {
-        let scenario = include_str!("../../../../scenarios/renditions.toml")
+        let scenario = lengthen_parts(include_str!("../../../../scenarios/renditions.toml"))
             .replace("\nseed = 1\n", &format!("\nseed = {seed}\n"));
         let report = simulate_scenario(&scenario, &SimulatorOptions::default()).unwrap();
         assert!(report.passed, "{report}");

@@ -91,7 +91,7 @@ fn offers_are_contiguous_and_distinct_and_keep_the_mean_size() {
     );
     let sum_lengths = |first_segment| {
         offers
-            .chunks(5)
+            .chunks(20)
             .skip(first_segment)
             .step_by(2)
             .flatten()

@@ -9,7 +9,7 @@ use super::state_directory::{MAX_UNWRITTEN_ENTRY_COUNT, StateDirectory};
 
 /// Disk requests outstanding before input is paused: at most 256 MiB of parts.
 const MAX_PENDING_REQUEST_COUNT: usize = 4096;
-/// Outstanding requests that show a slow disk: over 30 s of a typical stream.
+/// Outstanding requests that show a slow disk: about 8 s of a typical stream.
 const WARNING_REQUEST_COUNT: usize = 256;
 /// A disk hangs if it completes no request while this many segments begin.
 const HANG_SEGMENT_COUNT: usize = 30;

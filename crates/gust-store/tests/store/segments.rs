@@ -532,6 +532,15 @@ fn statements_survive_a_power_loss_and_expire_with_their_segment() {
 }
 
 #[test]
+fn each_further_part_of_a_segment_takes_about_110_bytes_beside_its_payload() {
+    let parts = create_segments(1).remove(0);
+    let (_directory, locations) = create_store(&[parts[..1].to_vec(), parts.clone()]);
+    let payload_length: usize = parts[1..].iter().map(|part| part.payload.len()).sum();
+    let added_length = (locations[1].length - locations[0].length) as usize - payload_length;
+    assert!(added_length <= 4 * 110, "{added_length} bytes");
+}
+
+#[test]
 fn newer_format_version_is_an_error() {
     let (directory, _) = create_store(&[]);
     let header = b"GUSTSEGS\x03\0\0\0";
@@ -623,7 +632,7 @@ fn shards_are_evicted_before_a_save_is_refused() {
 
 #[test]
 fn shards_and_supplementary_copies_of_any_run_are_evicted_before_a_save_is_refused() {
-    let (segments, shards) = (create_segments(40), create_shards());
+    let (segments, shards) = (create_segments(100), create_shards());
     let list_saved = |evictable_count: usize, is_restarted: bool| {
         let directory = TempDir::new().unwrap();
         let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(60_000));
@@ -640,7 +649,7 @@ fn shards_and_supplementary_copies_of_any_run_are_evicted_before_a_save_is_refus
         };
         let mut store = open_store();
         store.write_segment(&segments[0], 5).unwrap();
-        for (shard, parts) in shards[..evictable_count].iter().zip(&segments[38..]) {
+        for (shard, parts) in shards[..evictable_count].iter().zip(&segments[98..]) {
             store.write_shard(shard).unwrap();
             submit_write(&store, parts, WriteClass::Supplementary);
             assert!(matches!(
@@ -660,7 +669,7 @@ fn shards_and_supplementary_copies_of_any_run_are_evicted_before_a_save_is_refus
                 evictable_count
             );
         }
-        for parts in &segments[1..38] {
+        for parts in &segments[1..98] {
             submit_write(&store, parts, WriteClass::Required);
         }
         drop(store);
@@ -668,7 +677,7 @@ fn shards_and_supplementary_copies_of_any_run_are_evicted_before_a_save_is_refus
     };
     for is_restarted in [false, true] {
         let expected = list_saved(0, is_restarted);
-        assert!(expected.len() < 38);
+        assert!(expected.len() < 98);
         assert!(
             list_saved(2, is_restarted) == expected,
             "is_restarted: {is_restarted}"
@@ -822,7 +831,7 @@ fn deleted_or_damaged_statements_are_reported_once() {
 #[test]
 fn shards_use_all_free_space_and_never_cause_a_refused_save() {
     const QUOTA_BYTES: u64 = 100_000;
-    let (segments, shards) = (create_segments(80), create_shards());
+    let (segments, shards) = (create_segments(200), create_shards());
     let count_saves = |shards: &[Shard]| {
         let directory = TempDir::new().unwrap();
         let store = TestStore::open_with(directory.path(), StoreOptions::new(QUOTA_BYTES));

@@ -35,7 +35,7 @@ const SUPPLEMENTARY_BACKOFF: Duration = Duration::from_secs(240);
 const MAX_VOUCHED_VARIANTS: usize = 64;
 /// Inventories omit a segment for this long, while the other homes receive it from the publisher.
 const OFFER_DELAY: Duration = Duration::from_secs(2);
-/// Digests in one generation of [`Catalog::header_digests`], 9 MB: two hours of twelve channels.
+/// Digests in one generation of [`Catalog::header_digests`], 9 MB: ten minutes of 25 channels at 30 parts a second.
 const HEADER_DIGEST_COUNT: usize = 458_000;
 
 #[derive(Debug)]

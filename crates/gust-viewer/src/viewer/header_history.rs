@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use gust_log::{CLOCK_TOLERANCE_SECONDS, Position, VerifiedHeader};
 use gust_wire::Now;
 
-/// About 2 MB: 13 minutes of 200 ms parts.
-const MAX_HEADER_COUNT: usize = 4096;
+/// About 6 MB: 9 minutes at 30 parts a second.
+const MAX_HEADER_COUNT: usize = 16_384;
 
 /// Unrevoked headers in position order, with at most one per position.
 #[derive(Debug, Default)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gust_log::PartHeader;
 
-/// The publisher's default, assumed until three parts have been released.
+/// Assumed until three parts have been released.
 const DEFAULT_PART_MS: i32 = 200;
 /// A segment lasts one second.
 pub(super) const MAX_PART_MS: i64 = 1000;

@@ -1,14 +1,16 @@
 //! The headers and unreleased parts near the playback position.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use gust_log::{Advertisement, Position, VerifiedHeader, VerifiedPart};
 use gust_wire::Instant;
 
-/// Released headers kept for comparison with a slower relay's: 1.4 s of 200 ms parts.
-const RETAINED_HEADER_COUNT: usize = 7;
-/// Most headers without a part: 4 s of a 12 Mbit/s stream. Parts repeat the evicted ones.
-const MAX_HEADER_COUNT: usize = 100;
+/// Released headers are kept for comparison with a slower relay's: those of this much media, within these counts.
+const RETAINED_DURATION_MS: u64 = 1400;
+const RETAINED_HEADER_COUNTS: RangeInclusive<usize> = 7..=48;
+/// Most headers without a part: the released ones, and 4 s of a 12 Mbit/s stream. Parts repeat the evicted ones.
+const MAX_HEADER_COUNT: usize = 150;
 /// Capacity kept after a burst.
 const IDLE_CAPACITY: usize = 16;
 /// Most unreleased parts, and their most bytes: a keyframe interval of 12 s at 20 Mbit/s.
@@ -123,7 +125,14 @@ impl Window {
 
     /// Drops the slots before `position`, except the newest few.
     pub fn discard_before(&mut self, position: Position) {
-        for _ in RETAINED_HEADER_COUNT..self.find_index(position) {
+        let released_count = self.find_index(position);
+        let get_time_ms = |index: usize| self.slots[index].header.capture_time_ms;
+        let is_old = |&index: &usize| {
+            released_count - index > *RETAINED_HEADER_COUNTS.end()
+                || get_time_ms(index) + RETAINED_DURATION_MS <= get_time_ms(released_count - 1)
+        };
+        let max_count = released_count.saturating_sub(*RETAINED_HEADER_COUNTS.start());
+        for _ in 0..(0..max_count).take_while(is_old).count() {
             if let Some(delivery) = self.slots.pop_front().and_then(|slot| slot.delivery) {
                 self.part_count -= 1;
                 self.held_bytes -= delivery.part.payload.len();

@@ -35,7 +35,7 @@ fn check_catch_up(absence: Absence) {
     } = cluster.relays[0].clone();
     cluster
         .spawn_viewer("early-viewer", &["--only-relay", &address])
-        .wait_for_events("play", 10);
+        .wait_for_events("play", 40);
     // The stopped publisher stands for a thief: it never reacts to the revocation.
     send_signal(publisher.child.id(), Signal::STOP);
     match absence {

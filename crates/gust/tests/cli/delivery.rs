@@ -68,10 +68,10 @@ fn check_failover(signal: Signal) {
     let input = generate_bytes(2, 12 * BYTES_PER_SECOND);
     let mut publisher = spawn_input_publisher(&cluster, &input, BYTES_PER_SECOND);
     cluster.signal_relay(
-        cluster.find_relay(&viewer.wait_for_events("play", 10)["relay"]),
+        cluster.find_relay(&viewer.wait_for_events("play", 20)["relay"]),
         signal,
     );
-    viewer.wait_for_events("play", 30);
+    viewer.wait_for_events("play", 60);
     cluster.signal_relay(
         cluster.find_relay(&publisher.wait_for_events("push_home", 1)["relay"]),
         signal,

@@ -58,7 +58,7 @@ fn terminating_the_source_twice_leaves_no_gap() {
     let expected = generate_bytes(1, 2_500_000);
     let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
     publisher.feed_stdin(&expected, 250_000);
-    for play_count in [10, 25] {
+    for play_count in [20, 50] {
         let source = cluster.find_relay(&viewer.wait_for_events("play", play_count)["relay"]);
         cluster.signal_relay(source, Signal::TERM);
         wait_until("relay exit", TIMEOUT, || {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::{BroadcastId, FreshnessStatement, SignedHeader, VerifiedHeader};
 use gust_wire::{Instant, Now};
 
-/// The publisher's default, assumed until two headers have arrived.
+/// Shorter parts are announced no more often. It is also assumed until two headers have arrived.
 const MIN_PART_DURATION_MS: u64 = 200;
 /// A segment lasts one second.
 const MAX_PART_DURATION_MS: u64 = 1000;

@@ -18,6 +18,8 @@ use super::source::{Source, SourceSender};
 const LONG_KEYFRAME_INTERVAL: Duration = Duration::from_secs(4);
 /// Anyone who can reach the port can be refused, so that message is rate-limited.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// A full queue counts as back-pressure, which a burst of under a second of pictures must not cause.
+const CHUNK_QUEUE_CAPACITY: usize = 32;
 const WAITING_DETAIL: &str = "waiting for the encoder";
 
 /// Where the events come from.
@@ -34,7 +36,8 @@ pub fn start_encoder_source(
     origin: Origin,
     spawn_ingest: impl FnOnce(oneshot::Receiver<()>) -> mpsc::Receiver<IngestEvent> + Send + 'static,
 ) -> Source {
-    Source::spawn(
+    Source::spawn_with_capacity(
+        CHUNK_QUEUE_CAPACITY,
         async move |SourceSender {
                         chunks,
                         detail,

@@ -9,6 +9,7 @@ use clap::{ArgGroup, Args};
 use gust_ingest::{MediaConfig, check_ffmpeg, spawn_ingest, spawn_repackager};
 use gust_log::ChannelId;
 use gust_media::transmux::{DEFAULT_RENDITION_TIMEOUT, MAX_TRANSCODED_COUNT};
+use gust_publisher::DEFAULT_PART_DURATION;
 
 use super::encoder::{Origin, start_encoder_source};
 use super::listeners::ListenerOptions;
@@ -38,9 +39,9 @@ pub struct InputOptions {
     /// Length of the --synthetic stream [default: until interrupted]
     #[arg(long, conflicts_with = "input", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
-    /// Media per signed part, from 10ms to 1s. Shorter parts lower the delay and cost relays more
-    #[arg(long, default_value = "200ms", value_name = "DURATION", value_parser = parse_part_duration)]
-    part_duration: Duration,
+    /// Most media in a signed part, from 10ms to 1s. Shorter parts lower the delay and cost relays more
+    #[arg(long, default_value_t = DEFAULT_PART_DURATION.into(), value_name = "DURATION", value_parser = parse_part_duration)]
+    part_duration: humantime::Duration,
 }
 
 impl InputOptions {
@@ -59,7 +60,7 @@ impl InputOptions {
             UsageError("--renditions with --input needs --repackage".into())
         );
         let config = MediaConfig {
-            fragment_duration: self.part_duration,
+            fragment_duration: *self.part_duration,
             transcoded_heights: check_renditions(&self.renditions).await?,
             rendition_timeout: DEFAULT_RENDITION_TIMEOUT,
         };
@@ -74,7 +75,7 @@ impl InputOptions {
                     },
                 ))
             }
-            Some(path) => source::open_input(path, self.part_duration).await,
+            Some(path) => source::open_input(path, *self.part_duration).await,
             None if !self.synthetic => {
                 let stream_key = self.listeners.select_stream_key(state_directory, channel)?;
                 let listeners = self
@@ -87,7 +88,7 @@ impl InputOptions {
             }
             None => Ok(source::start_synthetic(
                 self.bitrate,
-                self.part_duration,
+                *self.part_duration,
                 self.duration,
             )),
         }
@@ -117,11 +118,11 @@ async fn check_renditions(heights: &[u16]) -> anyhow::Result<Vec<u16>> {
     Ok(heights)
 }
 
-fn parse_part_duration(text: &str) -> anyhow::Result<Duration> {
+fn parse_part_duration(text: &str) -> anyhow::Result<humantime::Duration> {
     let duration = humantime::parse_duration(text)?;
     ensure!(
         (10..=1000).contains(&duration.as_millis()),
         "a part lasts between 10ms and 1s"
     );
-    Ok(duration)
+    Ok(duration.into())
 }

@@ -52,7 +52,15 @@ impl Source {
     pub fn spawn<F: Future<Output = ()> + Send + 'static>(
         create_task: impl FnOnce(SourceSender) -> F,
     ) -> Self {
-        let (chunk_sender, chunks) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
+        Self::spawn_with_capacity(CHUNK_QUEUE_CAPACITY, create_task)
+    }
+
+    /// The same with a queue of `chunk_count` chunks.
+    pub fn spawn_with_capacity<F: Future<Output = ()> + Send + 'static>(
+        chunk_count: usize,
+        create_task: impl FnOnce(SourceSender) -> F,
+    ) -> Self {
+        let (chunk_sender, chunks) = mpsc::channel(chunk_count);
         let (detail_sender, detail) = watch::channel(String::new());
         let (stop, stop_receiver) = oneshot::channel();
         tokio::spawn(create_task(SourceSender {

@@ -286,9 +286,9 @@ fn status_is_never_offline_while_the_relays_are_full() {
         cluster.restart_relay(index);
     }
     let broadcast = Broadcast::start(&cluster, "publisher", IDENTITY, 120);
-    broadcast.process.wait_for_events("published", 20);
+    broadcast.process.wait_for_events("published", 80);
     let _viewers = [0, 1, 2].map(|index| start_pinned_viewer(&cluster, index));
-    broadcast.process.wait_for_events("published", 40);
+    broadcast.process.wait_for_events("published", 160);
     let line = format!("status {} --network network.toml --json", cluster.channel);
     let output = cluster.run(&split_arguments(&line));
     match serde_json::from_slice::<Value>(&output.stdout) {
