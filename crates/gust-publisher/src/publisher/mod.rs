@@ -703,9 +703,8 @@ impl Node for Publisher {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let deadline = self
-            .next_part_at
-            .map_or(self.next_tick_at, |instant| instant.min(self.next_tick_at));
+        let deadlines = [self.next_part_at, self.queue.poll_timeout()];
+        let deadline = (deadlines.into_iter().flatten()).fold(self.next_tick_at, Instant::min);
         (!matches!(self.phase, Phase::Stopped)).then_some(deadline)
     }
 

@@ -7,9 +7,9 @@ use smallvec::SmallVec;
 use super::message_budget::MessageBudget;
 use crate::publisher::homes::{Home, Homes};
 
-/// A shorter part is announced only by the last header of its segment. Headers to ten homes would
-/// otherwise cost five times a 32 kbit/s stream.
-const SMALL_PART_LENGTH: usize = 2000;
+/// A header that stands for fewer bytes is sent only if it is the last of its segment. Headers to ten homes
+/// would otherwise cost five times a 32 kbit/s stream.
+const MIN_ANNOUNCED_BYTES: usize = 2000;
 
 #[derive(Debug)]
 pub(super) struct Entry {
@@ -17,6 +17,8 @@ pub(super) struct Entry {
     pub signed_at: Instant,
     /// It was too old to play live when it was signed, so it is uploaded only once.
     pub is_stale: bool,
+    /// If every home acknowledges it at once: the payload bytes since the previous such part.
+    pub cadence_bytes: Option<usize>,
     /// The uploads of the payload, oldest first, at most one for each link.
     transfers: SmallVec<[Transfer; 1]>,
     holders: SmallVec<[ConnectionId; HOME_COUNT]>,
@@ -37,11 +39,12 @@ pub(super) struct Transfer {
 }
 
 impl Entry {
-    pub fn new(now: Instant, part: Part, is_stale: bool) -> Self {
+    pub fn new(now: Instant, part: Part, is_stale: bool, cadence_bytes: Option<usize>) -> Self {
         Self {
             part,
             signed_at: now,
             is_stale,
+            cadence_bytes,
             transfers: SmallVec::new(),
             holders: SmallVec::new(),
             requesters: SmallVec::new(),
@@ -138,7 +141,7 @@ impl Entry {
         outbox.send(connection, message, Priority::Relay);
     }
 
-    /// The last header of a segment is always sent, and the others within `budget`.
+    /// The last header of a segment is always sent, and those of the cadence within `budget`.
     pub fn send_headers(
         &mut self,
         now: Instant,
@@ -147,7 +150,7 @@ impl Entry {
         outbox: &mut Outbox,
     ) {
         self.is_announced = true;
-        let is_small = self.part.payload.len() < SMALL_PART_LENGTH;
+        let is_small = self.cadence_bytes < Some(MIN_ANNOUNCED_BYTES);
         // The substitutes that were dialled during an outage are about to be dropped again.
         let is_for_all = self.part.header.flags.is_last || !homes.is_recovering(now);
         let mut ranks: SmallVec<[_; 16]> = homes.iter_responsive(now).map(Home::rank).collect();

@@ -5,7 +5,7 @@
 
 use gust_wire::{Instant, TokenBucket};
 
-/// Messages a second beside the first copy of each part. Announcing five parts takes 20.
+/// Messages a second beside the first copy of each part. Announcing at the cadence takes 20 to 28.
 const MESSAGE_RATE: u64 = 30;
 /// Tokens that optional messages leave, so that a burst of required ones is charged in full.
 const RESERVE_COUNT: u64 = MESSAGE_RATE / 2;

@@ -4,10 +4,12 @@
 //! part from the recipient. A part needs one transfer within its deadline, and more as it ages. The
 //! oldest part that lacks one goes to the best-scored home without it, and all copies beyond the
 //! first share one [`CopyBudget`]. A missed deadline raises the recipient's score, so failover is no
-//! separate mechanism. `journal/replication-queue.md` has the measurements.
+//! separate mechanism. `journal/replication-queue.md` and `journal/failover-deadlines.md` have the
+//! measurements.
 
 mod budget;
 mod entry;
+mod lateness;
 mod message_budget;
 mod uplink;
 
@@ -15,12 +17,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Link, Part, Position, RelayId, SignedHeader};
-use gust_wire::{ConnectionId, Instant, Outbox};
+use gust_log::{HOME_COUNT, Link, Part, Position, RelayId, SignedHeader};
+use gust_wire::{CADENCE_INTERVAL, Cadence, ConnectionId, Instant, Outbox};
 use smallvec::SmallVec;
 
 pub(super) use self::budget::{CopyBudget, CopyClass};
 use self::entry::{Entry, Transfer};
+use self::lateness::Lateness;
 use self::message_budget::MessageBudget;
 use self::uplink::UploadRate;
 use super::homes::{Home, Homes};
@@ -28,8 +31,8 @@ use crate::disk::measure_part;
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
-/// Time beyond the round trips for one step: an acknowledgement, or a forwarding. Homes wait as long
-/// for each other.
+/// Time beyond the round trips for a forwarding, and for an acknowledgement on an unmeasured path. Homes wait
+/// as long for each other.
 const STEP_TIMEOUT: Duration = Duration::from_millis(300);
 /// A difference in delay that is worth acting on.
 const SIGNIFICANT_DELAY: Duration = Duration::from_millis(100);
@@ -39,6 +42,10 @@ const SLOW_START_ROUND_TRIP_COUNT: u32 = 2;
 const MAX_DELAY: Duration = Duration::from_millis(1000);
 /// With a fifth of the relays malicious, three recipients include an honest one 99% of the time.
 const MAX_ACTIVE_COUNT: usize = 3;
+/// TCP notices a lost packet at the end of a part only when the next part is acknowledged.
+const MIN_RETRANSMISSION_TIME: Duration = crate::DEFAULT_PART_DURATION;
+/// Least time between two rounds of pings, while no deadline has passed.
+const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// Above its base, the window is what the link acknowledged in this time, which exceeds a round trip.
 const WINDOW_DURATION: Duration = Duration::from_millis(400);
 
@@ -52,6 +59,12 @@ pub(super) struct ReplicationQueue {
     budget: CopyBudget,
     messages: MessageBudget,
     rate: UploadRate,
+    cadence: Cadence,
+    /// The payload bytes since the cadence last selected a part.
+    cadence_bytes: usize,
+    lateness: Lateness,
+    /// When an acknowledgement next becomes overdue, or misses its deadline.
+    next_check_at: Option<Instant>,
     /// How long the latest part took to reach a second home. If all homes are overloaded, the next
     /// is as slow as the last, and must not be replaced for that.
     forwarding_time: Duration,
@@ -81,6 +94,8 @@ struct Progress {
     supplied_at: Instant,
     /// It missed a deadline. Its earlier transfers no longer count.
     missed_at: Instant,
+    /// The highest part that it has acknowledged.
+    head: Position,
 }
 
 impl ReplicationQueue {
@@ -93,7 +108,11 @@ impl ReplicationQueue {
         homes: Option<&Homes>,
         outbox: &mut Outbox,
     ) {
-        let (entry, byte_count) = (Entry::new(now, part.clone(), is_stale), measure_part(&part));
+        self.cadence_bytes += part.payload.len();
+        let is_selected = self.cadence.advance(&part.header) || part.header.flags.is_last;
+        let cadence_bytes = is_selected.then(|| std::mem::take(&mut self.cadence_bytes));
+        let entry = Entry::new(now, part.clone(), is_stale, cadence_bytes);
+        let byte_count = measure_part(&part);
         if let Some(homes) = homes.filter(|_| part.header.position.part == 0) {
             // A small payload would otherwise overtake the header, through the other homes.
             let substitutes = homes
@@ -129,6 +148,11 @@ impl ReplicationQueue {
 
     pub fn primary(&self) -> Option<ConnectionId> {
         self.primary.map(|(connection, _)| connection)
+    }
+
+    /// Returns when [`Self::send_parts`] is next due, apart from the publisher's tick.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.next_check_at
     }
 
     pub fn resumed_sequence(&self) -> u64 {
@@ -222,12 +246,16 @@ impl ReplicationQueue {
         let (round_trip, is_primary) = (home.round_trip(), self.primary() == Some(connection));
         let entry = &mut self.entries[index];
         let progress = self.progress.entry(connection).or_default();
+        progress.head = progress.head.max(last);
         match entry.find_transfer(connection) {
             _ if entry.is_held_by(connection) => {}
             None => progress.supplied_at = now,
             Some(transfer) => {
                 let interval = now - std::mem::replace(&mut progress.acknowledged_at, now);
                 let upload_time = now - (transfer.sent_at + round_trip);
+                if entry.transfers()[0].connection == connection {
+                    self.lateness.add_sample(now, upload_time.min(interval));
+                }
                 if !entry.is_held() {
                     (self.rate).record_upload(now, entry.part.payload.len(), upload_time);
                 }
@@ -253,14 +281,15 @@ impl ReplicationQueue {
         self.has_gap = false;
         // Once most homes have a part, only one that had to ask for it shows that they withhold it.
         let is_evidence = entry.is_under_replicated() || entry.requesters().contains(&connection);
-        if entry.add_holder(now, connection) && is_evidence {
+        let is_timely = entry.cadence_bytes.is_some() || entry.find_transfer(connection).is_some();
+        if entry.add_holder(now, connection) && is_evidence && is_timely {
             self.score_recipients(now, index, connection, round_trip, homes);
         }
     }
 
     /// Lets the parts age as in an outage, and sends nothing.
     pub fn withhold_parts(&mut self, now: Instant) {
-        (self.primary, self.is_window_full) = (None, false);
+        (self.primary, self.is_window_full, self.next_check_at) = (None, false, None);
         self.expire_entries(now);
     }
 
@@ -276,7 +305,7 @@ impl ReplicationQueue {
         self.expire_entries(now);
         self.progress
             .retain(|connection, _| homes.get(*connection).is_some());
-        self.is_window_full = false;
+        (self.is_window_full, self.next_check_at) = (false, None);
         if self.entries.is_empty() {
             return None;
         }
@@ -332,8 +361,8 @@ impl ReplicationQueue {
     }
 
     fn check_deadlines(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
-        let (mut silent_since, mut is_overdue) = (None, false);
-        let mut misses = BTreeMap::new();
+        let (mut silent_since, mut has_passed_deadline) = (None, false);
+        let (mut misses, mut next_check_at) = (BTreeMap::new(), None);
         for entry in self
             .entries
             .iter()
@@ -341,18 +370,22 @@ impl ReplicationQueue {
         {
             for (transfer, home) in self.iter_active(now, entry, homes) {
                 let is_missed = if transfer.acknowledged_at.is_some() {
-                    let deadline = self.compute_forwarding_deadline(now, entry, transfer, homes);
-                    deadline.is_some_and(|deadline| now >= deadline)
+                    let expected_at = self.estimate_forwarding_time(now, entry, transfer, homes);
+                    expected_at.is_some_and(|expected_at| now >= expected_at + STEP_TIMEOUT)
+                        || self.is_established(home, transfer.sent_at) && self.is_skipped(entry)
                 } else {
                     let expected_at = self.estimate_acknowledgement_time(transfer, home);
-                    if now >= expected_at + SIGNIFICANT_DELAY {
+                    let [overdue_at, deadline] = self
+                        .compute_timeouts(entry, transfer, home)
+                        .map(|timeout| expected_at + timeout);
+                    if now >= overdue_at {
                         silent_since.get_or_insert(expected_at);
                     }
-                    let timeout = STEP_TIMEOUT * (1 << self.stall_count.min(2));
-                    // It may share the uplink with the queue of the previous primary.
-                    let duration = 3 * self.rate.estimate_duration(entry.part.payload.len());
-                    let deadline = expected_at + timeout.max(duration);
-                    is_overdue |= now >= deadline;
+                    let later = [overdue_at, deadline]
+                        .into_iter()
+                        .filter(|&instant| instant > now);
+                    next_check_at = later.chain(next_check_at).min();
+                    has_passed_deadline |= now >= deadline;
                     // While every home is silent, the fault is the uplink's or everyone's.
                     now >= deadline
                         && homes.iter_responsive(now).any(|peer| {
@@ -367,10 +400,14 @@ impl ReplicationQueue {
                 }
             }
         }
+        self.next_check_at = next_check_at;
         // A failover then chooses among the running homes. Their acknowledgements do not tell, since
-        // the most distant home's arrive last. Parts that are all slightly late cost one round a second.
+        // the most distant home's arrive last.
         if let Some(silent_since) = silent_since {
-            let pause = MAX_DELAY * u32::from(!is_overdue || homes.is_recovering(now));
+            let pause = match homes.is_recovering(now) {
+                true => MAX_DELAY,
+                false => PING_INTERVAL * u32::from(!has_passed_deadline),
+            };
             let homes = homes.iter_accepted_mut();
             homes.for_each(|home| home.send_ping(now, silent_since.min(now - pause), outbox));
         }
@@ -400,16 +437,52 @@ impl ReplicationQueue {
         }
     }
 
+    /// Returns whether no home has got `entry` from another, although most have later parts. A home passes
+    /// parts on in order, and two colluders cannot feign this.
+    fn is_skipped(&self, entry: &Entry) -> bool {
+        let has_skipped = |(connection, progress): &(&ConnectionId, &Progress)| {
+            progress.head > entry.part.header.position && !entry.has_reached(**connection)
+        };
+        !entry.is_forwarded() && self.progress.iter().filter(has_skipped).count() > HOME_COUNT / 2
+    }
+
+    /// Returns how late the acknowledgement of `transfer` is when it is overdue, and when it misses its deadline.
+    fn compute_timeouts(&self, entry: &Entry, transfer: &Transfer, home: &Home) -> [Duration; 2] {
+        // It may share the uplink with the queue of the previous primary.
+        let upload_time = self.rate.estimate_duration(entry.part.payload.len());
+        let (tolerance, timeout) = match self.is_established(home, transfer.sent_at) {
+            // A lost packet arrives a round trip late.
+            true => {
+                let tolerance = self.lateness.get_tolerance();
+                (
+                    tolerance,
+                    tolerance + home.round_trip().max(MIN_RETRANSMISSION_TIME),
+                )
+            }
+            false => (SIGNIFICANT_DELAY, STEP_TIMEOUT),
+        };
+        let timeout = match self.stall_count {
+            0 => timeout,
+            count => timeout.max(STEP_TIMEOUT * (1 << count.min(2))),
+        };
+        [
+            tolerance.min(SIGNIFICANT_DELAY),
+            timeout.max(3 * upload_time),
+        ]
+    }
+
     fn estimate_acknowledgement_time(&self, transfer: &Transfer, home: &Home) -> Instant {
-        let is_in_slow_start =
-            !self.is_established(home, transfer.sent_at) && home.heard_at() > transfer.sent_at;
-        let round_trip_count = 1 + SLOW_START_ROUND_TRIP_COUNT * u32::from(is_in_slow_start);
         let previous_at = self.get_progress(home.connection).acknowledged_at;
+        if self.is_established(home, transfer.sent_at) {
+            return previous_at.max(transfer.sent_at + home.round_trip());
+        }
+        let is_in_slow_start = home.heard_at() > transfer.sent_at;
+        let round_trip_count = 1 + SLOW_START_ROUND_TRIP_COUNT * u32::from(is_in_slow_start);
         transfer.sent_at.max(previous_at) + home.round_trip() * round_trip_count
     }
 
-    /// Returns when the recipient of `transfer` has withheld `entry`, if some home could show otherwise.
-    fn compute_forwarding_deadline(
+    /// Returns when another home should have acknowledged `entry`, if one could get it from `transfer`'s recipient.
+    fn estimate_forwarding_time(
         &self,
         now: Instant,
         entry: &Entry,
@@ -432,7 +505,8 @@ impl ReplicationQueue {
         };
         // A backlog leaves one part after another.
         let idle_since = held_since.max(self.get_progress(home.connection).forwarded_at);
-        Some(idle_since + expected.max(self.forwarding_time) + STEP_TIMEOUT)
+        let cadence_delay = CADENCE_INTERVAL * u32::from(entry.cadence_bytes.is_none());
+        Some(idle_since + expected.max(self.forwarding_time) + cadence_delay)
     }
 
     /// Records that `peer` got the entry at `index` from another home. That is most likely the latest
