@@ -13,4 +13,54 @@ Simulated: `scenarios/raid.toml` with `part_ms` changed, seeds 1, 2 and 3. Relay
 - **1,000 ms gains nothing.** A part holds at most 64 KiB, so a 250 KB segment is still four parts, sent in one burst, and the publisher signs empty parts in between. These three runs also violated P5a, through a fault in the viewer's model of a paced player that has since been fixed.
 - **100 ms** takes 130 ms off the median and 200 to 440 ms off the p99. It costs about 45% more relay CPU and 1.4% more traffic.
 
-**Choice.** 200 ms stays the default: it meets both latency goals here, and relays pay for the shorter length while only the streamer chooses it. `gust publish --part-duration 100ms` suits a streamer who needs the lower delay.
+**First choice.** 200 ms stayed the default: it met both latency goals of the time, and relays pay for the shorter length while only the streamer chooses it.
+
+**That choice was reversed.** The goal became the lowest delay, and relay CPU proved not to be scarce.
+
+## Parts that close with their last frame
+
+The fragmenter held each picture until the next one showed its duration, which cost one frame time at any part length.
+
+| Option | Outcome |
+|---|---|
+| Hold the newest fragment in every reader that needs exact durations | Not built. HLS would credit it to the next part's key and the player to its capture time, and every reader would need a flush |
+| Keep decode times contiguous and correct with composition offsets | Not built. ffmpeg shifts all later pictures whenever it meets a new lowest negative offset |
+| **Publish an estimate, and let the next `tfdt` state the truth** | Chosen. Files and HLS segments overwrite the four bytes when the next picture arrives. Pipes keep the estimate, since ffmpeg and mpv follow `tfdt` |
+
+What went wrong on the way:
+
+- The mean frame duration was the first estimate. With a variable frame rate it is too long, and the browser adapter can then take a group of B-frames for complete. The shortest of the last eight intervals cannot mislead it.
+- A first fragment of one picture broke two things: readers align the tracks by it (1.9 s of A/V offset with a skewed MPEG-TS), and ffmpeg takes its reordering delay from it. The first fragment lasts 200 ms as before.
+- A still used to be a flag on the held picture. It is now an empty video run 400 ms later. A browser cannot repeat a picture of HEVC or AV1, and must know of the still when it appends it, so those codecs still wait for the next picture. So do streams with several renditions, which are matched to the exact span of each cut.
+- An encoder may send a picture's slices in several messages. Nothing marks the last, so the first eight pictures wait, and all do once one was split.
+
+Sound rides with the next picture. A part for each of its frames would add 47 parts a second to save it 17 ms on average.
+
+## 50 ms or one picture
+
+Real processes on a busy machine, unoptimized build: `scripts/measure-parts.py`, five relays and ten viewers, H.264 without B-frames and AAC. The delay runs from the RTMP
+socket to the pipe of `gust watch`. One run each.
+
+| Video | `--part-duration` | Parts a second | Picture p50, p99, ms | Sound p50, ms | Viewer's overhead | All relays' CPU, ms/s |
+|---|---|---|---|---|---|---|
+| 2.1 Mbit/s, 30 a second | 200ms | 5 | 91, 178 | 107 | 1.9% | 35 |
+| | 50ms | 30 | 4.4, 11 | 23 | 3.8% | 73 |
+| | One picture (10ms) | 30 | 4.1, 10 | 22 | 4.1% | 73 |
+| 2.1 Mbit/s, 60 a second | 200ms | 5 | 102, 197 | 110 | 2.2% | 32 |
+| | 50ms | 20 | 20, 42 | 30 | 4.7% | 57 |
+| | One picture | 60 | 3.5, 11 | 13 | 7.4% | 119 |
+| 0.4 Mbit/s, 30 a second | 200ms | 5 | 90, 178 | 106 | 13% | 30 |
+| | 50ms | 30 | 5.3, 10 | 23 | 20% | 67 |
+
+**Choice: at most 50 ms.** A part closes when another picture would exceed the limit, so up to 30 pictures a second the two designs are the same. At 60, a part for each picture
+saves 17 ms in the median, for twice the relay CPU. `--part-duration 10ms` selects it. Rounding up instead, to two pictures at 30 a second, would have cost those streams 33 ms.
+
+The lab's `part_ms = 50` gives 20 parts a second. It therefore matches 60 pictures a second, and overstates the delay and understates the CPU of 30.
+
+## What it costs
+
+A relay needs about twice the CPU for a channel. Scenarios that ration CPU were calibrated for five parts a second, and three of those that were tried failed at 50 ms:
+`cold-start` (join p99 18 s), `pause` (two saves after 12 s) and `outage-small` without its exemption (live share 0.977 to 0.998 on six seeds). They and the other scenarios with a fraction of a
+core now state `part_ms = 200`, as do the reproductions of known issues. `slow-sources` has no such limit, and its share at the best rendition fell from over 93% to 90.6%.
+
+A kill between the upload of a part and its write to the spool abandons that segment. That interval now comes four to six times as often.
