@@ -72,11 +72,15 @@ fn known_issue_one_way_partition_stalls_viewers() {
 }
 
 #[test]
+#[ignore = "about one seed in five shows it, so it needs a sweep"]
 #[should_panic(expected = "known issue")]
 fn known_issue_overload_stalls_established_viewers() {
-    assert_promise("known-issues/repeated-raids", |report| {
-        report.figures.established_live_share.unwrap() >= 0.999
-    });
+    let text = read_scenario("known-issues/repeated-raids");
+    for seed in 1..=20 {
+        let report = simulate_text(&text.replace("\nseed = 7\n", &format!("\nseed = {seed}\n")));
+        let share = report.figures.established_live_share.unwrap();
+        assert!(share >= 0.999, "known issue: {report}");
+    }
 }
 
 #[test]
