@@ -170,5 +170,6 @@ fn build_setup() -> Setup {
         watched_channel_count: CHANNEL_COUNT as usize,
         session_weights: Vec::new(),
         link_mbit_s: vec![20.0],
+        rendition_factors: vec![1.0],
     }
 }

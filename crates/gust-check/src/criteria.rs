@@ -92,6 +92,9 @@ pub struct Criteria {
     /// Goodput in the second half of a raid or `go_live` event, relative to the run's best.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub goodput_share_min: Option<f64>,
+    /// The share of parts that play at the highest rendition that the viewer's link carries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub best_rendition_share_min: Option<f64>,
     /// Any node's messages, signature checks or dials in 10 s, relative to the bound on work.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub work_ratio_max: Option<f64>,
@@ -122,6 +125,7 @@ impl Default for Criteria {
             recovery_max_s: None,
             unsaved_share_max: None,
             goodput_share_min: None,
+            best_rendition_share_min: None,
             work_ratio_max: None,
             established_live_share_min: None,
         }

@@ -43,6 +43,8 @@ pub struct Setup {
     pub watched_channel_count: usize,
     /// The capacity of each class of last mile.
     pub link_mbit_s: Vec<f64>,
+    /// Each rendition's rate over that of the lowest, the highest first.
+    pub rendition_factors: Vec<f64>,
     /// The number of viewers that each session stands for. It is 1 for those not listed.
     pub session_weights: Vec<u8>,
 }

@@ -58,6 +58,7 @@ pub fn check_run(
             storage_relays: list_storage_relays(plan, &rank_keys, id),
         }
     });
+    let sizes = scenario.channels.list_renditions();
     let setup = Setup {
         name: scenario.name.clone(),
         backend: backend.to_owned(),
@@ -84,6 +85,7 @@ pub fn check_run(
         watched_channel_count: scenario.channels.count as usize,
         session_weights: plan.sessions.iter().map(|session| session.weight).collect(),
         link_mbit_s: scenario.viewers.link_mbit_s.clone(),
+        rendition_factors: (sizes.iter().map(|size| size / sizes[sizes.len() - 1])).collect(),
     };
     gust_check::check_history(&setup, history)
 }

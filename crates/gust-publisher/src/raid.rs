@@ -101,6 +101,7 @@ impl RaidSender {
                     start: Start::Keyframe,
                     is_insisting: false,
                     transport: gust_wire::Transport::Tls,
+                    join_round_trip_ms: None,
                 };
                 self.outbox
                     .send_control(connection, LiveMessage::Subscribe(subscription));

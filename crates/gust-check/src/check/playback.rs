@@ -193,6 +193,9 @@ impl<'a> Replay<'a> {
                 .rendition_play_counts
                 .entry(rendition)
                 .or_default() += 1;
+            let is_best = (rendition.checked_sub(1))
+                .is_none_or(|higher| !self.is_rendition_carried(time, higher));
+            (self.summary).add_count(Counter::BestRenditionPlays, is_best.into());
         }
         let is_switch = slice.length > 0
             && self
@@ -208,6 +211,17 @@ impl<'a> Replay<'a> {
             );
             self.report(Property::P2, time, &message);
         }
+    }
+
+    /// Returns whether the viewer's link has the headroom for `rendition` at `time`.
+    fn is_rendition_carried(&self, time: Time, rendition: u8) -> bool {
+        let (setup, info) = (self.context.setup, &self.session.info);
+        let faults = self.context.topology.get_viewer_faults(info.session);
+        (setup.rendition_factors.get(usize::from(rendition))).is_some_and(|factor| {
+            let mbit_s = setup.get_channel(info.channel).mbit_s * factor;
+            let link_mbit_s = setup.link_mbit_s[usize::from(info.link_class)];
+            !faults.compute_slow_link(link_mbit_s, mbit_s).contains(time)
+        })
     }
 
     /// A conflict with a revoked key does not taint the other key.

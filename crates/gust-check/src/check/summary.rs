@@ -80,6 +80,8 @@ pub enum Counter {
     SessionsWithoutHonestRelay,
     OfferedBytes,
     PartsBeforeFirstPlay,
+    /// Plays after the warm-up of a rendition above which the viewer's link carries none.
+    BestRenditionPlays,
     Gaps,
     FrozenTime,
     SlowJoins,

@@ -204,6 +204,10 @@ fn build_figures(
             all.judged_time as u64,
         ),
         gap_count: summary.get_count(Counter::Gaps),
+        best_rendition_share: compute_ratio(
+            summary.get_count(Counter::BestRenditionPlays),
+            rendition_play_count,
+        ),
         rendition_shares: (summary.rendition_play_counts.iter())
             .map(|(&rendition, &count)| (rendition, count as f64 / rendition_play_count as f64))
             .collect(),
@@ -376,6 +380,11 @@ fn judge_resilience(setup: &Setup, figures: &Figures, summary: &mut Summary) {
             "established_live_share",
             figures.established_live_share,
             at_least(criteria.established_live_share_min),
+        ),
+        (
+            "best_rendition_share",
+            figures.best_rendition_share,
+            at_least(criteria.best_rendition_share_min),
         ),
     ];
     for (name, figure, range) in bounds {

@@ -90,6 +90,7 @@ pub struct Figures {
     pub work_ratio: Option<f64>,
     pub frozen_share: Option<f64>,
     pub gap_count: u64,
+    pub best_rendition_share: Option<f64>,
     pub rendition_shares: BTreeMap<u8, f64>,
     pub revocation_max_ms: Option<f64>,
     pub proof_max_ms: Option<f64>,

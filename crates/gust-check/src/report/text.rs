@@ -76,6 +76,10 @@ impl Report {
                 ),
             ),
             (
+                "best that the link carries",
+                format_share(figures.best_rendition_share),
+            ),
+            (
                 "peak goodput",
                 format!("{:.0} Mbit/s", figures.goodput_peak_mbit_s),
             ),

@@ -112,6 +112,7 @@ impl Run {
             watched_channel_count: 2,
             session_weights: Vec::new(),
             link_mbit_s: vec![20.0],
+            rendition_factors: vec![1.0],
         };
         let viewer_info = SessionInfo {
             channel: CHANNEL,

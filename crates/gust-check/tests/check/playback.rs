@@ -288,3 +288,20 @@ fn switch_of_rendition_needs_its_signed_bytes_and_its_keyframe() {
     build_switch(100, Digest(8)).assert_violates(P1, "nobody signed");
     build_switch(101, Digest(7)).assert_violates(P2, "not one of its keyframes");
 }
+
+#[test]
+fn lower_rendition_is_the_best_only_if_the_link_lacks_headroom_for_the_higher() {
+    let build_run = |link_factor: f64| {
+        let mut run = build_switch(100, Digest(7));
+        run.setup.rendition_factors = vec![4.0, 1.0];
+        run.setup.link_mbit_s = vec![run.setup.channels[0].mbit_s * 4.0 * link_factor];
+        run.setup.criteria.best_rendition_share_min = Some(0.9);
+        run
+    };
+    let figures = build_run(1.4).assert_passes().figures;
+    assert_eq!(figures.best_rendition_share, Some(1.0));
+    build_run(1.6).assert_violates(
+        gust_check::Property::Resilience,
+        "best_rendition_share is 0.3",
+    );
+}

@@ -45,6 +45,7 @@ impl Subscriber {
             start: Start::Keyframe,
             is_insisting: true,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         };
         outbox.send_control(connection, LiveMessage::Subscribe(subscription));
         if mode == SubscriptionMode::Push {

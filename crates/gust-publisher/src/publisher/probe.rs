@@ -168,6 +168,7 @@ impl Prober {
                 start: Start::Keyframe,
                 is_insisting: true,
                 transport: gust_wire::Transport::Tls,
+                join_round_trip_ms: None,
             };
             outbox.send_control(connection, LiveMessage::Subscribe(subscription));
             self.connections.push(connection);

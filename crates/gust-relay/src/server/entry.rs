@@ -173,6 +173,7 @@ mod tests {
                 start: Start::Keyframe,
                 is_insisting: false,
                 transport: gust_wire::Transport::Tls,
+                join_round_trip_ms: None,
             };
             entry.check_priority_claim(&[LiveMessage::Subscribe(subscription).into()]);
             entry.update_newcomer_status(now);

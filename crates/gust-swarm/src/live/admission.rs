@@ -1,5 +1,7 @@
 //! Decides which subscriptions and channels a relay takes.
 
+use std::time::Duration;
+
 use gust_log::{HOME_COUNT, RenditionSet};
 use gust_wire::{ConnectionId, ReferralReason, Subscription, SubscriptionMode};
 
@@ -33,6 +35,13 @@ const MIN_CHILD_LIMIT: usize = 10;
 /// Share of its capacity that a home gives to the viewers of one channel. In a surge it is a third of
 /// that, which keeps room for the new tier 1 and for the earlier viewers' failovers.
 pub(super) const HOME_VIEWER_PERCENT: u64 = 40;
+/// The load up to which a relay outside the swarm serves a join.
+const BRIDGE_PERCENT: u64 = 70;
+/// A faster referral delivers before the viewer has finished its check for revocations.
+const SLOW_REFERRAL_DELAY: Duration = Duration::from_millis(240);
+/// No feed is started for a join while this many have yet to receive a header. Slow upstreams and a
+/// mass arrival therefore lower the rate of new feeds.
+const MAX_STARTING_FEED_COUNT: usize = 2;
 /// What a new feed costs before its viewers can be regrouped: a few seconds of headers and parts.
 const FEED_OPERATION_COUNT: u64 = 100;
 
@@ -62,7 +71,12 @@ pub(super) fn check_subscription(
     let is_new_viewer = peer.relay.is_none() && previous_mode == SubscriptionMode::Control;
     let is_established = !scope.subscribers.has_shrunk()
         && scope.subscribers.group_size(Group::PushViewers) >= MIN_CARRIER_VIEWER_COUNT;
-    if is_new_viewer && !is_insisting && !is_established && !is_in_swarm(scope, feed) {
+    if is_new_viewer
+        && !is_insisting
+        && !is_established
+        && !is_in_swarm(scope, feed)
+        && !should_bridge_join(scope, feed, peer, subscription)
+    {
         return Err(ReferralReason::NotCarried);
     }
     // A crowd from one link must not settle on the few relays that introduce it.
@@ -125,6 +139,35 @@ pub(super) fn try_start_feed(
             .context
             .budgets
             .try_acquire(scope.now, WorkClass::Join, FEED_OPERATION_COUNT)
+}
+
+/// Returns whether a relay outside the swarm serves a join until the viewer has moved to a carrier. That costs
+/// a few seconds of a stream, so it takes spare capacity and a slow referral. See `journal/fast-joins.md`.
+fn should_bridge_join(
+    scope: &Scope,
+    feed: Option<&Feed>,
+    peer: Peer,
+    subscription: Subscription,
+) -> bool {
+    let Some(round_trip_ms) = subscription.join_round_trip_ms else {
+        return false;
+    };
+    let homes = scope.placement.get_relays(scope.roster(), 0..HOME_COUNT);
+    let links = &scope.context.links;
+    let home_round_trip = (homes.filter(|home| !links.is_suspected(home.id())))
+        .filter_map(|home| links.estimate_round_trip(home))
+        .min();
+    // A dial and a subscription take three round trips, on a path that is longer by the distance to the carrier.
+    let referral_delay =
+        (Duration::from_millis(round_trip_ms.into()) + home_round_trip.unwrap_or_default()) * 3;
+    let has_room_for_feed = feed.is_some_and(Feed::is_attached)
+        || scope.load.total().starting_feed_count < MAX_STARTING_FEED_COUNT
+            && scope.load.has_room_for_channel(false, false);
+    (referral_delay >= SLOW_REFERRAL_DELAY || feed.is_some_and(Feed::is_fetching))
+        && has_room_for_feed
+        && (scope.load).has_room(get_rate(scope, feed, peer), BRIDGE_PERCENT)
+        && u64::from(scope.context.budgets.cpu_percent()) < BRIDGE_PERCENT
+        && !scope.context.budgets.is_recovering(scope.now)
 }
 
 /// A viewer's own five relays are its last resort, so they make room for it while the backlogs of a

@@ -57,9 +57,9 @@ impl Balancer {
         if scope.subscribers.group_size(Group::PushViewers) < min_count
             && scope.subscribers.group_size(Group::PushRelays) == 0
             && !is_in_swarm(scope, Some(feed))
-            && let Some(relay) = self.draw_carriers(scope, Some(feed), 1).pop()
         {
-            self.advise_move(scope, &relay, SubscriptionMode::Headers, usize::MAX);
+            let relays = self.draw_carriers(scope, Some(feed), REFERRAL_SIZE);
+            self.advise_move(scope, &relays, SubscriptionMode::Headers, usize::MAX);
         }
     }
 
@@ -91,7 +91,7 @@ impl Balancer {
                 .saturating_sub(advised_count)
                 .min((spare / 3 / rate) as usize)
                 .min(MAX_BATCH_SIZE);
-            advised_count += self.advise_move(scope, &relay, SubscriptionMode::Push, limit);
+            advised_count += self.advise_move(scope, &[relay], SubscriptionMode::Push, limit);
         }
         // A small excess is rounded up to a batch that is worth another stream.
         let batch_size = count
@@ -102,7 +102,7 @@ impl Balancer {
             && let Some(relay) =
                 self.add_overflow_relay(scope, percent, rate * batch_size as u64 * 3 / 2)
         {
-            advised_count += self.advise_move(scope, &relay, SubscriptionMode::Push, batch_size);
+            advised_count += self.advise_move(scope, &[relay], SubscriptionMode::Push, batch_size);
         }
         rate * advised_count as u64
     }
@@ -216,20 +216,23 @@ impl Balancer {
         scope.roster().get(id).cloned()
     }
 
-    /// Advises up to `limit` viewers in `min_mode` or above to move to `relay`, and returns how many.
+    /// Advises up to `limit` viewers in `min_mode` or above to move to one of `relays`, and returns how many.
     fn advise_move(
         &mut self,
         scope: &mut Scope,
-        relay: &Advertisement,
+        relays: &[Advertisement],
         min_mode: SubscriptionMode,
         limit: usize,
     ) -> usize {
         let message = LiveMessage::Regroup {
             channel: scope.channel,
-            relays: vec![relay.clone()],
+            relays: relays.to_vec(),
         };
         let is_eligible = |subscriber: Subscriber| {
-            subscriber.mode >= min_mode && subscriber.transport.can_reach(relay)
+            subscriber.mode >= min_mode
+                && relays
+                    .iter()
+                    .any(|relay| subscriber.transport.can_reach(relay))
         };
         let count = self.advise_viewers(scope, &message, limit, is_eligible);
         scope.context.stats.regroups_total += count as u64;

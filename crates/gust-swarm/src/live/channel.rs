@@ -6,7 +6,9 @@ use gust_wire::{
     Start, Subscription, SubscriptionMode,
 };
 
-use super::admission::{check_selection, check_subscription, get_rates, has_room_for_failover};
+use super::admission::{
+    check_selection, check_subscription, get_rates, has_room_for_failover, is_in_swarm,
+};
 use super::balance::Balancer;
 use super::feed::Feed;
 use super::load::{HEADER_BYTES_PER_SECOND, Usage};
@@ -175,6 +177,10 @@ impl Channel {
         }
         if mode == SubscriptionMode::Control || role == Role::Passive && self.feed.is_none() {
             return;
+        }
+        // A relay that has lost the race of a join would fetch for nobody.
+        if previous_mode > mode && role == Role::Viewer && !is_in_swarm(scope, self.feed()) {
+            self.start_feed(scope).release_payloads(scope);
         }
         // A relay that joins the swarm by its own estimate is about to become a source.
         let is_joining = is_random_arrival && self.feed.is_none();

@@ -17,6 +17,7 @@ fn waiting_and_later_viewers_of_every_relay_learn_of_an_uploaded_end() {
         start: Start::Keyframe,
         is_insisting: true,
         transport: gust_wire::Transport::Tls,
+        join_round_trip_ms: None,
     });
     for &index in &order {
         network.send_messages(index, [subscription.clone()]);

@@ -225,6 +225,7 @@ fn standby_costs_no_payload_until_it_becomes_a_source() {
             start,
             is_insisting: true,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         }),
     );
     network.stream_for(&mut encoder, 2);
@@ -265,6 +266,7 @@ fn idle_relay_admits_a_new_channel_while_the_upstreams_of_another_withhold() {
             start: Start::Keyframe,
             is_insisting: true,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         };
         network.send_message(viewer, LiveMessage::Subscribe(subscription));
         network.stream_for(&mut encoder, 1);
@@ -287,6 +289,7 @@ fn a_crowd_from_one_link_counts_once_and_does_not_settle_on_its_introducer() {
             start: Start::Keyframe,
             is_insisting: false,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         };
         network.send_message(
             viewer,
@@ -487,6 +490,7 @@ fn referral_names_only_relays_that_the_browser_can_reach() {
                 start: Start::Keyframe,
                 is_insisting: false,
                 transport,
+                join_round_trip_ms: None,
             };
             network.send_message(viewer, LiveMessage::Subscribe(subscription));
             network.stream_for(&mut encoder, 1);

@@ -318,6 +318,7 @@ impl LiveNetwork {
             start,
             is_insisting,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         };
         self.send_message(client, LiveMessage::Subscribe(subscription));
         client

@@ -18,6 +18,7 @@ fn create_subscription(channel: ChannelId, mode: SubscriptionMode) -> LiveMessag
         start: Start::Keyframe,
         is_insisting: true,
         transport: gust_wire::Transport::Tls,
+        join_round_trip_ms: None,
     })
 }
 

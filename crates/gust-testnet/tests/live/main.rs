@@ -12,6 +12,7 @@ mod forks;
 mod freshness;
 mod full_uplink;
 mod hostile_clients;
+mod joins;
 
 mod outage;
 mod queries;

@@ -83,6 +83,7 @@ fn late_relay_starts_few_feeds_for_stalled_viewers_and_says_when_to_retry() {
                 start,
                 is_insisting: true,
                 transport: gust_wire::Transport::Tls,
+                join_round_trip_ms: None,
             }),
         );
     }

@@ -41,6 +41,7 @@ fn add_viewer(network: &mut LiveNetwork, rank: usize, index: usize) -> Client {
             start,
             is_insisting: true,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         }),
     );
     viewer
@@ -129,6 +130,7 @@ fn push_from_a_keyframe_omits_the_parts_before_it() {
         start: Start::KeyframeFrom(encoder.parts[6].header.position),
         is_insisting: true,
         transport: gust_wire::Transport::Tls,
+        join_round_trip_ms: None,
     };
     network.send_message(viewer, LiveMessage::Subscribe(subscription));
     network.stream_for(&mut encoder, 1);

@@ -9,7 +9,7 @@ use gust_log::ChannelId;
 use gust_wire::{Backoff, ConnectionId, Instant, LiveMessage, Now};
 
 use super::delivery::Delivery;
-use super::link::{REPLY_TIMEOUT, SILENCE_TIMEOUT};
+use super::link::{Link, REPLY_TIMEOUT, SILENCE_TIMEOUT};
 use super::pool::Pool;
 use super::timeline::{Timeline, is_far_behind};
 use super::window::Slot;
@@ -51,6 +51,9 @@ impl Challenger {
         delivery: &Delivery,
         pool: &mut Pool,
     ) {
+        if timeline.window.head().is_none() && now.instant - timeline.started_at() < PROOF_TIMEOUT {
+            return self.challenge_first_sources(now.instant, delivery.channel(), timeline, pool);
+        }
         let edge = timeline.find_edge(now.instant);
         // A session that is far behind needs a proof only if a wrong wall clock may be why it seems so.
         let edge = edge.filter(|edge| {
@@ -98,6 +101,29 @@ impl Challenger {
             let (channel, nonce) = (edge.header.channel, clock.create_nonce(now));
             pool.outbox
                 .send_control(connection, LiveMessage::Challenge { channel, nonce });
+        }
+    }
+
+    /// Sends a join's challenges directly behind its subscriptions. Play may have to wait for the proof.
+    fn challenge_first_sources(
+        &mut self,
+        now: Instant,
+        channel: ChannelId,
+        timeline: &Timeline,
+        pool: &mut Pool,
+    ) {
+        self.proven_at = now;
+        let sources = pool.filter_links(Link::is_source);
+        let sources: Vec<_> = sources.map(|(_, link)| link.connection).collect();
+        // A relay that refuses a subscription drops its challenge.
+        (self.challenged).retain(|connection| sources.contains(connection));
+        for connection in sources {
+            if !self.challenged.contains(&connection) {
+                self.next_repeat_at = Some(now + SILENCE_TIMEOUT + self.draw_delay(true, pool));
+                self.challenged.push(connection);
+                let nonce = timeline.clock.create_nonce(now);
+                (pool.outbox).send_control(connection, LiveMessage::Challenge { channel, nonce });
+            }
         }
     }
 

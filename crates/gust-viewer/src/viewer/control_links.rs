@@ -84,6 +84,8 @@ pub(super) struct ControlLinks {
     discovery_doublings: u8,
     /// The samples that are still to be collected for a partition.
     missing_reserve_count: u8,
+    /// The control links that were banned in this session, and have not been replaced.
+    banned_count: u8,
 }
 
 impl ControlLinks {
@@ -122,6 +124,7 @@ impl ControlLinks {
             next_discovery_at: Instant::default(),
             discovery_count: 0,
             discovery_doublings: 0,
+            banned_count: 0,
         }
     }
 
@@ -177,13 +180,14 @@ impl ControlLinks {
     pub fn handle_banned(&mut self, link: &Link) {
         self.sources.retain(|&source| source != link.address);
         if link.is_control() {
+            self.banned_count = self.banned_count.saturating_add(1);
             (self.candidates)
                 .retain(|entry| entry.trust != Trust::Substitute || entry.unverified.is_none());
         }
     }
 
     pub fn end_session(&mut self) {
-        self.sources = Vec::new();
+        (self.sources, self.banned_count) = (Vec::new(), 0);
     }
 
     pub fn restart(&mut self) {
@@ -462,6 +466,8 @@ impl Pool {
         state.next_dial_at = now.instant + delay;
         let (contact, trust) = (entry.contact.clone(), entry.trust);
         let has_served = state.sources.contains(&address);
+        let replaces_banned = state.banned_count > 0;
+        state.banned_count -= u8::from(replaces_banned);
         let dialled_count = state
             .candidates
             .iter()
@@ -474,7 +480,7 @@ impl Pool {
             true => self.open_probe(now.instant, contact),
             false => self.open_link(now.instant, contact, None),
         };
-        (link.trust, link.has_served) = (trust, has_served);
+        (link.trust, link.has_served, link.replaces_banned) = (trust, has_served, replaces_banned);
     }
 
     /// Returns the time between dials in an overload. Refusals take the CPU time that handshakes need, and a

@@ -28,7 +28,8 @@ pub(super) struct Delivery {
     scheduler: Scheduler,
     /// When parts began to arrive that were too late to play.
     useless_since: Option<Instant>,
-    received_at: Instant,
+    /// When a part last arrived.
+    received_at: Option<Instant>,
     /// A connection to replace, because its cancelled parts delay the missing ones.
     duplicate_sender: Option<ConnectionId>,
     /// When an acceptance last took so long that it had probably queued on the viewer's link.
@@ -47,10 +48,14 @@ impl Delivery {
             channel,
             scheduler: Scheduler::default(),
             useless_since: None,
-            received_at: Instant::default(),
+            received_at: None,
             duplicate_sender: None,
             queued_at: Instant::default(),
         }
+    }
+
+    pub fn channel(&self) -> ChannelId {
+        self.channel
     }
 
     pub fn scheduler(&self) -> &Scheduler {
@@ -196,7 +201,7 @@ impl Delivery {
         is_new: bool,
         timeline: &Timeline,
     ) {
-        self.received_at = now;
+        self.received_at = Some(now);
         if !is_up_to_edge(timeline, now, header.position) {
             return;
         }
@@ -261,6 +266,7 @@ impl Delivery {
             wants,
             frontier: find_push_start(timeline, now).max(saved_until),
             edge: find_edge_position(now, timeline),
+            part_interval: timeline.pace.part_duration(),
             excused_until: excused_until.max(pool.late_until()),
         };
         let (links, budget) = pool.split_budget();
@@ -279,7 +285,8 @@ impl Delivery {
     /// useless parts keep arriving. A push that is silent in an outage costs nothing, and resumes in place.
     pub fn stop_parts(&mut self, now: Instant, is_lasting: bool, pool: &mut Pool) {
         self.remove_lost_peers(pool);
-        if now - self.received_at >= USELESS_DURATION {
+        let received_at = self.received_at.unwrap_or_default();
+        if now - received_at >= USELESS_DURATION {
             self.useless_since = None;
         } else {
             self.useless_since.get_or_insert(now);
@@ -287,7 +294,7 @@ impl Delivery {
         if is_lasting
             || self
                 .useless_since
-                .is_some_and(|since| self.received_at - since >= USELESS_DURATION)
+                .is_some_and(|since| received_at - since >= USELESS_DURATION)
         {
             self.scheduler.cancel_all(now);
         }
@@ -391,6 +398,8 @@ impl Delivery {
             },
             is_insisting,
             transport: pool.config.transport,
+            join_round_trip_ms: (mode == SubscriptionMode::Push && self.received_at.is_none())
+                .then(|| link.min_round_trip().as_millis() as u16),
         };
         link.subscription.record_request(now, mode, is_insisting);
         link.record_request(now);

@@ -52,6 +52,10 @@ pub(super) struct Link {
     pub next_clock_check_at: Instant,
     pub subscription: SubscriptionState,
     pub replays: ReplayFilter,
+    /// It was dialled in place of a control link that sent an invalid message.
+    pub replaces_banned: bool,
+    /// The driver has reported the end of the TCP handshake. A browser's does not.
+    pub is_reachable: bool,
     is_connected: bool,
     dialled_at: Instant,
     /// When the relay was dialled, or last sent a message.
@@ -92,6 +96,8 @@ impl Link {
             next_clock_check_at: Instant::default(),
             subscription: SubscriptionState::default(),
             replays: ReplayFilter::default(),
+            replaces_banned: false,
+            is_reachable: false,
             is_connected: false,
             dialled_at: now,
             active_at: now,

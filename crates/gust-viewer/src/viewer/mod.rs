@@ -446,6 +446,7 @@ impl Node for Viewer {
 
     fn handle_reachable(&mut self, now: Now, connection: gust_wire::ConnectionId) {
         if let Some(index) = self.pool.find_index(connection) {
+            self.pool.links[index].is_reachable = true;
             self.pool.charge_probe(now.instant, index);
         }
     }

@@ -76,6 +76,7 @@ impl Raid {
             start: Start::Keyframe,
             is_insisting: false,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         };
         let mut subscriptions = Vec::new();
         for link in pool

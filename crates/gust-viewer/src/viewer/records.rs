@@ -182,11 +182,18 @@ fn have_records_arrived(now: Instant, pool: &Pool, timeline: &Timeline) -> bool 
     } else {
         RECORDS_TIMEOUT
     };
+    let reports_reachable = pool.links.iter().any(|link| link.is_reachable);
     let is_awaited = |link: &Link| {
-        let due_at = if link.is_connected() {
+        let due_at = if link.replaces_banned {
+            // The banned relay could have hidden a revocation unnoticed, so this wait would add no safety.
+            now
+        } else if link.is_connected() {
             link.subscription.first_requested_at() + compute_records_timeout(link)
         } else if link.has_switched {
             now
+        } else if reports_reachable && !link.is_reachable {
+            // An answer takes three round trips, so it cannot be in time if the first takes longer than this.
+            link.dialled_at() + timeout / 3
         } else {
             link.dialled_at() + timeout
         };

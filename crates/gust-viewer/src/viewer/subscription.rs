@@ -22,6 +22,8 @@ pub(super) struct SubscriptionState {
     refusal: Option<(ReferralReason, Instant)>,
     /// That refusal named other relays.
     has_referred: bool,
+    /// Some request of this session was for parts.
+    has_requested_push: bool,
 }
 
 impl SubscriptionState {
@@ -29,6 +31,7 @@ impl SubscriptionState {
         if self.mode.replace(mode).is_none() {
             self.first_requested_at = now;
         }
+        self.has_requested_push |= mode == SubscriptionMode::Push;
         (self.requested_at, self.is_insisting, self.is_pending) = (now, is_insisting, true);
     }
 
@@ -38,7 +41,7 @@ impl SubscriptionState {
         if mode > SubscriptionMode::Control {
             (self.is_carrier, self.refusal) = (true, None);
         }
-        std::mem::take(&mut self.is_pending)
+        self.mode == Some(mode) && std::mem::take(&mut self.is_pending)
     }
 
     /// Records a request for `selection`, and returns whether it differs from the last.
@@ -87,6 +90,10 @@ impl SubscriptionState {
 
     pub fn requested_at(&self) -> Instant {
         self.requested_at
+    }
+
+    pub fn has_requested_push(&self) -> bool {
+        self.has_requested_push
     }
 
     pub fn is_pending(&self) -> bool {

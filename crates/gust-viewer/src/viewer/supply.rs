@@ -1,14 +1,15 @@
 //! Keeps a session supplied: finds relays, assigns parts to them, chooses the rendition, and asks for
 //! freshness proofs.
 
+mod join;
 mod thinning;
 
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, Position, RenditionSet, VerifiedPart};
-use gust_wire::schedule::Peer;
 use gust_wire::{ConnectionId, Instant, Now, ReferralReason, SubscriptionMode};
 
+use self::join::Join;
 use self::thinning::Thinning;
 use super::adaptation::{Adaptation, KeyframeWait};
 use super::challenge::Challenger;
@@ -79,8 +80,8 @@ impl Supply {
             .subscribe_link(context.now, context.pool, index, mode, true, timeline);
     }
 
-    /// Sends a link's first subscription. Only one relay is asked for parts, so that a join downloads
-    /// one backlog; the others race it with headers.
+    /// Sends a link's first subscription. At first only one relay is asked for parts, so that a join
+    /// downloads one backlog; the others race it with headers.
     pub fn subscribe_new_link(
         &mut self,
         context: &mut Context,
@@ -92,9 +93,11 @@ impl Supply {
         let is_control = pool.links[index].is_control();
         let is_likely_refused =
             is_control && pool.count_links(|link| link.subscription.refusal().is_some()) > 0;
-        let is_first_credible = !is_control && self.lacks_credible_source(*now, pool, timeline);
+        let is_racing = (self.get_join(*now, pool, timeline)).is_some_and(|join| {
+            !is_control && join.lacks_credible_source() || join.select_source() == Some(index)
+        });
         let mode = match pool.find_source() {
-            _ if is_first_credible => SubscriptionMode::Push,
+            _ if is_racing => SubscriptionMode::Push,
             None if !is_likely_refused && self.needs_parts(*now, timeline) => {
                 SubscriptionMode::Push
             }
@@ -105,19 +108,13 @@ impl Supply {
             .subscribe_link(*now, pool, index, mode, false, timeline);
     }
 
-    /// Returns whether a join has asked for parts only of relays that have shown no header, or will probably refuse.
-    fn lacks_credible_source(&self, now: Now, pool: &Pool, timeline: &Timeline) -> bool {
-        let is_credible = |link: &Link| {
-            link.is_source()
-                && (link.is_referred() && link.subscription.is_pending() || self.is_warm(link))
-        };
-        timeline.last_header().is_none()
-            && self.needs_parts(now, timeline)
-            && pool.count_links(is_credible) == 0
-    }
-
-    fn is_warm(&self, link: &Link) -> bool {
-        self.delivery.find_peer(link).is_some_and(Peer::is_warm)
+    /// Returns the state of the join, unless play has begun or no parts are needed.
+    fn get_join<'a>(&'a self, now: Now, pool: &'a Pool, timeline: &Timeline) -> Option<Join<'a>> {
+        (timeline.last_header().is_none() && self.needs_parts(now, timeline)).then(|| Join {
+            pool,
+            delivery: &self.delivery,
+            elapsed: now.instant - timeline.started_at(),
+        })
     }
 
     /// Assigns the missing parts, and returns the next deadline.
@@ -244,19 +241,11 @@ impl Supply {
             self.search = Search::new(&mut context.pool.rng);
         }
         let Context { now, pool, .. } = context;
-        if self.lacks_credible_source(*now, pool, timeline)
-            && let Some((index, _)) = pool
-                .filter_links(|link| link.is_standby() && link.is_idle() && self.is_warm(link))
-                .min_by_key(|(_, link)| link.round_trip())
+        if let Some(index) =
+            (self.get_join(*now, pool, timeline)).and_then(|join| join.select_source())
         {
-            (self.delivery).subscribe_link(
-                *now,
-                pool,
-                index,
-                SubscriptionMode::Push,
-                false,
-                timeline,
-            );
+            let mode = SubscriptionMode::Push;
+            (self.delivery).subscribe_link(*now, pool, index, mode, false, timeline);
         }
         let links = &mut Links::new(context, &mut self.delivery, timeline);
         self.search.maintain_links(health, links);

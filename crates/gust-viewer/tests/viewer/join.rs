@@ -1,10 +1,13 @@
 //! Joins, during which each new keyframe moves the entry point.
 
-use gust_log::{PartDraft, PartFlags};
+use gust_log::fixtures::{create_relay, derive_key};
+use gust_log::{PartDraft, PartFlags, Signed};
 use gust_viewer::{Playback, ViewerState};
+use gust_wire::{Contact, Head, LiveMessage, Message, Node, SubscriptionMode};
 
 use crate::delivery::delay_parts;
-use crate::harness::{BASE, Harness};
+use crate::handover::sign_proofs_with_identity;
+use crate::harness::{BASE, Harness, JOIN_MS, create_revocation};
 use crate::relay::PART_MS;
 use crate::starvation::announce_and_delay;
 
@@ -142,4 +145,95 @@ fn viewer_that_joins_long_after_the_last_keyframe_ends_with_the_broadcast() {
             assert_eq!(harness.has_state(ViewerState::Ended), has_ended);
         }
     }
+}
+
+fn get_join_duration_ms(harness: &Harness) -> u64 {
+    harness.list_plays()[0].0 - JOIN_MS
+}
+
+/// Starts a join in which the first `reachable_count` relays complete the TCP handshake.
+fn join_with_reachable_relays(harness: &mut Harness, reachable_count: usize) {
+    sign_proofs_with_identity(harness);
+    harness.watch_for(10);
+    for index in 0..reachable_count {
+        let connection = harness.find_connection(index).unwrap();
+        harness.viewer.handle_reachable(harness.now(), connection);
+    }
+    harness.run_for(1500);
+}
+
+#[test]
+fn join_awaits_no_relay_whose_tcp_handshake_leaves_no_time_for_an_answer() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.relays[4].is_frozen = true;
+    join_with_reachable_relays(&mut harness, 4);
+    assert!((300..500).contains(&get_join_duration_ms(&harness)));
+}
+
+#[test]
+fn join_awaits_the_revocation_of_a_distant_relay_that_is_reachable_or_not_reported() {
+    for reachable_count in [0, 5] {
+        let mut harness = Harness::new(5, |_| {});
+        harness.relays[4].latency_ms = 140;
+        harness.relays[4].records = vec![create_revocation(2)];
+        join_with_reachable_relays(&mut harness, reachable_count);
+        assert!(harness.list_plays().is_empty());
+    }
+}
+
+#[test]
+fn join_does_not_await_the_replacement_of_a_banned_relay() {
+    let mut harness = Harness::new(6, |config| {
+        let relay = create_relay(&derive_key("authority", 0), 5, "domain", 100).1;
+        config.bootstrap.push(Contact::from_relay(&relay));
+    });
+    (harness.relays.iter_mut()).for_each(|relay| relay.latency_ms = 100);
+    sign_proofs_with_identity(&mut harness);
+    harness.watch_for(10);
+    let mut forged = harness.relays[0].parts[100].header.clone();
+    let mut content = forged.content().clone();
+    content.length += 1;
+    forged.record = Signed::sign(content, &derive_key("forger", 0));
+    harness.relays[harness.dialled[4]].filter = Some(Box::new(move |mut message| {
+        if let Message::Live(LiveMessage::Subscribed { head, .. }) = &mut message {
+            *head = Head::Known(forged.clone());
+        }
+        vec![(0, message)]
+    }));
+    harness.run_for(1500);
+    assert_eq!(harness.dialled.len(), 6);
+    assert!(get_join_duration_ms(&harness) <= 700);
+}
+
+#[test]
+fn first_challenge_follows_the_subscription_without_waiting_for_a_header() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.relays[0].filter = Some(Box::new(|_| Vec::new()));
+    harness.watch_for(50);
+    assert!(
+        harness
+            .sent
+            .iter()
+            .any(|sent| { matches!(sent, (0, Message::Live(LiveMessage::Challenge { .. }))) })
+    );
+}
+
+#[test]
+fn join_asks_a_second_relay_that_has_declined_headers_before_it_would_be_too_late() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.relays[0].parts.clear();
+    for relay in &mut harness.relays[1..] {
+        relay.referrals = Some(Vec::new());
+    }
+    let count_pushes = |harness: &Harness| {
+        let is_push = |sent: &&(usize, Message)| {
+            matches!(sent.1, Message::Live(LiveMessage::Subscribe(subscription))
+                if subscription.mode == SubscriptionMode::Push && subscription.join_round_trip_ms.is_some())
+        };
+        harness.sent.iter().filter(is_push).count()
+    };
+    harness.watch_for(400);
+    assert_eq!(count_pushes(&harness), 1);
+    harness.run_for(300);
+    assert!(count_pushes(&harness) > 1);
 }

@@ -145,6 +145,9 @@ pub struct Subscription {
     pub is_insisting: bool,
     /// Referrals must name relays that a client with this transport can reach.
     pub transport: crate::Transport,
+    /// The round trip of a viewer that has no media yet. A relay outside the swarm serves it if a
+    /// referral would be slow.
+    pub join_round_trip_ms: Option<u16>,
 }
 
 /// What a subscription delivers. Each mode includes control records.

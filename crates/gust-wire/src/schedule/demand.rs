@@ -48,6 +48,8 @@ pub struct Demand<'a> {
     pub frontier: Option<Position>,
     /// The position after the highest announced part.
     pub edge: Option<Position>,
+    /// The usual time between two parts.
+    pub part_interval: Duration,
     /// No deadline passes before this time, because the receiver itself was late.
     pub excused_until: Instant,
 }

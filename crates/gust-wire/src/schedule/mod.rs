@@ -144,9 +144,10 @@ impl Scheduler {
             // Slow start must also clear the queue that builds up meanwhile.
             let ends_at =
                 now + peer.estimate_response_time(MAX_PART_LENGTH as u32) * 2 + MAX_CREDIT * 2;
-            let max_wait = self
-                .source()
-                .map_or(Duration::MAX, |source| source.lateness() + MAX_CREDIT);
+            let slow_start = peer.estimate().round_trip() * 2;
+            let max_wait = (self.source()).map_or(Duration::MAX, |source| {
+                source.lateness() + MAX_CREDIT + slow_start
+            });
             self.assign_push(
                 now,
                 connection,
@@ -421,7 +422,7 @@ impl Scheduler {
             let assignment =
                 Some(&self.assignments[index]).filter(|assignment| !assignment.is_overdue)?;
             let (connection, want) = (assignment.connection, assignment.find_want(demand)?);
-            let deadline = self.get_deadline(assignment, self.find_peer(connection)?, want);
+            let deadline = self.get_deadline(assignment, self.find_peer(connection)?, want, demand);
             let deadline = deadline.max(demand.excused_until);
             if deadline <= now {
                 self.assignments[index].is_overdue = true;
@@ -432,13 +433,19 @@ impl Scheduler {
         deadlines.min()
     }
 
-    fn get_deadline(&self, assignment: &Assignment, peer: &Peer, want: &Want) -> Instant {
+    fn get_deadline(
+        &self,
+        assignment: &Assignment,
+        peer: &Peer,
+        want: &Want,
+        demand: &Demand,
+    ) -> Instant {
         let round_trip = peer.estimate().round_trip();
         let response_time = peer.estimate_response_time(want.length)
             + self.downlink.transfer_time()
             + SLACK.max(round_trip * 2 / 3);
-        let deadline =
-            (want.announced_at + peer.get_push_timeout()).max(assignment.asked_at + response_time);
+        let deadline = (peer.get_push_deadline(want.announced_at, demand.part_interval))
+            .max(assignment.asked_at + response_time);
         let transfer_time = get_transfer_limit(want.duration);
         let started_at = want.announced_at.max(assignment.asked_at);
         let pause = transfer_time + round_trip + SLACK;

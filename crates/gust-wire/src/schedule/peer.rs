@@ -18,6 +18,8 @@ const MISS_MEMORY: Duration = Duration::from_secs(10);
 /// the peer's own lateness, like a retransmission timeout.
 const MIN_PUSH_TIMEOUT: Duration = Duration::from_millis(120);
 const MAX_PUSH_TIMEOUT: Duration = Duration::from_millis(400);
+/// Allowance for the jitter of one part.
+const JITTER: Duration = Duration::from_millis(20);
 
 /// A peer that announces parts, and can be asked for them.
 #[derive(Debug)]
@@ -189,6 +191,23 @@ impl Peer {
     pub fn get_push_timeout(&self) -> Duration {
         (self.lateness + self.deviation * 4 + self.estimate.round_trip() / 2)
             .clamp(MIN_PUSH_TIMEOUT, MAX_PUSH_TIMEOUT)
+    }
+
+    /// Returns the deadline for a pushed part. The timeout runs from when the part was due, so a peer that has
+    /// been silent for that long gets only its usual lateness. Otherwise each tier would add a timeout to a failover.
+    pub(super) fn get_push_deadline(
+        &self,
+        announced_at: Instant,
+        part_interval: Duration,
+    ) -> Instant {
+        let timeout = self.get_push_timeout();
+        // After a longer pause, every receiver would hedge at once.
+        if announced_at - self.received_at >= ACTIVITY_DURATION {
+            return announced_at + timeout;
+        }
+        let due_at = announced_at.min(self.received_at + part_interval);
+        let grace = (self.lateness + JITTER).min(timeout);
+        (due_at + timeout).max(announced_at + grace)
     }
 
     /// Returns how long an honest peer needs from a request to the end of a part of `length` bytes.

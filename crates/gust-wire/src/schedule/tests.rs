@@ -22,6 +22,11 @@ fn get_position(part: u16) -> Position {
 impl Receiver {
     /// Creates a receiver whose source has delivered part 0, and whose standby announces `part_count` more.
     fn new(part_count: u16) -> Self {
+        Self::after_silence(part_count, PART_DURATION.as_millis() as u64)
+    }
+
+    /// The same, with `silence_ms` between part 0 and that announcement.
+    fn after_silence(part_count: u16, silence_ms: u64) -> Self {
         let now = Instant::from_micros(100_000_000);
         let mut receiver = Self {
             scheduler: Scheduler::default(),
@@ -39,7 +44,7 @@ impl Receiver {
             .scheduler
             .start_push(now, SOURCE, Some(get_position(0)));
         receiver.receive_part(SOURCE, 0);
-        receiver.run_for(1000);
+        receiver.run_for(silence_ms);
         (receiver.missing, receiver.announced_at) = ((1..=part_count).collect(), receiver.now);
         let standby = receiver.scheduler.find_peer_mut(STANDBY).unwrap();
         standby.record_acceptance(true);
@@ -75,6 +80,7 @@ impl Receiver {
             wants: &wants,
             frontier: (self.frontier.or(self.missing.first().copied())).map(get_position),
             edge: self.missing.last().map(|part| get_position(part + 1)),
+            part_interval: PART_DURATION,
             excused_until: Instant::default(),
         };
         for _ in 0..duration_ms / 10 {
@@ -106,6 +112,14 @@ fn overdue_push_is_hedged_and_the_loser_is_cancelled() {
         receiver.receive_part(winner, 1);
         assert_eq!(receiver.run_for(10), list_stop_actions(loser, start));
         assert_eq!(receiver.scheduler.source().unwrap().connection(), winner);
+    }
+}
+
+#[test]
+fn push_timeout_runs_from_when_the_part_was_due_unless_the_stream_has_paused() {
+    for (silence_ms, is_hedged) in [(200, false), (400, true), (2000, false)] {
+        let actions = Receiver::after_silence(1, silence_ms).run_for(30);
+        assert_eq!(!actions.is_empty(), is_hedged, "silence_ms {silence_ms}");
     }
 }
 

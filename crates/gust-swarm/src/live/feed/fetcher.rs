@@ -67,6 +67,11 @@ impl Fetcher {
         }
     }
 
+    /// Lets the next [`Self::stop_if_unneeded`] stop, unless the fetching is prolonged first.
+    pub fn end_linger(&mut self) {
+        self.payloads_needed_at = Instant::default();
+    }
+
     /// Stops fetching if nothing has prolonged it lately, and returns whether it did.
     pub fn stop_if_unneeded(&mut self, now: Instant) -> bool {
         let is_unneeded = now - self.payloads_needed_at >= LINGER_DURATION / 2;
@@ -154,6 +159,7 @@ impl Fetcher {
             wants: &wants,
             frontier: window.resume_position(),
             edge: window.head().map(|head| head.next_position()),
+            part_interval: health.get_part_interval(),
             excused_until: scope.context.budgets.extend_deadline(announced_at),
         };
         let deadline = sources.upstreams.assign_parts(scope, &demand);

@@ -52,6 +52,14 @@ impl Health {
         };
     }
 
+    /// Returns the usual time between two parts.
+    pub fn get_part_interval(&self) -> Duration {
+        Duration::from_millis(match self.part_duration_ms {
+            0 => MIN_PART_DURATION_MS,
+            duration_ms => duration_ms,
+        })
+    }
+
     /// Returns when the feed is starved, unless a fresh header arrives first.
     pub fn starved_at(&self) -> Instant {
         if self.late_count >= MAX_LATE_COUNT {

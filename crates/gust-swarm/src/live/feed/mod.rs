@@ -586,6 +586,12 @@ impl Feed {
         self.fetch_missing_parts(scope);
     }
 
+    /// Stops the fetching of payloads at once, unless a subscriber needs them.
+    pub fn release_payloads(&mut self, scope: &mut Scope) {
+        self.fetcher.end_linger();
+        self.review_fetching(scope);
+    }
+
     /// Fetches the renditions that the subscribers use: at once if they are more, and after a while
     /// if they are fewer. A root saves, and so needs all.
     pub fn update_renditions(&mut self, scope: &mut Scope) {

@@ -511,6 +511,7 @@ impl Upstreams {
             start: start.map_or(Start::Keyframe, Start::Position),
             is_insisting: upstream.kind != UpstreamKind::Passive,
             transport: gust_wire::Transport::Tls,
+            join_round_trip_ms: None,
         };
         scope.send_control(connection, LiveMessage::Subscribe(subscription));
     }
