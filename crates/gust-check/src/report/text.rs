@@ -75,10 +75,7 @@ impl Report {
                         .then(|| figures.rendition_shares.get(&0).copied().unwrap_or(0.0)),
                 ),
             ),
-            (
-                "best that the link carries",
-                format_share(figures.best_rendition_share),
-            ),
+            ("best rendition", format_share(figures.best_rendition_share)),
             (
                 "peak goodput",
                 format!("{:.0} Mbit/s", figures.goodput_peak_mbit_s),

@@ -2,7 +2,7 @@
 //!
 //! It steps down when two relays together deliver too slowly, or when parts keep arriving late and with
 //! no headroom. It steps up by downloading a higher rendition beside the playing one, and gives that up
-//! at the first sign of a queue. A source may be what limits the quality, so other relays are tried.
+//! once a queue persists. A source may be what limits the quality, so other relays are tried.
 //! A rewind follows the rate of its downloads. See `journal/rendition-switching.md`.
 
 use std::time::Duration;
@@ -69,6 +69,8 @@ pub(super) struct Adaptation {
     captured_ms: Option<(i64, i64)>,
     /// The lowest recent arrival time minus capture time, and when that was set.
     baseline: Option<(i64, Instant)>,
+    /// When a part last arrived with about the usual delay.
+    punctual_at: Instant,
     /// The parts since they have been queued.
     queue: Option<RateSample>,
     /// The parts since the source missed a deadline, and a second relay was asked.
@@ -182,14 +184,21 @@ impl Adaptation {
             self.refusal_count += 1;
         }
         // One lost packet, or one round of slow start, delays a part by a round trip.
-        let queued_ms = self.measure_queueing_ms(now, capture_ms) - round_trip.as_millis() as i64;
+        let late_ms = self.measure_queueing_ms(now, capture_ms);
+        if late_ms < QUEUE_DELAY_MS / 2 {
+            self.punctual_at = now;
+        }
+        let queued_ms = late_ms - round_trip.as_millis() as i64;
         if queued_ms < QUEUE_DELAY_MS {
             self.queue = None;
             return;
         }
-        self.abort_step_up(now, renditions);
         let queue = *self.queue.get_or_insert(RateSample::new(now));
         let elapsed = now - queue.started_at;
+        // The parts behind a lost packet arrive together, and the delay ends with them.
+        if elapsed >= TRANSFER_DURATION {
+            self.abort_step_up(now, renditions);
+        }
         if queued_ms < QUEUE_DELAY_MS * 2 || (elapsed.as_millis() as i64) < QUEUE_DELAY_MS {
             return;
         }
@@ -277,6 +286,11 @@ impl Adaptation {
             || self.overload.is_some()
         {
             return None;
+        }
+        // A lost packet, or slow start at the higher rate, makes a push overdue on any link.
+        let loss_delay = backlog.round_trip + TRANSFER_DURATION * 3;
+        if backlog.age < loss_delay && renditions.is_overlapping() {
+            return Some(now + (loss_delay - backlog.age));
         }
         self.abort_step_up(now, renditions);
         if (self.explained_at).is_some_and(|time| now - time < PROBE_INTERVAL) {
@@ -507,7 +521,7 @@ impl Adaptation {
             && now - self.tried_at < MAX_PROBE_INTERVAL / 4
     }
 
-    /// Ends a step up whose two renditions together exceed the `delivery_rate`. A small excess takes
+    /// Ends a step up whose parts stay late, and whose two renditions together exceed the `delivery_rate`. A small excess takes
     /// longer than the overlap to show as a queue.
     pub fn check_overlap(
         &mut self,
@@ -517,6 +531,7 @@ impl Adaptation {
     ) {
         if let Some((higher, rate)) = renditions.next_index().zip(delivery_rate)
             && now - self.probed_at >= PROBE_INTERVAL
+            && now - self.punctual_at >= PROBE_INTERVAL / 2
             && rate < self.get_rate(higher) + self.get_rate(renditions.index())
         {
             self.abort_step_up(now, renditions);

@@ -40,6 +40,8 @@ pub struct Peer {
     /// Smoothed delay of its messages after each part's first announcement, and the mean deviation.
     lateness: Duration,
     deviation: Duration,
+    /// The same delay over a longer time, which a queue hardly changes.
+    usual_lateness: Duration,
     sample_count: u8,
     miss_count: u8,
     missed_at: Instant,
@@ -59,6 +61,7 @@ impl Peer {
             sampled_at: None,
             delivered_at: None,
             lateness: Duration::ZERO,
+            usual_lateness: Duration::ZERO,
             deviation: MIN_PUSH_TIMEOUT / 4,
             sample_count: 0,
             miss_count: 0,
@@ -86,6 +89,7 @@ impl Peer {
             let (sample, weight) = (now - announced_at, u32::from(self.sample_count.min(3)));
             self.deviation = (self.deviation * 15 + sample.abs_diff(self.lateness)) / 16;
             self.lateness = (self.lateness * weight + sample) / (weight + 1);
+            self.usual_lateness = (self.usual_lateness * 31 + sample) / 32;
             self.sample_count = self.sample_count.saturating_add(1);
         }
     }
@@ -93,7 +97,9 @@ impl Peer {
     pub(super) fn record_part(&mut self, now: Instant, arrival: &Arrival) {
         let previous_at = std::mem::replace(&mut self.received_at, now);
         let interval = now - previous_at;
-        let was_queued = arrival.announced_at <= previous_at && interval < ACTIVITY_DURATION
+        // A peer that trails the others by more than a part has no queue, and sends at the stream's rate.
+        let due_at = arrival.announced_at + self.usual_lateness + JITTER * 2;
+        let was_queued = due_at <= previous_at && interval < ACTIVITY_DURATION
             || interval < arrival.duration / 2;
         self.estimate
             .record_delivery(arrival.length.into(), was_queued.then_some(interval));
