@@ -69,3 +69,21 @@ every four minutes.
 - Stepping up is cautious. With half the capacity, 2% of the parts play in the highest rendition and 75%
   in the lowest.
 - A late streamer is recognised only if each fragment has several parts.
+
+## Lossy links
+
+`mobile.toml` cut to 50 s and 80 viewers, at 50 ms parts. Only 63% of the parts played at the best rendition that the link carried. The guess was false steps down. A log of every decision
+showed none. On links of 40 Mbit/s, viewers declined a step up 677 times because it did not fit the measured rate, and gave up 38 of 114 steps.
+
+A part sampled the rate if it had been announced before the previous one arrived. A source that trails its standby by more than a part always meets that test, so the sample was the stream's own rate.
+
+| Cumulative change, one seed | 40 Mbit/s | 12 Mbit/s | 5 Mbit/s |
+|---|---|---|---|
+| None | 62% | 48% | 67% |
+| A sample needs a delay beyond the source's usual lateness | 84% | 74% | 84% |
+| A step up survives a delay of under 100 ms, and an overdue push for a round trip and 300 ms | 91% | 79% | 88% |
+
+Ending an overlap for its rate only while parts stay late then took the mixed links to 90%, at both 50 and 200 ms parts. Most of the rest is the two steps after a join.
+
+**The cost.** The latency p99 rose from 700 to 1,000 ms. Three times the packets are lost three times as often, and a step up that fails does so later.
+A first step up against the measured rate gave 93% and 1,090 ms, and was not kept: it freezes the picture once on every slow link.
