@@ -211,7 +211,9 @@ impl Peer {
         if announced_at - self.received_at >= ACTIVITY_DURATION {
             return announced_at + timeout;
         }
-        let due_at = announced_at.min(self.received_at + part_interval);
+        // A shorter silence may be one lost packet.
+        let due_at =
+            announced_at.min(self.received_at + part_interval + self.estimate.round_trip());
         let grace = (self.lateness + JITTER).min(timeout);
         (due_at + timeout).max(announced_at + grace)
     }
