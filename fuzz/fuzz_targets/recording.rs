@@ -3,18 +3,37 @@
 
 use gust_fuzz::FIXTURE;
 use gust_log::ControlRecord;
-use gust_viewer::fetch::{RecordingError, RecordingReader, RecordingWriter};
+use gust_viewer::fetch::{
+    RecordingContents, RecordingError, RecordingReader, RecordingStream, RecordingWriter,
+    find_part, read_tail,
+};
 
 gust_fuzz::define_target!([0, 1, 7].map(create_seed), |input| read_recording(input)
     .is_ok());
 
 fn read_recording(input: &[u8]) -> Result<(), RecordingError> {
+    let _ = stream_recording(input);
     let mut reader = RecordingReader::new(input, FIXTURE.channel)?;
     let mut signed_parts = FIXTURE.parts.iter();
     while let Some(part) = reader.read_part()? {
         assert!(signed_parts.any(|signed| *signed == *part));
     }
     Ok(())
+}
+
+fn stream_recording(input: &[u8]) -> Option<()> {
+    let mut known = RecordingContents::new(FIXTURE.channel);
+    let _ = read_tail(input, &mut known);
+    let (offset, _) = find_part(input, FIXTURE.channel)?;
+    let (mut stream, mut signed_parts) =
+        (RecordingStream::new(&known, 0).ok()?, FIXTURE.parts.iter());
+    for bytes in input[offset..].chunks(300) {
+        stream.push_bytes(bytes).ok()?;
+        while let Some(part) = stream.poll_part(false).ok()? {
+            assert!(signed_parts.any(|signed| *signed == *part));
+        }
+    }
+    Some(())
 }
 
 fn create_seed(part_count: usize) -> Vec<u8> {

@@ -4,7 +4,7 @@ import { loadVerifier, type VerifiedFile, verifyFile } from "./session";
 import { PlayerError, type Reason } from "./status";
 
 /** The verifier holds a recording and its MP4 form in a 32-bit address space. */
-const MAX_FILE_SIZE = 512 << 20;
+export const MAX_FILE_SIZE = 512 << 20;
 
 export type VerifiedMovie = Omit<VerifiedFile, "movie"> & { movie: Blob };
 

@@ -22,7 +22,7 @@ function openLink(): void {
   player.src = linkInput.value = location.hash.slice(1);
   notice.textContent = "";
   const moment = parseMoment(new URLSearchParams(player.src));
-  if (moment !== undefined)
+  if (moment !== undefined && player.src.startsWith("gust:"))
     void seekToMoment(player, moment).then((isFound) => {
       if (!isFound) notice.textContent = MISSING_MOMENT_TEXT;
     });

@@ -1,6 +1,8 @@
 import { ChannelPlayer } from "./channel-player";
 import { FilePlayer } from "./file-player";
 import { verifyInWorker } from "./file-verifier";
+import { isRecordingUrl, openRecording } from "./recording-download";
+import { RecordingPlayer } from "./recording-player";
 import { downloadSeedLists } from "./seeds";
 import { loadVerifier, normalizeLink } from "./session";
 import { type Player, PlayerError, type PlayerStatus } from "./status";
@@ -10,7 +12,7 @@ import { View } from "./view";
 const UPDATE_INTERVAL_MS = 40;
 
 /**
- * `<gust-player src="gust://...">` verifies and plays a channel. With `only-relay="wss://..."` it
+ * `<gust-player src="gust://...">` verifies and plays a channel, or the recording at a URL. With `only-relay="wss://..."` it
  * contacts no other relay. It reflects `status.state` in its `state` attribute, and dispatches
  * `statechange` and `raid` events.
  */
@@ -93,6 +95,8 @@ export class GustPlayerElement extends HTMLElement {
   load(): void {
     const link = this.src;
     if (this.#file && this.isConnected) void this.openFile(this.#file);
+    else if (isRecordingUrl(link) && this.isConnected)
+      void this.#startPlayer((signal) => this.#loadRecording(link.trim(), signal));
     else if (link && this.isConnected) void this.#startPlayer(() => this.#loadChannel(link));
     else this.#stopPlayer({ state: "idle" });
   }
@@ -100,10 +104,7 @@ export class GustPlayerElement extends HTMLElement {
   /** Verifies and plays a recording or an exported clip, until `src` is set. */
   openFile(file: Blob): Promise<void> {
     this.#file = file;
-    return this.#startPlayer(async (signal) => {
-      const movie = await verifyInWorker(file, signal);
-      return () => new FilePlayer(this.#view.video, movie, (text) => this.#view.showNotice(text));
-    });
+    return this.#startPlayer((signal) => this.#loadFile(file, signal));
   }
 
   connectedCallback(): void {
@@ -124,6 +125,17 @@ export class GustPlayerElement extends HTMLElement {
     if (name === "muted") return void (this.muted = value !== null);
     if (name === "src") this.#file = undefined;
     this.load();
+  }
+
+  async #loadFile(file: Blob, signal: AbortSignal): Promise<() => Player> {
+    const movie = await verifyInWorker(file, signal);
+    return () => new FilePlayer(this.#view.video, movie, (text) => this.#view.showNotice(text));
+  }
+
+  async #loadRecording(url: string, signal: AbortSignal): Promise<() => Player> {
+    const source = await openRecording(url, signal);
+    if (source instanceof Blob) return this.#loadFile(source, signal);
+    return () => new RecordingPlayer(this.#view, source, (text) => this.#view.showNotice(text));
   }
 
   async #loadChannel(text: string): Promise<() => Player> {

@@ -33,6 +33,7 @@ export type Reason =
   | "invalid_link"
   | "invalid_file"
   | "unplayable_file"
+  | "download_failed"
   | "load_failed";
 
 /** Times in seconds: Unix time for a channel, and from its start for a file. */

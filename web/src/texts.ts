@@ -68,6 +68,10 @@ const REASON_TEXTS: Record<Reason, Text> = {
     "Not browser video",
     "The signatures are valid, but this recording cannot be played as video.",
   ],
+  download_failed: [
+    "Cannot download",
+    "The recording's web server does not supply it to this page.",
+  ],
   load_failed: ["Cannot play", "The player could not be downloaded. Check your connection."],
 };
 
@@ -83,6 +87,9 @@ const GAP_TEXTS: Record<string, string> = {
   unknown: "of which no relay knows",
   undecodable: "that this browser could not decode",
 };
+
+export const STREAMED_RECORDING_DISCLAIMER =
+  "The streamer's signatures are checked as it plays. Later revocations, and whether it is the whole show, are not checked; gust verify checks them.";
 
 export function describeStatus({ state, reason }: PlayerStatus): Text {
   return (reason && REASON_TEXTS[reason]) ?? STATE_TEXTS[state];

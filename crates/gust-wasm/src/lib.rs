@@ -7,6 +7,7 @@ mod output;
 mod peer_cache;
 mod record_store;
 mod relay_sources;
+mod remote_recording;
 mod seek;
 mod shows;
 

@@ -15,7 +15,7 @@ let searchTimer: ReturnType<typeof setTimeout> | undefined;
 
 function renderLocation(): void {
   // A share link that names this site as its player may be of another network.
-  if (location.hash.startsWith("#gust")) return location.replace(`index.html${location.hash}`);
+  if (/^#(gust|http)/i.test(location.hash)) return location.replace(`index.html${location.hash}`);
   const parameters = new URLSearchParams(location.search);
   const search = parameters.get("search") ?? "";
   if (searchInput.value !== search) searchInput.value = search;

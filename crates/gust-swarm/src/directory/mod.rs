@@ -137,3 +137,53 @@ fn create_report(
     }
     report
 }
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{
+        create_broadcast_record, create_session_key, create_stream, derive_key,
+    };
+    use gust_log::{
+        BroadcastRecord, BroadcastState, ChannelAttribute, ChannelProfile, ConflictProof,
+        ControlRecord, DirectoryListing, MAX_HOLDER_COUNT, NetworkId, RelayId,
+    };
+
+    use super::*;
+
+    #[test]
+    fn the_longest_texts_fit_an_entry_and_no_accepted_entries_overflow_a_frame() {
+        const SEQUENCE: u64 = 1_800_000_000;
+        let key = create_session_key(&derive_key("channel", 0), 1, SEQUENCE..=SEQUENCE);
+        let text = |length| "\u{1f3ae}".repeat(length);
+        let record = key.sign_record(BroadcastRecord {
+            holders: vec![RelayId([1; 32]); MAX_HOLDER_COUNT],
+            title: text(140),
+            listing: DirectoryListing::new(&text(40), "pt-br").ok(),
+            ..create_broadcast_record(&key, NetworkId([1; 32]), SEQUENCE, 1, BroadcastState::Open)
+        });
+        let profile = ChannelProfile::new(&text(64), &text(140)).unwrap();
+        let profile =
+            ControlRecord::ChannelAttribute(ChannelAttribute::sign(&key, SEQUENCE, &profile));
+        let [first, second] = [0, 1].map(|it| {
+            create_stream(&key, SEQUENCE..=SEQUENCE, it)
+                .remove(1)
+                .header
+        });
+        let floor = ControlRecord::Delegation(key.delegation.clone());
+        let control_records = vec![
+            floor.clone(),
+            ControlRecord::Conflict(ConflictProof { first, second }),
+            profile,
+        ];
+        let mut listed = ListedChannel {
+            record,
+            control_records,
+        };
+        assert!(is_within_length_limit(&listed));
+        while is_within_length_limit(&listed) {
+            let answer = DirectoryMessage::Listed(vec![listed.clone(); MAX_QUERIED_CHANNEL_COUNT]);
+            assert!(measure_frame(&answer.into()) <= MAX_FRAME_LENGTH);
+            listed.control_records.push(floor.clone());
+        }
+    }
+}

@@ -30,3 +30,34 @@ impl Thumbnails {
             .cloned()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{create_session_key, derive_key};
+
+    use super::*;
+
+    #[test]
+    fn a_full_relay_replaces_thumbnails_and_adds_one_only_after_a_link_has_closed() {
+        let mut thumbnails = Thumbnails::default();
+        let insert = |thumbnails: &mut Thumbnails, index: u64, sequence| {
+            let key = create_session_key(&derive_key("channel", index), 1, 0..=9);
+            let channel = key.delegation.channel;
+            let thumbnail = key.sign_record(Thumbnail {
+                channel,
+                delegation_hash: key.delegation.hash(),
+                sequence,
+                image: Default::default(),
+            });
+            thumbnails.insert(ConnectionId(index), thumbnail.clone());
+            assert_eq!(thumbnails.find(channel, 2), None);
+            thumbnails.find(channel, 1) == Some(thumbnail)
+        };
+        let count = MAX_THUMBNAIL_COUNT as u64;
+        assert!((0..count).all(|index| insert(&mut thumbnails, index, 0)));
+        assert!(!insert(&mut thumbnails, count, 0));
+        assert!(insert(&mut thumbnails, 0, 1));
+        thumbnails.remove_connection(ConnectionId(0));
+        assert!(insert(&mut thumbnails, count, 0));
+    }
+}

@@ -343,3 +343,78 @@ fn a_cut_keeps_its_declared_gaps_and_never_claims_the_whole_show() {
         );
     }
 }
+
+/// Returns the parts that a player gets from the first part after `offset`, in reads of 100 bytes.
+fn stream_from(bytes: &[u8], offset: usize) -> Result<Vec<Part>, String> {
+    use gust_viewer::fetch::{RecordingStream, find_part, read_tail};
+    let mut known = RecordingContents::new(get_channel());
+    read_tail(&bytes[bytes.len().saturating_sub(2000)..], &mut known)
+        .unwrap()
+        .unwrap();
+    let offset = offset + find_part(&bytes[offset..], get_channel()).unwrap().0;
+    let (mut stream, mut parts) = (RecordingStream::new(&known, 0).unwrap(), Vec::new());
+    for chunk in bytes[offset..].chunks(100).chain([&[][..]]) {
+        stream
+            .push_bytes(chunk)
+            .map_err(|error| error.to_string())?;
+        while let Some(part) =
+            (stream.poll_part(chunk.is_empty())).map_err(|error| error.to_string())?
+        {
+            parts.push(part.to_part());
+        }
+    }
+    Ok(parts)
+}
+
+#[test]
+fn a_stream_starts_at_the_next_segment_from_any_offset_and_rejects_altered_or_missing_parts() {
+    let (parts, record) = sign_show();
+    let bytes = write_show(&parts, &record).unwrap();
+    let mut lengths = Vec::from_iter((0..bytes.len() / 2).step_by(97).map(|offset| {
+        let streamed = stream_from(&bytes, offset).unwrap();
+        assert!(parts.ends_with(&streamed));
+        streamed.len()
+    }));
+    lengths.dedup();
+    assert_eq!(lengths, [15, 10, 5]);
+    let mut altered = bytes.clone();
+    let payload = &parts[7].payload[..];
+    altered[bytes
+        .windows(payload.len())
+        .position(|it| it == payload)
+        .unwrap()] ^= 1;
+    assert!(stream_from(&altered, 0).unwrap_err().contains("is invalid"));
+    let shortened = write_recording(&[&parts[..5], &parts[10..]].concat());
+    assert!(
+        stream_from(&shortened, 0)
+            .unwrap_err()
+            .contains("are missing")
+    );
+}
+
+#[test]
+fn a_stream_applies_the_revocation_and_the_vouches_at_the_end_of_its_file() {
+    let parts = sign_stream(1, START..=START + 2, 0);
+    let identity = SessionKey::from_identity(&derive_key("channel", 0));
+    for vouched_count in [2, 3] {
+        let vouch = identity.sign_record(gust_log::Vouch {
+            channel: get_channel(),
+            delegation_hash: identity.delegation.hash(),
+            delegated_sequence: 0,
+            first_sequence: START,
+            last_hashes: (parts
+                .chunks(5)
+                .take(vouched_count)
+                .map(|it| it[4].header.hash()))
+            .collect(),
+        });
+        let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+        (parts.iter()).for_each(|part| writer.write_part(part).unwrap());
+        writer.write_statements(&[Statement::Vouch(vouch)]).unwrap();
+        let result = stream_from(&writer.finish(vec![sign_revocation(2)]).unwrap(), 0);
+        match vouched_count {
+            2 => assert!(result.unwrap_err().contains("has not vouched")),
+            _ => assert_eq!(result.unwrap(), parts),
+        }
+    }
+}

@@ -35,6 +35,7 @@ pub use range::RangeFetcher;
 pub use reaction::{Action, MissingReason, OutputKind, Reaction, WaitFor, select_reaction};
 pub use recording::{
     RECORDING_MAGIC, RecordedProgress, RecordingContents, RecordingError, RecordingReader,
-    RecordingWriter, ShowError, TrustError, append_statements, cut_recording, read_claimed_channel,
+    RecordingStream, RecordingWriter, ShowError, TrustError, append_statements, cut_recording,
+    find_part, read_claimed_channel, read_tail,
 };
 pub use types::{Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange};

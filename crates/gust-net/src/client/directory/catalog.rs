@@ -271,3 +271,48 @@ impl Entry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{create_broadcast_record, derive_key, elide_signing_on_this_thread};
+    use gust_log::{BroadcastRecord, DirectoryListing, SessionKey};
+
+    use super::*;
+
+    #[test]
+    fn a_full_catalog_takes_a_new_channel_only_after_another_has_ended() {
+        const NOW_MS: u64 = 1_800_000_000_000;
+        elide_signing_on_this_thread();
+        let mut catalog = Catalog::new(NetworkId([1; 32]));
+        let insert_show = |catalog: &mut Catalog, index: usize, state| {
+            let key = SessionKey::from_identity(&derive_key("channel", index as u64));
+            let record = key.sign_record(BroadcastRecord {
+                listing: Some(DirectoryListing::default()),
+                ..create_broadcast_record(&key, catalog.network, NOW_MS / 1000, 0, state)
+            });
+            let listed = ListedChannel {
+                record,
+                control_records: Vec::new(),
+            };
+            catalog.insert_listed(&listed, NOW_MS).unwrap();
+            catalog.has_version(listed.record.channel, listed.compute_digest())
+        };
+        assert!((0..MAX_CHANNEL_COUNT).all(|index| insert_show(
+            &mut catalog,
+            index,
+            BroadcastState::Open
+        )));
+        assert!(!insert_show(
+            &mut catalog,
+            MAX_CHANNEL_COUNT,
+            BroadcastState::Open
+        ));
+        assert!(insert_show(&mut catalog, 0, BroadcastState::Aborted));
+        catalog.take_changes(&Roster::default(), NOW_MS + CLOSED_LIFETIME_MS);
+        assert!(insert_show(
+            &mut catalog,
+            MAX_CHANNEL_COUNT,
+            BroadcastState::Open
+        ));
+    }
+}

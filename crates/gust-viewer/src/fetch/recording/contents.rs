@@ -72,7 +72,8 @@ pub enum TrustError {
 }
 
 impl RecordingContents {
-    pub(super) fn new(channel: ChannelId) -> Self {
+    /// Returns the contents of a recording of `channel` before its first entry.
+    pub fn new(channel: ChannelId) -> Self {
         Self {
             segments: Vec::new(),
             payload_bytes: 0,

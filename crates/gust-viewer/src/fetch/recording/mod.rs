@@ -3,6 +3,7 @@
 mod contents;
 mod cut;
 mod progress;
+mod stream;
 
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::RangeInclusive;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::contents::{RecordingContents, TrustError};
 pub use self::cut::cut_recording;
 pub use self::progress::{RecordedProgress, ShowError};
+pub use self::stream::{RecordingStream, find_part, read_tail};
 use super::branches::is_link_broken;
 
 /// The first bytes of a recording. The version follows.

@@ -173,3 +173,29 @@ fn parse_cursor(text: &str) -> Option<Cursor> {
 fn reject(message: impl Into<String>) -> ApiError {
     ApiError(StatusCode::BAD_REQUEST, message.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn event_streams_beyond_the_limit_are_refused_until_one_ends() {
+        let site = Arc::new(Site::new(gust_wire::Network::default(), None));
+        let open_stream = async || stream_events(State(site.clone())).await.into_response();
+        let mut streams = Vec::new();
+        for _ in 0..MAX_EVENT_STREAM_COUNT {
+            streams.push(open_stream().await);
+        }
+        assert!(
+            streams
+                .iter()
+                .all(|stream| stream.status() == StatusCode::OK)
+        );
+        assert_eq!(
+            open_stream().await.status(),
+            StatusCode::SERVICE_UNAVAILABLE
+        );
+        streams.pop();
+        assert_eq!(open_stream().await.status(), StatusCode::OK);
+    }
+}

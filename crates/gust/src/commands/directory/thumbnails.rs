@@ -65,3 +65,24 @@ impl ThumbnailCache {
         slots.entry(key).insert_entry(Arc::default()).get().clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_cache_drops_the_entry_that_expires_first() {
+        let cache = ThumbnailCache::default();
+        let show = BroadcastId {
+            first_sequence: 0,
+            nonce: 0,
+        };
+        let get_slot = |index: usize| cache.get_slot((ChannelId([0; 32]), show, index as u64));
+        for index in 0..=MAX_CACHED_COUNT {
+            let expires_at = Instant::now() + Duration::from_secs(3600 + index as u64);
+            get_slot(index).set((None, expires_at)).unwrap();
+        }
+        assert_eq!(cache.slots.lock().unwrap().len(), MAX_CACHED_COUNT);
+        assert!(get_slot(1).initialized() && !get_slot(0).initialized());
+    }
+}
