@@ -9,6 +9,8 @@ import { describeSuite, testPlayer } from "./support/fixture";
 import { waitUntil } from "./support/wait";
 
 const DIST_DIRECTORY = fileURLToPath(new URL("../dist", import.meta.url));
+/** A read of the whole recording starts here. */
+const HEADER_LENGTH = 9;
 const CONTENT_TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript" };
 
 describeSuite("remote recordings", () => {
@@ -62,12 +64,12 @@ describeSuite("remote recordings", () => {
       element.play();
       return Date.now();
     }, last - 1);
-    const frame = await waitUntil("a frame near the end", async () =>
+    await waitUntil("a frame near the end", async () =>
       (await player.readRecording()).frames.find((it) => it.unixMs > startMs && it.index > 330),
     );
-    assert.equal(frame.state, "file");
+    await player.waitForState("file");
     await waitUntil("the end", async () => (await player.readStatus()).isPaused);
-    assert.ok(starts.length > 0 && starts.at(-1)! > show.length / 3, starts.join());
+    assert.ok(starts.length > 0 && !starts.includes(HEADER_LENGTH), starts.join());
 
     await openName("forged.gust");
     await waitForError("invalid_file");

@@ -82,6 +82,15 @@ impl CredentialOptions {
         }
     }
 
+    /// Returns the option that selects the same key for another command.
+    pub fn to_arguments(&self) -> Vec<std::ffi::OsString> {
+        match (&self.session_key, &self.identity.identity) {
+            (Some(path), _) => vec!["--session-key".into(), path.into()],
+            (None, Some(path)) => vec!["--identity".into(), path.into()],
+            (None, None) => Vec::new(),
+        }
+    }
+
     /// Returns whether no key is given, and the default one does not exist.
     pub fn is_missing(&self) -> bool {
         self.session_key.is_none()

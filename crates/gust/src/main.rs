@@ -93,6 +93,7 @@ async fn main() {
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
         .finish()
+        .with(commands::publish::dashboard::warnings::WarningLayer)
         .with(log_limit::LogLimiter::default())
         .init();
     let exit_code = exit::report_result(run_command(cli.command).await);

@@ -260,6 +260,11 @@ impl Publisher {
         self.control.channel()
     }
 
+    /// Returns the name and title that the network has.
+    pub fn profile(&self) -> gust_log::ChannelProfile {
+        self.control.profile()
+    }
+
     /// Returns the key of the newest signed part.
     pub fn session_key(&self) -> Option<&SessionKey> {
         self.keys.current_key()

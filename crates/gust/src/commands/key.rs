@@ -1,7 +1,7 @@
 //! `gust key`: creates, delegates and revokes a channel's keys.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -89,7 +89,7 @@ pub struct RevokeArgs {
     /// Revoke this key and all older ones [default: every key issued so far]
     #[arg(long, value_name = "FILE")]
     session_key: Option<PathBuf>,
-    /// Revoke all past and future keys, because the identity key leaked. This ends the channel for good
+    /// Revoke all past and future keys, because the identity key leaked. This ends the channel for good; a terminal asks first
     #[arg(long, conflicts_with = "session_key")]
     retire_channel: bool,
     #[command(flatten)]
@@ -254,6 +254,9 @@ fn create_network_clock(unix_ms: u64) -> Arc<dyn Clock> {
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
     let network = args.network.read_network()?;
+    if args.retire_channel && std::io::stdin().is_terminal() {
+        confirm_retirement(identity.public_key().into())?;
+    }
     let network = args.state_directory.add_known_peers(network).await?;
     let (floor, check_result) = match &args.session_key {
         _ if args.retire_channel => (
@@ -272,6 +275,20 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     check_result.context(
         "the revocation is in force, but may have missed newer keys; repeat the command, or pass --session-key",
     )
+}
+
+fn confirm_retirement(channel: ChannelId) -> anyhow::Result<()> {
+    eprintln!(
+        "This ends {channel} for good: its links stop working, and none of its video verifies any more.\n\
+         Type \"retire\" to continue:"
+    );
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(
+        answer.trim().eq_ignore_ascii_case("retire"),
+        "the channel is not retired"
+    );
+    Ok(())
 }
 
 /// Revokes the key in the file at `path` and all older ones. Returns the floor.

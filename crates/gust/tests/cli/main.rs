@@ -2,6 +2,7 @@
 
 mod audit;
 mod catch_up;
+mod dashboard;
 mod delivery;
 mod diagnostics;
 mod directory;

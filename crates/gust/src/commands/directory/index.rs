@@ -15,9 +15,9 @@ pub type Cursor = (Reverse<u64>, ChannelId);
 
 pub struct Entry {
     pub live: LiveChannel,
-    /// The name, title, category and ID, in lower case.
+    /// The name, title and category. This and the next two are in lower case.
     search_text: String,
-    /// In lower case.
+    id: String,
     category: String,
 }
 
@@ -56,11 +56,12 @@ pub struct Page<'a> {
 
 impl Entry {
     pub fn new(live: LiveChannel) -> Self {
-        let id = live.channel().to_string();
         let texts = [live.name(), live.title(), live.category()];
         Self {
-            search_text: (Vec::from_iter(texts.into_iter().flatten()).join("\n") + "\n" + &id)
+            search_text: Vec::from_iter(texts.into_iter().flatten())
+                .join("\n")
                 .to_lowercase(),
+            id: live.channel().to_string().to_lowercase(),
             category: live.category().unwrap_or_default().to_lowercase(),
             live,
         }
@@ -83,10 +84,9 @@ impl Filter {
             (rest.is_empty() || rest.starts_with('-')).then_some(())
         };
         // A short word would match the random characters of many IDs.
-        let (text, id) = entry.search_text.rsplit_once('\n').unwrap_or_default();
         (self.category.is_empty() || self.category == entry.category)
             && (self.language.is_empty() || has_language().is_some())
-            && (self.words.iter()).all(|word| text.contains(word) || id == word)
+            && (self.words.iter()).all(|word| entry.search_text.contains(word) || entry.id == *word)
     }
 }
 

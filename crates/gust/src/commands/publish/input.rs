@@ -12,7 +12,7 @@ use gust_media::transmux::{DEFAULT_RENDITION_TIMEOUT, MAX_TRANSCODED_COUNT};
 use gust_publisher::DEFAULT_PART_DURATION;
 
 use super::encoder::{Origin, start_encoder_source};
-use super::listeners::ListenerOptions;
+use super::listeners::{EncoderSettings, ListenerOptions};
 use super::source::{self, Source};
 use crate::exit::UsageError;
 
@@ -50,10 +50,17 @@ impl InputOptions {
         self.input.as_deref()
     }
 
+    /// Lets a browser send video, unless the input is a file or synthetic.
+    pub fn accept_browsers(&mut self) {
+        self.listeners.require_whip();
+    }
+
+    /// Adds the settings of each listener to `encoders`.
     pub async fn open_source(
         &self,
         state_directory: &Path,
         channel: ChannelId,
+        encoders: &mut Vec<EncoderSettings>,
     ) -> anyhow::Result<Source> {
         ensure!(
             self.renditions.is_empty() || self.input.is_none() || self.repackage,
@@ -78,10 +85,11 @@ impl InputOptions {
             Some(path) => source::open_input(path, *self.part_duration).await,
             None if !self.synthetic => {
                 let stream_key = self.listeners.select_stream_key(state_directory, channel)?;
-                let listeners = self
+                let (listeners, settings) = self
                     .listeners
                     .bind_listeners(&stream_key, state_directory)
                     .await?;
+                encoders.extend(settings);
                 Ok(start_encoder_source(Origin::Listeners, move |stop| {
                     spawn_ingest(listeners, &stream_key, config, async { drop(stop.await) })
                 }))

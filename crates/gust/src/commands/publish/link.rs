@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use gust_log::ChannelId;
 use gust_publisher::{AnsweringRelay, Publisher};
-use gust_wire::{Contact, MIN_SEARCH_WIDTH, Network, Transport};
+use gust_wire::{Contact, MIN_SEARCH_WIDTH, Network, ShareLink, Transport};
 
 use super::report::Reporter;
 use crate::options::create_share_link;
@@ -25,6 +25,7 @@ pub struct LinkPrinter {
     network: Network,
     state: LinkState,
     started_at: Instant,
+    link: Option<ShareLink>,
 }
 
 impl LinkPrinter {
@@ -34,7 +35,13 @@ impl LinkPrinter {
             network,
             state: LinkState::Pending,
             started_at: Instant::now(),
+            link: None,
         }
+    }
+
+    /// Returns the link that was printed last.
+    pub fn link(&self) -> Option<&ShareLink> {
+        self.link.as_ref()
     }
 
     /// Prints the link once `publisher` knows which relays answer. If none does in time, it prints the
@@ -65,6 +72,7 @@ impl LinkPrinter {
         let link = create_share_link(self.channel, &network);
         let text = link.to_player_url().unwrap_or_else(|| link.to_string());
         reporter.print_line(&format!("Share link: {text}"));
+        self.link = Some(link);
         if state == LinkState::Unchecked {
             reporter.print_line("warning: no relay of this link has answered yet");
         } else if network.player.is_some() && !serves_browsers(&network) {

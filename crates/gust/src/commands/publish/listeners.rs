@@ -11,7 +11,9 @@ use tokio::net::UdpSocket;
 
 use super::certificate::{load_self_signed, read_identity};
 use super::stream_key::{load_stream_key, parse_stream_key};
-use crate::listener::{bind_listener, describe_bind_failure, list_reachable_addresses};
+use crate::listener::{
+    EPHEMERAL_ADDRESS, bind_listener, describe_bind_failure, list_reachable_addresses,
+};
 
 /// Without it, libsrt discards the end of a stream when it is closed.
 const SRT_LINGER: &str = "linger=3";
@@ -46,7 +48,19 @@ pub struct ListenerOptions {
     stream_key: Option<String>,
 }
 
+/// What to enter in an encoder for one listener.
+#[derive(serde::Serialize)]
+pub struct EncoderSettings {
+    service: &'static str,
+    fields: Vec<(&'static str, String)>,
+}
+
 impl ListenerOptions {
+    /// Listens for WHIP on a free port, unless an address is given.
+    pub fn require_whip(&mut self) {
+        self.whip.get_or_insert_with(|| EPHEMERAL_ADDRESS.into());
+    }
+
     pub fn select_stream_key(
         &self,
         state_directory: &Path,
@@ -60,16 +74,20 @@ impl ListenerOptions {
         &self,
         stream_key: &str,
         state_directory: &Path,
-    ) -> anyhow::Result<Vec<Listener>> {
-        let (mut listeners, mut settings) = (Vec::new(), String::new());
+    ) -> anyhow::Result<(Vec<Listener>, Vec<EncoderSettings>)> {
+        let (mut listeners, mut settings) = (Vec::new(), Vec::new());
         if let Some(address) = &self.rtmp {
             let listener = bind_listener("--rtmp", address).await?;
-            settings += &format_settings("Custom", listener.local_addr()?, |address| {
-                vec![
-                    ("Server", format!("rtmp://{address}/live")),
-                    ("Stream key", stream_key.into()),
-                ]
-            });
+            settings.push(EncoderSettings::new(
+                "Custom",
+                listener.local_addr()?,
+                |address| {
+                    vec![
+                        ("Server", format!("rtmp://{address}/live")),
+                        ("Stream key", stream_key.into()),
+                    ]
+                },
+            ));
             listeners.push(Listener::Rtmp(listener));
         }
         if let Some(address) = &self.rtmps {
@@ -82,15 +100,20 @@ impl ListenerOptions {
                 None => load_self_signed(state_directory, listener.local_addr()?)
                     .map(|(identity, path)| (identity, Some(path)))?,
             };
-            settings += &format_settings("Custom", listener.local_addr()?, |address| {
-                let mut fields = vec![
-                    ("Server", format!("rtmps://{address}/live")),
-                    ("Stream key", stream_key.into()),
-                ];
-                fields
-                    .extend(generated_path.map(|path| ("Certificate", path.display().to_string())));
-                fields
-            });
+            settings.push(EncoderSettings::new(
+                "Custom",
+                listener.local_addr()?,
+                |address| {
+                    let mut fields = vec![
+                        ("Server", format!("rtmps://{address}/live")),
+                        ("Stream key", stream_key.into()),
+                    ];
+                    fields.extend(
+                        generated_path.map(|path| ("Certificate", path.display().to_string())),
+                    );
+                    fields
+                },
+            ));
             listeners.push(Listener::Rtmps(listener, identity));
         }
         if let Some(address) = &self.srt {
@@ -99,12 +122,16 @@ impl ListenerOptions {
                 .srt_passphrase
                 .as_ref()
                 .map_or("", |_| "&passphrase=PASSPHRASE");
-            settings += &format_settings("Custom", socket.local_addr()?, |address| {
-                vec![(
-                    "Server",
-                    format!("srt://{address}?streamid={stream_key}&{SRT_LINGER}{passphrase}"),
-                )]
-            });
+            settings.push(EncoderSettings::new(
+                "Custom",
+                socket.local_addr()?,
+                |address| {
+                    vec![(
+                        "Server",
+                        format!("srt://{address}?streamid={stream_key}&{SRT_LINGER}{passphrase}"),
+                    )]
+                },
+            ));
             listeners.push(Listener::Srt(socket, self.srt_passphrase.clone()));
         }
         if let Some(address) = &self.whip {
@@ -121,16 +148,19 @@ impl ListenerOptions {
                 &SocketAddr::new(bound_address.ip(), media_port).to_string(),
             )
             .await?;
-            settings += &format_settings("WHIP", bound_address, |address| {
+            settings.push(EncoderSettings::new("WHIP", bound_address, |address| {
                 vec![
                     ("Server", format!("http://{address}{WHIP_PATH}")),
                     ("Bearer token", stream_key.into()),
                 ]
-            });
+            }));
             listeners.push(Listener::Whip(listener, socket));
         }
-        eprint!("{settings}");
-        Ok(listeners)
+        eprint!(
+            "{}",
+            String::from_iter(settings.iter().map(EncoderSettings::format_text))
+        );
+        Ok((listeners, settings))
     }
 }
 
@@ -138,24 +168,31 @@ async fn bind_socket(option: &str, address: &str) -> anyhow::Result<UdpSocket> {
     (UdpSocket::bind(address.trim()).await).with_context(|| describe_bind_failure(option, address))
 }
 
-/// `list_fields` returns the label and the value of each field for an address at which `bound_address` is reached.
-fn format_settings(
-    service: &str,
-    bound_address: SocketAddr,
-    list_fields: impl FnOnce(SocketAddr) -> Vec<(&'static str, String)>,
-) -> String {
-    let addresses = list_reachable_addresses(bound_address);
-    let mut fields = list_fields(addresses[0]);
-    if addresses.len() > 1 {
-        let others = Vec::from_iter(addresses[1..].iter().map(SocketAddr::to_string));
-        fields.push(("Also at", others.join(", ")));
+impl EncoderSettings {
+    /// `list_fields` returns the label and the value of each field for an address at which `bound_address` is reached.
+    fn new(
+        service: &'static str,
+        bound_address: SocketAddr,
+        list_fields: impl FnOnce(SocketAddr) -> Vec<(&'static str, String)>,
+    ) -> Self {
+        let addresses = list_reachable_addresses(bound_address);
+        let mut fields = list_fields(addresses[0]);
+        if addresses.len() > 1 {
+            let others = Vec::from_iter(addresses[1..].iter().map(SocketAddr::to_string));
+            fields.push(("Also at", others.join(", ")));
+        }
+        Self { service, fields }
     }
-    let lines =
-        (fields.iter()).map(|(label, value)| format!("  {:<13} {value}\n", format!("{label}:")));
-    format!(
-        "In OBS, open Settings > Stream and select the service \"{service}\":\n{}",
-        String::from_iter(lines)
-    )
+
+    fn format_text(&self) -> String {
+        let lines = (self.fields.iter())
+            .map(|(label, value)| format!("  {:<13} {value}\n", format!("{label}:")));
+        format!(
+            "In OBS, open Settings > Stream and select the service \"{}\":\n{}",
+            self.service,
+            String::from_iter(lines)
+        )
+    }
 }
 
 fn parse_passphrase(text: &str) -> anyhow::Result<SrtPassphrase> {

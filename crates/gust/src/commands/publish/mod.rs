@@ -3,6 +3,7 @@
 mod audience;
 mod capture_time;
 mod certificate;
+pub mod dashboard;
 mod encoder;
 mod input;
 mod link;
@@ -16,19 +17,23 @@ mod thumbnail;
 
 use std::fs::Metadata;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::{Args, value_parser};
+use futures_util::future::OptionFuture;
 use gust_log::ChannelProfile;
 use gust_net::DriverOptions;
 use gust_net::client::{OpenError, Publication};
 use gust_publisher::{
-    DEFAULT_MAX_SPOOL_BYTES, PublishError, PublisherConfig, PublisherEvent, PublisherPhase,
+    Credentials, DEFAULT_MAX_SPOOL_BYTES, PublishError, PublisherConfig, PublisherEvent,
+    PublisherPhase,
 };
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use self::dashboard::{CommandOptions, Dashboard};
 use self::input::InputOptions;
 use self::link::LinkPrinter;
 use self::listing::ListingOptions;
@@ -62,6 +67,9 @@ pub struct PublishArgs {
     credentials: CredentialOptions,
     #[command(flatten)]
     input: InputOptions,
+    /// Serve a page that shows and controls the show, and goes live from a camera or screen [default: a free local port]
+    #[arg(long, group = "source", value_name = "ADDRESS", num_args = 0..=1, default_missing_value = crate::listener::EPHEMERAL_ADDRESS)]
+    dashboard: Option<String>,
     /// Name that viewers see beside the channel ID, up to 64 characters
     #[arg(long, env = "GUST_NAME")]
     name: Option<String>,
@@ -91,9 +99,13 @@ pub struct PublishArgs {
 struct ShowTasks {
     thumbnails: Thumbnails,
     viewer_counts: mpsc::Receiver<Option<u64>>,
+    dashboard: Option<Arc<Dashboard>>,
 }
 
-pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
+pub async fn run_publish(mut args: PublishArgs) -> anyhow::Result<()> {
+    if args.dashboard.is_some() {
+        args.input.accept_browsers();
+    }
     let mut shutdown = ShutdownSignal::new()?;
     let [name, title] = [&args.name, &args.title].map(|text| text.as_deref().unwrap_or_default());
     let profile =
@@ -139,11 +151,16 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
         );
     }
     let mut reporter = Reporter::new(EventWriter::create(args.events.as_deref())?)?;
+    let mut encoders = Vec::new();
     // Both steps can wait: for the writer of a named pipe, and for another encoder.
     let open_both = async {
         anyhow::Ok((
             args.input
-                .open_source(&state_directory, config.credentials.channel())
+                .open_source(
+                    &state_directory,
+                    config.credentials.channel(),
+                    &mut encoders,
+                )
                 .await?,
             open_publication(&config, &state_directory).await?,
         ))
@@ -156,9 +173,23 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
         publication.add_peer_cache(cache);
     }
     let mut link = LinkPrinter::new(config.credentials.channel(), network);
+    let mut dashboard = None;
+    if let Some(address) = &args.dashboard {
+        let network_arguments =
+            (args.network.network.iter()).flat_map(|path| ["--network".into(), path.into()]);
+        let options = CommandOptions {
+            arguments: network_arguments
+                .chain(args.credentials.to_arguments())
+                .collect(),
+            state_directory: state_directory.clone().into(),
+            has_identity: matches!(config.credentials, Credentials::Identity(_)),
+        };
+        dashboard = Some(Dashboard::spawn(address, encoders, options).await?);
+    }
     let mut recorder = args.record.as_deref().map(Recorder::create).transpose()?;
     let mut show_tasks = ShowTasks {
         thumbnails,
+        dashboard,
         viewer_counts: audience::spawn_estimates(
             config.network.clone(),
             config.credentials.channel(),
@@ -273,6 +304,12 @@ async fn forward_source(
                 start_deadline = Some(tokio::time::Instant::now() + STOP_START_TIMEOUT);
                 reporter.print_line("Ending the broadcast once it is saved; interrupt again to stop now");
             }
+            Some(()) = OptionFuture::from(show_tasks.dashboard.as_deref().map(Dashboard::wait_for_end_request)) => {
+                if source.request_stop() {
+                    start_deadline = Some(tokio::time::Instant::now() + STOP_START_TIMEOUT);
+                    reporter.print_line("Ending the broadcast once it is saved; interrupt to stop now");
+                }
+            }
             now = status_timer.tick() => {
                 let status = publication.publisher().status();
                 let is_overdue = start_deadline.is_some_and(|deadline| now >= deadline);
@@ -280,6 +317,9 @@ async fn forward_source(
                 ensure!(!(is_overdue && status.has_other_encoder), "interrupted while waiting for another encoder");
                 link.print_link(publication.publisher(), reporter);
                 reporter.show_status(&status, &source.detail.borrow());
+                if let Some(dashboard) = &show_tasks.dashboard {
+                    dashboard.set_status(reporter.describe_status(publication.publisher(), &source.detail.borrow(), link.link()));
+                }
             }
         }
     }

@@ -4,10 +4,14 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use gust_log::{BroadcastId, ControlRecord};
-use gust_publisher::{PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning, Receipt};
+use gust_publisher::{
+    Publisher, PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning, Receipt,
+};
+use gust_wire::ShareLink;
 use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::dashboard::warnings::record_warning;
 use crate::events::EventWriter;
 use crate::options::get_unix_ms;
 
@@ -26,6 +30,7 @@ pub struct Reporter {
     logged_at: Instant,
     show: ShowState,
     viewer_count: Option<u64>,
+    bits_per_second: f64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +51,7 @@ impl Reporter {
             logged_at: Instant::now(),
             show: ShowState::NotStarted,
             viewer_count: None,
+            bits_per_second: 0.0,
         })
     }
 
@@ -132,18 +138,46 @@ impl Reporter {
     /// Prints a line above the status line.
     pub fn print_line(&self, line: &str) {
         self.status_line.suspend(|| eprintln!("{line}"));
+        if let Some(warning) = line.strip_prefix("warning: ") {
+            record_warning(warning.into());
+        }
     }
 
     /// Updates the status line. `detail` describes the source.
     pub fn show_status(&mut self, status: &PublisherStatus, detail: &str) {
-        let bitrate = self.measure_bitrate(status.published_bytes);
-        let line = format_status(status, bitrate, self.viewer_count, detail);
+        self.bits_per_second = self.measure_bitrate(status.published_bytes);
+        let line = format_status(status, self.bits_per_second, self.viewer_count, detail);
         if !self.status_line.is_hidden() {
             self.status_line.set_message(line);
         } else if self.logged_at.elapsed() >= LOG_INTERVAL {
             self.logged_at = Instant::now();
             tracing::info!("{line}");
         }
+    }
+
+    /// Returns what the status line shows and more, for the dashboard.
+    pub fn describe_status(
+        &self,
+        publisher: &Publisher,
+        detail: &str,
+        link: Option<&ShareLink>,
+    ) -> Value {
+        let (status, profile) = (publisher.status(), publisher.profile());
+        json!({
+            "phase": format_phase(&status),
+            "has_other_encoder": status.has_other_encoder,
+            "bits_per_second": self.bits_per_second,
+            "relay_count": status.home_count,
+            "viewer_count": self.viewer_count,
+            "has_saved": status.saved_through.is_some(),
+            "late_segment_count": status.unsaved_segment_count.saturating_sub(NORMAL_UNSAVED_COUNT),
+            "is_registered": self.show == ShowState::Registered,
+            "detail": detail,
+            "link": link.map(ShareLink::to_string),
+            "share_link": link.map(|link| link.to_player_url().unwrap_or_else(|| link.to_string())),
+            "name": profile.name(),
+            "title": profile.title(),
+        })
     }
 
     fn report_warning(&mut self, warning: PublisherWarning) {
@@ -170,12 +204,7 @@ fn format_status(
     viewer_count: Option<u64>,
     detail: &str,
 ) -> String {
-    let phase = match status.phase {
-        PublisherPhase::Starting => "starting",
-        PublisherPhase::Live if status.home_count == 0 => "offline",
-        PublisherPhase::Live => "live",
-        PublisherPhase::Saving | PublisherPhase::Stopped => "saving",
-    };
+    let phase = format_phase(status);
     let unsaved_count = status.unsaved_segment_count;
     let fields = [
         Some(format!(
@@ -200,4 +229,13 @@ fn format_status(
         }),
     ];
     fields.into_iter().flatten().collect::<Vec<_>>().join(" | ")
+}
+
+fn format_phase(status: &PublisherStatus) -> &'static str {
+    match status.phase {
+        PublisherPhase::Starting => "starting",
+        PublisherPhase::Live if status.home_count == 0 => "offline",
+        PublisherPhase::Live => "live",
+        PublisherPhase::Saving | PublisherPhase::Stopped => "saving",
+    }
 }

@@ -95,7 +95,7 @@ pub async fn spawn_player_server(
 }
 
 /// Refuses a web page that has pointed its own DNS name at the loopback address.
-async fn require_local_host(request: Request) -> Result<Request, (StatusCode, &'static str)> {
+pub async fn require_local_host(request: Request) -> Result<Request, (StatusCode, &'static str)> {
     let header = request.headers().get(HOST);
     let authority = header.and_then(|value| Authority::try_from(value.as_bytes()).ok());
     let is_local = authority.is_some_and(|authority| {

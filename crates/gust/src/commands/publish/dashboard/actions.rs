@@ -1,0 +1,66 @@
+//! The dashboard's buttons. Each runs the `gust` command of its name, so that the video never waits for it.
+
+use std::ffi::OsString;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+
+use super::Dashboard;
+
+/// The options of `gust publish` that other commands need too.
+pub struct CommandOptions {
+    /// The network and the key.
+    pub arguments: Vec<OsString>,
+    pub state_directory: OsString,
+    pub has_identity: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    Profile { name: String, title: String },
+    Raid { target: String },
+    Revoke,
+    End,
+}
+
+/// Answers with the command's error, if it fails.
+pub async fn run_action(
+    State(dashboard): State<Arc<Dashboard>>,
+    Json(action): Json<Action>,
+) -> Result<(), (StatusCode, String)> {
+    let to_error = |message| (StatusCode::UNPROCESSABLE_ENTITY, message);
+    let program = std::env::current_exe().map_err(|error| to_error(error.to_string()))?;
+    // Neither a closed page nor the end of the show may stop a revocation halfway.
+    let mut command = tokio::process::Command::new(program);
+    let options = &dashboard.options;
+    match action {
+        Action::Profile { name, title } => (command.arg("profile").args(&options.arguments))
+            .args([format!("--name={name}"), format!("--title={title}")]),
+        Action::Raid { target } => {
+            (command.arg("raid").args(&options.arguments)).args(["--", target.trim()])
+        }
+        Action::Revoke if !options.has_identity => {
+            return Err(to_error("only the identity key can revoke".into()));
+        }
+        Action::Revoke => (command.args(["key", "revoke"]).args(&options.arguments))
+            .args(["--state-directory".as_ref(), &*options.state_directory]),
+        Action::End => {
+            dashboard.end_request.notify_one();
+            return Ok(());
+        }
+    };
+    let task = tokio::spawn(command.stdin(Stdio::null()).output());
+    let output = (task.await.map_err(std::io::Error::from).flatten())
+        .map_err(|error| to_error(format!("cannot run the command: {error}")))?;
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    let error = stderr.lines().find_map(|line| line.strip_prefix("error: "));
+    match output.status.success() {
+        true => Ok(()),
+        false => Err(to_error(error.unwrap_or(stderr.trim()).into())),
+    }
+}
