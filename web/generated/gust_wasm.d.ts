@@ -337,6 +337,38 @@ export class BrowserViewer {
 }
 
 /**
+ * A recording that is verified against the channel that it names, and the revocations that this browser knows.
+ */
+export class RemoteRecording {
+    free(): void;
+    [Symbol.dispose](): void;
+    /**
+     * Returns the offset of the first authentic part in `bytes`, its sequence, and that of its keyframe.
+     */
+    findPart(bytes: Uint8Array | number[]): Float64Array | undefined;
+    /**
+     * Returns the `did:key` of the channel.
+     */
+    getChannel(): string;
+    /**
+     * `head` is the start of the file, up to its first part at least.
+     */
+    constructor(head: Uint8Array | number[]);
+    /**
+     * Verifies the next `bytes`, which are the file's last if `is_ended`, and returns the media that they complete.
+     */
+    pushBytes(bytes: Uint8Array | number[], is_ended: boolean): Fragment[];
+    /**
+     * Reads the last `bytes` of the file. Returns its last sequence, unless they are too few.
+     */
+    readTail(bytes: Uint8Array | number[]): number | undefined;
+    /**
+     * Continues with the entry at `offset`. Fragments before `target_sequence` are marked as preroll.
+     */
+    startAt(offset: number, target_sequence: number): void;
+}
+
+/**
  * Returns the `gust://` form of a share link in any form.
  */
 export function normalizeLink(text: string): string;
@@ -356,6 +388,7 @@ export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembl
 export interface InitOutput {
     readonly memory: WebAssembly.Memory;
     readonly __wbg_browserviewer_free: (a: number, b: number) => void;
+    readonly __wbg_remoterecording_free: (a: number, b: number) => void;
     readonly browserviewer_fallBackToWebSocket: (a: number) => number;
     readonly browserviewer_getStatus: (a: number) => [number, number, number];
     readonly browserviewer_handleClose: (a: number, b: number, c: number) => void;
@@ -375,6 +408,12 @@ export interface InitOutput {
     readonly browserviewer_takeFinalGap: (a: number) => [number, number, number];
     readonly browserviewer_watchChannel: (a: number, b: number, c: number) => [number, number];
     readonly normalizeLink: (a: number, b: number) => [number, number, number, number];
+    readonly remoterecording_findPart: (a: number, b: number, c: number) => [number, number];
+    readonly remoterecording_getChannel: (a: number) => [number, number];
+    readonly remoterecording_new: (a: number, b: number) => [number, number, number];
+    readonly remoterecording_pushBytes: (a: number, b: number, c: number, d: number) => [number, number, number];
+    readonly remoterecording_readTail: (a: number, b: number, c: number) => [number, number, number, number];
+    readonly remoterecording_startAt: (a: number, b: number, c: number) => [number, number];
     readonly verifyFile: (a: number, b: number) => [number, number, number];
     readonly verifyListing: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number, number];
     readonly __wbindgen_malloc: (a: number, b: number) => number;

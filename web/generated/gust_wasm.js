@@ -222,6 +222,111 @@ export class BrowserViewer {
 if (Symbol.dispose) BrowserViewer.prototype[Symbol.dispose] = BrowserViewer.prototype.free;
 
 /**
+ * A recording that is verified against the channel that it names, and the revocations that this browser knows.
+ */
+export class RemoteRecording {
+    __destroy_into_raw() {
+        const ptr = this.__wbg_ptr;
+        this.__wbg_ptr = 0;
+        RemoteRecordingFinalization.unregister(this);
+        return ptr;
+    }
+    free() {
+        const ptr = this.__destroy_into_raw();
+        wasm.__wbg_remoterecording_free(ptr, 0);
+    }
+    /**
+     * Returns the offset of the first authentic part in `bytes`, its sequence, and that of its keyframe.
+     * @param {Uint8Array | number[]} bytes
+     * @returns {Float64Array | undefined}
+     */
+    findPart(bytes) {
+        const ptr0 = passArray8ToWasm0(bytes, wasm.__wbindgen_malloc);
+        const len0 = WASM_VECTOR_LEN;
+        const ret = wasm.remoterecording_findPart(this.__wbg_ptr, ptr0, len0);
+        let v2;
+        if (ret[0] !== 0) {
+            v2 = getArrayF64FromWasm0(ret[0], ret[1]).slice();
+            wasm.__wbindgen_free(ret[0], ret[1] * 8, 8);
+        }
+        return v2;
+    }
+    /**
+     * Returns the `did:key` of the channel.
+     * @returns {string}
+     */
+    getChannel() {
+        let deferred1_0;
+        let deferred1_1;
+        try {
+            const ret = wasm.remoterecording_getChannel(this.__wbg_ptr);
+            deferred1_0 = ret[0];
+            deferred1_1 = ret[1];
+            return getStringFromWasm0(ret[0], ret[1]);
+        } finally {
+            wasm.__wbindgen_free(deferred1_0, deferred1_1, 1);
+        }
+    }
+    /**
+     * `head` is the start of the file, up to its first part at least.
+     * @param {Uint8Array | number[]} head
+     */
+    constructor(head) {
+        const ptr0 = passArray8ToWasm0(head, wasm.__wbindgen_malloc);
+        const len0 = WASM_VECTOR_LEN;
+        const ret = wasm.remoterecording_new(ptr0, len0);
+        if (ret[2]) {
+            throw takeFromExternrefTable0(ret[1]);
+        }
+        this.__wbg_ptr = ret[0];
+        RemoteRecordingFinalization.register(this, this.__wbg_ptr, this);
+        return this;
+    }
+    /**
+     * Verifies the next `bytes`, which are the file's last if `is_ended`, and returns the media that they complete.
+     * @param {Uint8Array | number[]} bytes
+     * @param {boolean} is_ended
+     * @returns {Fragment[]}
+     */
+    pushBytes(bytes, is_ended) {
+        const val2 = +is_ended;
+        const ptr0 = passArray8ToWasm0(bytes, wasm.__wbindgen_malloc);
+        const len0 = WASM_VECTOR_LEN;
+        const ret = wasm.remoterecording_pushBytes(this.__wbg_ptr, ptr0, len0, val2);
+        if (ret[2]) {
+            throw takeFromExternrefTable0(ret[1]);
+        }
+        return takeFromExternrefTable0(ret[0]);
+    }
+    /**
+     * Reads the last `bytes` of the file. Returns its last sequence, unless they are too few.
+     * @param {Uint8Array | number[]} bytes
+     * @returns {number | undefined}
+     */
+    readTail(bytes) {
+        const ptr0 = passArray8ToWasm0(bytes, wasm.__wbindgen_malloc);
+        const len0 = WASM_VECTOR_LEN;
+        const ret = wasm.remoterecording_readTail(this.__wbg_ptr, ptr0, len0);
+        if (ret[3]) {
+            throw takeFromExternrefTable0(ret[2]);
+        }
+        return ret[0] === 0 ? undefined : ret[1];
+    }
+    /**
+     * Continues with the entry at `offset`. Fragments before `target_sequence` are marked as preroll.
+     * @param {number} offset
+     * @param {number} target_sequence
+     */
+    startAt(offset, target_sequence) {
+        const ret = wasm.remoterecording_startAt(this.__wbg_ptr, offset, target_sequence);
+        if (ret[1]) {
+            throw takeFromExternrefTable0(ret[0]);
+        }
+    }
+}
+if (Symbol.dispose) RemoteRecording.prototype[Symbol.dispose] = RemoteRecording.prototype.free;
+
+/**
  * Returns the `gust://` form of a share link in any form.
  * @param {string} text
  * @returns {string}
@@ -400,11 +505,19 @@ function __wbg_get_imports() {
 const BrowserViewerFinalization = (typeof FinalizationRegistry === 'undefined')
     ? { register: () => {}, unregister: () => {} }
     : new FinalizationRegistry(ptr => wasm.__wbg_browserviewer_free(ptr, 1));
+const RemoteRecordingFinalization = (typeof FinalizationRegistry === 'undefined')
+    ? { register: () => {}, unregister: () => {} }
+    : new FinalizationRegistry(ptr => wasm.__wbg_remoterecording_free(ptr, 1));
 
 function addToExternrefTable0(obj) {
     const idx = wasm.__externref_table_alloc();
     wasm.__wbindgen_externrefs.set(idx, obj);
     return idx;
+}
+
+function getArrayF64FromWasm0(ptr, len) {
+    ptr = ptr >>> 0;
+    return getFloat64ArrayMemory0().subarray(ptr / 8, ptr / 8 + len);
 }
 
 function getArrayU8FromWasm0(ptr, len) {
@@ -418,6 +531,14 @@ function getDataViewMemory0() {
         cachedDataViewMemory0 = new DataView(wasm.memory.buffer);
     }
     return cachedDataViewMemory0;
+}
+
+let cachedFloat64ArrayMemory0 = null;
+function getFloat64ArrayMemory0() {
+    if (cachedFloat64ArrayMemory0 === null || cachedFloat64ArrayMemory0.byteLength === 0) {
+        cachedFloat64ArrayMemory0 = new Float64Array(wasm.memory.buffer);
+    }
+    return cachedFloat64ArrayMemory0;
 }
 
 function getStringFromWasm0(ptr, len) {
@@ -558,6 +679,7 @@ function __wbg_finalize_init(instance, module) {
     wasm = instance.exports;
     wasmModule = module;
     cachedDataViewMemory0 = null;
+    cachedFloat64ArrayMemory0 = null;
     cachedUint8ArrayMemory0 = null;
     wasm.__wbindgen_start();
     return wasm;
