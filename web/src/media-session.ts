@@ -26,7 +26,13 @@ export function updateMediaSession(
   const [title, artist] = [status.title ?? "Gust", status.name ?? ""];
   const album = `${describeStatus(status)[0]}: ${status.channel ?? ""}`;
   const current = session.metadata;
-  if (!owner) session.metadata = null;
-  else if (current?.title !== title || current.artist !== artist || current.album !== album)
-    session.metadata = new MediaMetadata({ title, artist, album });
+  if (!owner) return void (session.metadata = null);
+  if (current?.title === title && current.artist === artist && current.album === album) return;
+  session.metadata = new MediaMetadata({ title, artist, album });
+  try {
+    // The element that plays a channel has a timeline of its own, which means nothing to the user.
+    session.setPositionState(status.state === "file" ? undefined : { duration: Infinity });
+  } catch {
+    // The browser accepts only a finite duration.
+  }
 }

@@ -51,8 +51,9 @@ export class SoundRing {
     const isEmpty = this.#start === this.#end;
     if (isEmpty || !(isContinuous || isNear)) this.#start = this.#end = position;
     else if (!isContinuous) this.#appendSilence(holeLength);
-    for (const [channelIndex, samples] of channels.entries()) {
-      const ring = this.#channels[channelIndex]!;
+    for (const [channelIndex, ring] of this.#channels.entries()) {
+      // At a change of format, a frame of the new one can reach the old ring.
+      const samples = channels[channelIndex] ?? channels[0]!;
       for (let index = 0; index < samples.length; index++) {
         const gain = isContinuous ? 1 : Math.min(index / this.#fadeLength, 1);
         ring[this.#wrap(this.#end + index)] = samples[index]! * gain;

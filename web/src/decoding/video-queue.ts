@@ -5,6 +5,8 @@ import type { PictureSource } from "./messages";
 const MAX_DECODED_COUNT = 4;
 /** A minute at 60 pictures a second. More wait only for a decoder that has stopped. */
 const MAX_QUEUED_COUNT = 3600;
+/** Above the longest refresh of a stream without keyframes, which a decoder may withhold. */
+const MAX_WITHHELD_COUNT = 600;
 /** A decoder that is fewer pictures behind catches up by itself. */
 const MIN_SKIPPED_COUNT = 30;
 /** Above the pictures that any decoder holds back. */
@@ -32,6 +34,7 @@ export class VideoQueue {
   readonly #decoded: Picture[] = [];
   #needsKeyframe = true;
   #flushCount = 0;
+  #inputCountSinceOutput = 0;
   /** The decode time of the last input, minus the local time at which the decoder got it. */
   #inputOffsetMs = 0;
   #delaySamples: number[] = [];
@@ -67,7 +70,8 @@ export class VideoQueue {
       this.#entries.push({ frame, source, config: this.#needsKeyframe ? config : undefined });
       this.#needsKeyframe = false;
     }
-    if (this.#entries.length > MAX_QUEUED_COUNT) throw new Error("the video decoder has stopped");
+    if (this.#entries.length > MAX_QUEUED_COUNT || this.#inputCountSinceOutput > MAX_WITHHELD_COUNT)
+      throw new Error("the video decoder has stopped");
   }
 
   /** Lets the decoder output its last pictures. */
@@ -95,6 +99,7 @@ export class VideoQueue {
       if (entry === "end") continue;
       if (entry.config) decoder.configure(entry.config);
       decoder.decode(new EncodedVideoChunk(entry.frame));
+      this.#inputCountSinceOutput++;
       this.#inputOffsetMs = entry.frame.decodeTimestamp / 1000 - performance.now();
       if (this.#decoding.push(entry) > MAX_DECODING_COUNT) this.#decoding.shift();
     }
@@ -135,6 +140,7 @@ export class VideoQueue {
   }
 
   #handleOutput(frame: VideoFrame): void {
+    this.#inputCountSinceOutput = 0;
     const index = this.#decoding.findIndex((entry) => entry.frame.timestamp === frame.timestamp);
     const [entry] = this.#decoding.splice(Math.max(index, 0), 1);
     if (!entry) return frame.close();

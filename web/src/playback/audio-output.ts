@@ -10,8 +10,8 @@ export class AudioOutput {
   readonly #context: AudioContext;
   readonly #gainNode: GainNode;
   #gain = 0;
-  #lastUseMs = performance.now();
-  #isChangingState = false;
+  #suspendTimer: number | undefined;
+  #isResuming = false;
 
   constructor(sampleRate: number) {
     this.#context = new AudioContext({ sampleRate });
@@ -41,19 +41,22 @@ export class AudioOutput {
   /** Sets the volume. Call it repeatedly: it also resumes after an interruption, such as a locked screen. */
   applyGain(gain: number): void {
     const context = this.#context;
-    if (gain !== this.#gain) this.#gainNode.gain.setTargetAtTime(gain, 0, GAIN_TIME_SECONDS);
-    // A request that the autoplay policy has blocked stays pending, and a gesture needs a new one.
-    if (gain > 0 && this.#gain === 0) this.#isChangingState = false;
-    this.#gain = gain;
-    if (gain > 0) this.#lastUseMs = performance.now();
-    const isNeeded = performance.now() - this.#lastUseMs < SUSPEND_TIMEOUT_MS;
-    if (this.#isChangingState || isNeeded === (context.state === "running")) return;
-    this.#isChangingState = true;
-    const handleSettled = () => (this.#isChangingState = false);
-    (isNeeded ? context.resume() : context.suspend()).then(handleSettled, handleSettled);
+    if (gain !== this.#gain) {
+      this.#gainNode.gain.setTargetAtTime(gain, 0, GAIN_TIME_SECONDS);
+      // A request that the autoplay policy has blocked stays pending, and a gesture needs a new one.
+      [this.#gain, this.#isResuming] = [gain, false];
+      clearTimeout(this.#suspendTimer);
+      if (gain === 0)
+        this.#suspendTimer = window.setTimeout(() => void context.suspend(), SUSPEND_TIMEOUT_MS);
+    }
+    if (gain === 0 || this.#isResuming || context.state === "running") return;
+    this.#isResuming = true;
+    const handleSettled = () => (this.#isResuming = false);
+    context.resume().then(handleSettled, handleSettled);
   }
 
   close(): void {
+    clearTimeout(this.#suspendTimer);
     void this.#context.close();
   }
 }
