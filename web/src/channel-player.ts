@@ -1,6 +1,6 @@
 import { MediaBuffer } from "./playback/media-buffer";
 import { Playback } from "./playback/playback";
-import type { Surface } from "./playback/renderer";
+import { MAX_BUFFER_SECONDS, type Surface } from "./playback/renderer";
 import {
   type Fragment,
   type Gap,
@@ -17,6 +17,11 @@ import { describeGap, describeMissingReplay } from "./texts";
 const LIVE_MARGIN_SECONDS = 3;
 /** After a longer pause at the live edge, rejoining is faster than decoding what was missed. */
 const MAX_RESUMABLE_PAUSE_MS = 2000;
+/**
+ * Whenever the verifier resumes, it queues the three segments that it has fetched and fetches three more.
+ * A refill must take more than that, or its queue would grow to megabytes.
+ */
+const REFILL_THRESHOLD_SECONDS = MAX_BUFFER_SECONDS - 4;
 /** A seek shows as starting for at most this long, as a join does. */
 const SEEK_TIMEOUT_MS = 5000;
 
@@ -90,6 +95,7 @@ export class ChannelPlayer implements Player {
     this.#session.updateViewer();
     let session = this.#session.getStatus();
     if (this.#skipShowWithoutVideo(session)) session = this.#session.getStatus();
+    playback.path.roundTripMs = session.roundTripMs ?? playback.path.roundTripMs;
     const hasEnded = session.state === "ended";
     if (hasEnded) playback.renderer.endStream();
     if (!session.isSeeking || hasEnded) playback.renderer.updatePosition();
@@ -309,7 +315,8 @@ export class ChannelPlayer implements Player {
   }
 
   #applyBackPressure(): void {
-    if (this.#isBackPressured === this.#playback.renderer.isBufferFull) return;
+    const limit = this.#isBackPressured ? REFILL_THRESHOLD_SECONDS : MAX_BUFFER_SECONDS;
+    if (this.#isBackPressured === this.#playback.renderer.readAheadSeconds > limit) return;
     this.#isBackPressured = !this.#isBackPressured;
     this.#session.updateViewer((viewer) => viewer.setPaused(this.#isBackPressured));
   }

@@ -29,7 +29,7 @@ const { values: options } = parseArgs({
     seconds: { type: "string", default: "17" },
     sound: { type: "boolean", default: false },
     lossy: { type: "boolean", default: false },
-    /** Further options for libx264. */
+    /** Further options for libx264, as in `--encoder='-bf 2'`. */
     encoder: { type: "string", default: "" },
   },
 });

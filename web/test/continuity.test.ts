@@ -17,6 +17,8 @@ describeSuite("continuity", () => {
     const { cluster } = fixture;
     const { link } = await broadcastClips(fixture, [{ seconds: LONG_SHOW_SECONDS }]);
     await startReplay(fixture, link);
+    // By then, a player whose read-ahead grows has the whole show.
+    await fixture.player.waitForIndex(4 * FRAME_RATE);
     for (const relay of cluster.relays) await cluster.killRelay(relay);
     const stallIndex = await waitThroughStall(fixture);
     for (const relay of cluster.relays) await cluster.restartRelay(relay);

@@ -8,7 +8,7 @@ import { describeSuite, type Fixture, IS_MSE_FORCED, testPlayer } from "./suppor
 import { DelayProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
-const PHONE = { viewport: { width: 390, height: 844 }, hasTouch: true };
+const PHONE = { viewport: { width: 360, height: 740 }, hasTouch: true };
 
 describeSuite("phones", () => {
   testOnPhone(
@@ -152,6 +152,10 @@ describeSuite("phones", () => {
         );
       await page.locator("#captions-toggle").waitFor();
       assert.ok(await page.locator("#captions").isHidden());
+      const [first, last] = await Promise.all(
+        ["#pause", "#fullscreen"].map((id) => page.locator(id).boundingBox()),
+      );
+      assert.equal(first!.y, last!.y, "the buttons fill more than one row");
       await page.tap("#captions-toggle");
       await player.waitForIndex(4 * FRAME_RATE);
       await waitForCaption();

@@ -11,10 +11,11 @@ const FRAME_MS = 1000 / 30;
 function simulatePath(
   seconds: number,
   getDelayMs: (timeMs: number) => number,
-  { audioDelayMs = undefined as number | undefined, startMs = 0 } = {},
+  { audioDelayMs = undefined as number | undefined, startMs = 0, roundTripMs = 0 } = {},
 ) {
   const clock = new PlayoutClock();
   clock.delays = { videoMs: 0, audioMs: audioDelayMs };
+  clock.path = { roundTripMs, expectedJitterMs: 0 };
   const frames = [];
   for (let [timeMs, nowMs] = [startMs, 0]; timeMs < seconds * 1000; timeMs += FRAME_MS) {
     const arrivalMs = Math.max(nowMs, timeMs + getDelayMs(timeMs));
@@ -50,12 +51,20 @@ test("retransmissions stop the sound rarely, and the buffer shrinks when they en
     // A twentieth of the frames lose a packet, and a hundredth of those lose it again.
     const getLossMs = () => (random() < 0.05 ? (random() < 0.01 ? 280 : 140) : 0);
     const getDelayMs = (timeMs: number) => 50 + (timeMs < 60_000 ? 30 * random() + getLossMs() : 0);
-    const frames = simulatePath(110, getDelayMs, { audioDelayMs: 30 });
+    const frames = simulatePath(110, getDelayMs, { audioDelayMs: 30, roundTripMs: 100 });
     const stalls = frames.filter(({ timeMs, stallMs }) => timeMs > 5000 && stallMs > 0);
     assert.deepEqual(stalls, [], `seed ${seed}`);
     assert.ok(frames.every(({ delayMs }) => delayMs < 700));
     assert.ok(frames.at(-1)!.delayMs < 90);
   }
+});
+
+test("jitter that no round trip explains is not doubled", () => {
+  const getDelayMs = (timeMs: number) => Math.max(100 - (timeMs % 2000), 0);
+  const frames = simulatePath(20, getDelayMs, { audioDelayMs: 30 }).filter(
+    ({ timeMs }) => timeMs > 6000,
+  );
+  assert.ok(frames.every(({ delayMs, stallMs }) => delayMs < 140 && stallMs === 0));
 });
 
 test("one outage is skipped and leaves no buffer, and repeated ones are buffered", () => {

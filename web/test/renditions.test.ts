@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { type ClipOptions, FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
@@ -137,10 +138,10 @@ describeSuite("renditions", () => {
     const { cluster } = fixture;
     const gateway = cluster.spawnProcess(`gust watch ${await startRenditions(fixture)} --hls`);
     const url = await gateway.waitForLog(/http\S+m3u8/);
-    // A transcoder that starts late joins the playlist at a later keyframe.
+    // The top variant carries a lower quality until the gateway has found that its link is fast enough.
     const master = await waitUntil("four variants", async () => {
       const text = await (await fetch(url)).text();
-      return text.includes("3/stream.m3u8") && text;
+      return text.includes("3/stream.m3u8") && text.includes("640x360") && text;
     });
     assert.ok(master);
     assert.deepEqual(
@@ -175,15 +176,31 @@ describeSuite("renditions", () => {
   });
 });
 
-/** Streams 360p at 3 Mbit/s with two transcoded renditions, and returns the link. */
+/**
+ * Streams 360p at 3 Mbit/s with two lower renditions, and returns the link. They are encoded beforehand,
+ * since a publisher omits a transcoded rendition while the machine is too busy for it.
+ */
 async function startRenditions({ cluster }: Fixture, encoderOptions = ""): Promise<string> {
   await cluster.generateIdentity();
-  const options = `-b:v 3M -maxrate 3M -bufsize 1M -x264-params nal-hrd=cbr ${encoderOptions}`;
-  const clip = await cluster.encodeClip({ size: [640, 360], options });
-  const { link, rtmpUrl } = await cluster.startPublisher(
-    "--identity identity.key --renditions 180p,90p",
+  // As a transcoder's, they have no B-frames, but the presentation times of the source, which has.
+  const lower = "-bf 0 -an -output_ts_offset 0.066667";
+  const tracks = [
+    [360, "-b:v 3M -maxrate 3M -bufsize 1M -x264-params nal-hrd=cbr"],
+    [180, `-b:v 300k -maxrate 300k -bufsize 150k ${lower}`],
+    [90, `-b:v 100k -maxrate 100k -bufsize 50k ${lower}`],
+  ] as const;
+  const files = await Promise.all(
+    tracks.map(([height, options]) =>
+      cluster.encodeClip({
+        size: [(height * 16) / 9, height],
+        options: `${options} ${encoderOptions}`,
+        file: `${height}.flv`,
+      }),
+    ),
   );
-  cluster.startEncoder(clip, rtmpUrl);
+  const { link, rtmpUrl } = await cluster.startPublisher();
+  const encoder = fileURLToPath(new URL("support/multitrack_encoder.py", import.meta.url));
+  cluster.spawnProcess(`python3 -B ${encoder} ${rtmpUrl} ${files.join(" ")}`);
   return link;
 }
 

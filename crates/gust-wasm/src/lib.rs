@@ -370,6 +370,7 @@ impl BrowserViewer {
             name: profile.name().map(Into::into),
             title: profile.title().map(Into::into),
             lag_ms: self.viewer.lag_ms(read_clocks()),
+            round_trip_ms: (self.viewer.source_round_trip()).map(|time| time.as_millis() as u64),
             range: self.range,
             shows: self.shows.list_spans(self.range, profile.title()),
             passed_sequence: self.passed.map(|(sequence, _)| sequence),

@@ -186,6 +186,8 @@ pub struct SessionStatus {
     pub title: Option<String>,
     /// The age of the frame on display.
     pub lag_ms: Option<u64>,
+    /// To the relay that sends the live video.
+    pub round_trip_ms: Option<u64>,
     pub range: Option<Range>,
     /// The retained shows, oldest first.
     pub shows: Vec<ShowSpan>,

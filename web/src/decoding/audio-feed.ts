@@ -4,7 +4,7 @@ import type { AudioFormat, OutputTiming, WorkletRequest } from "./messages";
 /** The timing of the output is filtered over this many reports, each of which may have been delayed. */
 const TIMING_SAMPLE_COUNT = 16;
 /** The sound follows the clock by this much. A picture takes one to three refreshes from the canvas to the screen. */
-const DISPLAY_DELAY_MS = 32;
+const DISPLAY_DELAY_MS = 36;
 /** What decoding takes, and what the worklet needs ahead of its position to fade out or splice. */
 const WORKLET_MARGIN_MS = 16;
 /** Web Audio mixes only these layouts down to the speakers. Of others it would drop channels. */

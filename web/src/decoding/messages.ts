@@ -13,6 +13,13 @@ export interface OutputTiming {
   renderedMs: number;
 }
 
+/** What the page knows about the path from the relay, apart from arrival times. */
+export interface PathEstimate {
+  roundTripMs: number;
+  /** Jitter to allow for before it is measured. */
+  expectedJitterMs: number;
+}
+
 export interface AudioFormat {
   sampleRate: number;
   channelCount: number;
@@ -32,8 +39,7 @@ export interface FragmentRequest {
   fragment: Omit<Fragment, "media">;
   video: Track | undefined;
   audio: Track | undefined;
-  /** Jitter that the page expects. */
-  minHeadroomMs: number;
+  path: PathEstimate;
   /** `muted` if no sound is requested, and `starting` until the output runs. */
   output: OutputTiming | "muted" | "starting";
 }

@@ -1,9 +1,12 @@
 import { DelayEstimator } from "./delay-estimator";
+import type { PathEstimate } from "./messages";
 
 /** How late a picture may be, and then is shown at once: usually by a frame, and rarely by less than a freeze. */
 const PICTURE_TOLERANCE = { usualMs: 30, rareMs: 100 };
 /** Such jitter comes from retransmissions, which can take twice as long the next time. Less gets half. */
 const RETRANSMISSION_JITTER_MS = 120;
+/** The headroom without a round trip. The jitter of a busy machine does not double as a retransmission does. */
+const BASE_HEADROOM_MS = 5;
 const MAX_HEADROOM_MS = 300;
 /** Excess buffer above which a jump is better than faster playback. */
 const JUMP_THRESHOLD_MS = 1000;
@@ -43,8 +46,7 @@ export interface OutputDelays {
  */
 export class PlayoutClock {
   delays: OutputDelays = { videoMs: 0, audioMs: undefined };
-  /** For jitter that is expected, but has not been measured yet. */
-  minHeadroomMs = 0;
+  path: PathEstimate = { roundTripMs: 0, expectedJitterMs: 0 };
   readonly #video = new DelayEstimator();
   readonly #audio = new DelayEstimator();
   /** From the publisher to here, without the encoder's timing. */
@@ -123,8 +125,10 @@ export class PlayoutClock {
 
   #computeTargetMs(nowMs: number): number {
     const jitterMs = this.#transit.getJitterMs(nowMs);
+    const { roundTripMs, expectedJitterMs } = this.path;
     const share = Math.min(Math.max(jitterMs / RETRANSMISSION_JITTER_MS, 0.5), 1);
-    const headroomMs = Math.max(Math.min(jitterMs * share, MAX_HEADROOM_MS), this.minHeadroomMs);
+    const lossMs = Math.min(jitterMs * share, BASE_HEADROOM_MS + 2 * roundTripMs, MAX_HEADROOM_MS);
+    const headroomMs = Math.max(lossMs, expectedJitterMs - jitterMs);
     const { videoMs, audioMs } = this.delays;
     const { usualMs, rareMs } = PICTURE_TOLERANCE;
     const silentMargins = { usualMs: -usualMs, rareMs: headroomMs - rareMs };

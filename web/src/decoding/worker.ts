@@ -66,7 +66,7 @@ class Presenter {
     if (audio && output !== "muted" && !this.#isInBacklog) this.#audio.pushTrack(audio);
 
     if (!video && !audio) return;
-    clock.minHeadroomMs = request.minHeadroomMs;
+    clock.path = request.path;
     clock.delays = { videoMs: this.#video.delayMs, audioMs: this.#audio.delayMs };
     const [videoMs, audioMs] = [video, audio].map(
       (track) => track && track.frames[0]!.decodeTimestamp / 1000,

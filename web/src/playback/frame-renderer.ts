@@ -8,13 +8,7 @@ import {
 import type { Fragment } from "../session";
 import { AudioFocus } from "./audio-focus";
 import { AudioOutput } from "./audio-output";
-import {
-  FREEZE_TIMEOUT_MS,
-  MAX_BUFFER_SECONDS,
-  type Renderer,
-  type RendererHost,
-  type Surface,
-} from "./renderer";
+import { FREEZE_TIMEOUT_MS, type Renderer, type RendererHost, type Surface } from "./renderer";
 
 /** Jumps that are closer together are one gap. */
 const MAX_JUMP_INTERVAL_MS = 500;
@@ -90,8 +84,8 @@ export class FrameRenderer implements Renderer {
     return this.#host.log.entries.length > 1;
   }
 
-  get isBufferFull(): boolean {
-    return this.#host.isPaused && this.#host.log.measureMedia(0, Infinity) > MAX_BUFFER_SECONDS;
+  get readAheadSeconds(): number {
+    return this.#host.isPaused ? this.#host.log.measureMedia(0, Infinity) : 0;
   }
 
   /** The volume at which sound should be heard now. */
@@ -113,7 +107,7 @@ export class FrameRenderer implements Renderer {
     this.#hasEnded = false;
     const output = this.#gain === 0 ? "muted" : (this.#output?.readTiming() ?? "starting");
     const { video, audio } = media;
-    const [fragmentId, minHeadroomMs] = [this.#nextId++, this.#host.expectedJitterMs];
+    const [fragmentId, path] = [this.#nextId++, this.#host.path];
     this.#postRequest({
       kind: "fragment",
       fragmentId,
@@ -121,7 +115,7 @@ export class FrameRenderer implements Renderer {
       video,
       audio,
       output,
-      minHeadroomMs,
+      path,
     });
   }
 

@@ -98,13 +98,13 @@ export class MseRenderer implements Renderer {
     return this.#deferredFragments.at(-1);
   }
 
-  get isBufferFull(): boolean {
+  get readAheadSeconds(): number {
     const last = this.#deferredFragments.at(-1) ?? this.#host.log.entries.at(-1);
     const startSeconds = this.#buffer?.isStarted
       ? this.#video.currentTime
       : this.#host.log.entries.find(({ isPreroll }) => !isPreroll && !this.#host.isFollowingEdge)
           ?.startSeconds;
-    return (last?.endSeconds ?? 0) - (startSeconds ?? Infinity) > MAX_BUFFER_SECONDS;
+    return (last?.endSeconds ?? 0) - (startSeconds ?? Infinity);
   }
 
   get targetBufferSeconds(): number {
@@ -132,7 +132,7 @@ export class MseRenderer implements Renderer {
     const { media, ...times } = fragment;
     if (media.kind !== "boxes") return;
     if (this.#host.isFollowingEdge)
-      this.#latency.handleFragment(performance.now(), fragment, this.#host.expectedJitterMs);
+      this.#latency.handleFragment(performance.now(), fragment, this.#host.path.expectedJitterMs);
     times.startSeconds += TIME_OFFSET_SECONDS;
     times.endSeconds += TIME_OFFSET_SECONDS;
     times.displaySeconds += TIME_OFFSET_SECONDS - ROUNDING_MARGIN_SECONDS;
@@ -185,7 +185,7 @@ export class MseRenderer implements Renderer {
       this.#reportDisplayed(video.currentTime);
     this.#resumeAfterGap();
     this.#pushDeferredFragments();
-    if (now < (this.#backlogDeadlineMs ?? 0) && !this.isBufferFull) return;
+    if (now < (this.#backlogDeadlineMs ?? 0) && this.readAheadSeconds <= MAX_BUFFER_SECONDS) return;
     if (this.#buffer?.isStarted === false) this.#startBuffer(this.#buffer);
     // A seek during a pause shows its first picture, which may follow a hole.
     if (this.#host.isPaused && !this.#host.isFollowingEdge && !this.hasMedia) this.#skipHole();

@@ -7,7 +7,7 @@ import type { Renderer, RendererHost, Surface } from "./renderer";
 /** Plays verified fragments, each with the renderer that takes its form. */
 export class Playback implements RendererHost {
   isFollowingEdge = true;
-  expectedJitterMs = 0;
+  readonly path = { roundTripMs: 0, expectedJitterMs: 0 };
   readonly log: FragmentLog;
   readonly #mseRenderer: MseRenderer;
   #frameRenderer: FrameRenderer | undefined;

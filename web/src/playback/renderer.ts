@@ -1,3 +1,4 @@
+import type { PathEstimate } from "../decoding/messages";
 import type { Fragment } from "../session";
 import type { FragmentLog } from "./fragment-log";
 
@@ -21,8 +22,7 @@ export interface RendererHost {
   readonly isPaused: boolean;
   /** False during a rewind, when nothing may be skipped. */
   readonly isFollowingEdge: boolean;
-  /** Jitter that a renderer should allow for before it measures any. */
-  readonly expectedJitterMs: number;
+  readonly path: PathEstimate;
   setPaused(isPaused: boolean): void;
   /** Discards the media, and reports a gap with `reason` if playback resumes at a later time. */
   interruptMedia(reason: string): void;
@@ -36,8 +36,8 @@ export interface Renderer {
   readonly isAdvancing: boolean;
   readonly isAudioOnly: boolean;
   readonly hasUnplayedMedia: boolean;
-  /** No more fragments should be pushed until the playhead advances. */
-  readonly isBufferFull: boolean;
+  /** The media ahead of the playhead that only its advance can release. */
+  readonly readAheadSeconds: number;
   readonly targetBufferSeconds: number;
   /** The newest fragment, if it has not been added to the log. */
   readonly deferredFragment?: Fragment;

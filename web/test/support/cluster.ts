@@ -41,6 +41,7 @@ export interface ClipOptions {
   seconds?: number;
   /** Further ffmpeg output options. */
   options?: string;
+  file?: string;
 }
 
 export interface Broadcast {
@@ -168,9 +169,9 @@ export class Cluster {
     size = [160, 90],
     seconds = DEFAULT_CLIP_SECONDS,
     options = "",
+    file = `clip-${clipId}.flv`,
   }: ClipOptions = {}): Promise<string> {
     const [width, height] = size;
-    const file = `clip-${clipId}.flv`;
     const bit = `mod(floor((N+${clipId << BARCODE.indexBitCount})/pow(2,X)),2)`;
     const command = `ffmpeg -v error -f lavfi -i ${[
       `nullsrc=s=${BARCODE.bitCount}x2:r=${FRAME_RATE}:d=${seconds},format=gray,geq='255*${bit}',`,

@@ -314,6 +314,12 @@ impl Viewer {
         source.estimate().delivery_rate()
     }
 
+    /// Returns the round-trip time to the current source.
+    pub fn source_round_trip(&self) -> Option<std::time::Duration> {
+        let source = self.session.as_ref()?.delivery().scheduler().source()?;
+        Some(source.estimate().round_trip())
+    }
+
     /// Returns the age of the media on display.
     pub fn lag_ms(&self, now: Now) -> Option<u64> {
         let session = self.session.as_ref()?;
