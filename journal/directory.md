@@ -21,6 +21,12 @@ Every relay already holds every broadcast record, but an open record does not sa
 | Their route | Flooded; or left with the homes | The homes, for as long as the publisher's link is open. That needs no timer, and bounds the memory by the live channels |
 | The page's verifier | A second one in JavaScript; or the player's | The player's. The page loads it anyway, to play in place |
 
+## Cost
+
+With 30,000 channels on 6,000 scripted relays, a release build on an idle machine starts in 25 to 28 s, against a goal of 30. A debug build on an overloaded machine took 45 s.
+The start downloads 122 MB, so a link of under 35 Mbit/s misses the goal whatever the processor, and the surveys then take 21 Mbit/s for as long as the directory runs.
+Relays that lie or fail, and shows that start and end meanwhile, are not in that benchmark.
+
 ## What the tests found
 
 - The first page left out withdrawn channels. A colluding source then offered the open version of an ended show's record, a colluding home its last header, and the honest
