@@ -10,7 +10,8 @@ use gust_publisher::{
 };
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
-/// Longer than the default of `gust publish --part-duration`, since a test's time grows with its parts.
+/// Longer than the default of `gust publish --part-duration`, since tests time their kills by it: one at a
+/// chunk's instant falls between its upload and its write, which abandons the open segment.
 const DEFAULT_CHUNK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A publisher's state directory. A clone is a backup.

@@ -22,6 +22,7 @@ pub fn read_scenario(name: &str) -> String {
 }
 
 /// Returns the scenario `text` with five parts a second, which take a third of the time to simulate.
+/// `slow-sources` also needs them to reach its share of the best rendition.
 pub fn lengthen_parts(text: &str) -> String {
     assert!(text.contains("\n[channels]\n"));
     text.replace("\n[channels]\n", "\n[channels]\npart_ms = 200\n")

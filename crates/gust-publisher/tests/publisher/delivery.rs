@@ -76,6 +76,23 @@ fn a_faulty_push_home_costs_under_600_ms_and_no_byte() {
 }
 
 #[test]
+fn a_silent_push_home_on_a_short_path_costs_under_300_ms() {
+    let mut encoder = start_on_narrow_uplink();
+    (encoder.network).set_behaviour(encoder.list_push_homes(), Behaviour::Silent);
+    let (latency_ms, _) = measure_stream(&mut encoder, 5);
+    assert!(latency_ms < 300, "{latency_ms} ms");
+}
+
+#[test]
+fn a_push_home_that_passes_on_only_some_parts_is_left_at_the_first_that_it_skips() {
+    let mut encoder = start_on_narrow_uplink();
+    (encoder.network).set_behaviour(encoder.list_push_homes(), Behaviour::WithholdSome);
+    let (latency_ms, _) = measure_stream(&mut encoder, 5);
+    assert!(latency_ms < 400, "{latency_ms} ms");
+    assert_eq!(encoder.list_push_homes().len(), 2);
+}
+
+#[test]
 fn a_failover_on_an_uplink_of_twice_the_stream_does_not_cause_further_ones() {
     for behaviour in [Behaviour::Silent, Behaviour::Withhold, Behaviour::Delay] {
         let mut encoder = start_on_narrow_uplink();

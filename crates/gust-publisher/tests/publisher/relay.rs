@@ -19,6 +19,8 @@ pub enum Behaviour {
     Silent,
     /// Acknowledges parts and forwards none.
     Withhold,
+    /// Forwards all parts but the second of each segment.
+    WithholdSome,
     /// Forwards parts only to other colluders.
     Collude,
     /// Like `Collude`, but announces each header to the swarm.
@@ -432,6 +434,7 @@ impl TestNetwork {
         let delay = match behaviour {
             _ if is_swapped => return,
             Behaviour::Withhold => return,
+            Behaviour::WithholdSome if position.part == 1 => return,
             Behaviour::Delay => Duration::from_secs(1),
             Behaviour::DelaySlightly => Duration::from_millis(250),
             Behaviour::Overloaded => Duration::from_millis(700),

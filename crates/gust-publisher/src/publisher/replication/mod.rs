@@ -4,7 +4,7 @@
 //! part from the recipient. A part needs one transfer within its deadline, and more as it ages. The
 //! oldest part that lacks one goes to the best-scored home without it, and all copies beyond the
 //! first share one [`CopyBudget`]. A missed deadline raises the recipient's score, so failover is no
-//! separate mechanism. `journal/replication-queue.md` and `journal/failover-deadlines.md` have the
+//! separate mechanism. `journal/replication-queue.md` and `journal/publisher-deadlines.md` have the
 //! measurements.
 
 mod budget;
