@@ -29,6 +29,8 @@ const MAX_EXTENSION: Duration = Duration::from_secs(3);
 
 /// A relay recovers for as long as it was late, up to this.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(5);
+/// After a pause, media resumes within 2 s, and the relay then recovers.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(2 + MAX_RECOVERY_DURATION.as_secs());
 
 /// Work that yields to established delivery, highest priority first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +75,7 @@ pub struct Budgets {
     health: LocalHealth,
     /// When the relay last resumed from a pause.
     resumed_at: Instant,
+    catching_up_until: Instant,
     /// When the current or last period of lateness began.
     late_since: Instant,
     retries: RetryBudget,
@@ -88,6 +91,7 @@ impl Default for Budgets {
         Self {
             health: LocalHealth::default(),
             resumed_at: Instant::default(),
+            catching_up_until: Instant::default(),
             late_since: Instant::default(),
             retries: RetryBudget::new(MIN_RETRY_RATE, MIN_RETRY_RATE * RETRY_BURST.as_secs()),
             buckets: WorkClass::ALL
@@ -108,6 +112,10 @@ impl Budgets {
         }
         if now - due_at >= MAX_EXTENSION / 2 {
             self.resumed_at = now;
+            // A relay that keeps stalling is overloaded, and must learn so.
+            if now >= self.catching_up_until + CATCH_UP_DURATION {
+                self.catching_up_until = now + CATCH_UP_DURATION;
+            }
         }
     }
 
@@ -140,6 +148,11 @@ impl Budgets {
     /// Returns whether the relay is itself late, so that a peer's silence is no evidence.
     pub fn is_late(&self, now: Instant) -> bool {
         self.health.is_late(now)
+    }
+
+    /// Returns whether the relay has just resumed from a pause, and works off what has waited for it.
+    pub fn is_catching_up(&self, now: Instant) -> bool {
+        now < self.catching_up_until
     }
 
     /// Returns the record of the relay's own lateness.
@@ -251,6 +264,17 @@ mod tests {
         let mut budgets = Budgets::default();
         budgets.record_wakeup(START, START - Duration::from_secs(10));
         assert_eq!(count_grants(&mut budgets, WorkClass::Backlog), 50);
+    }
+
+    #[test]
+    fn repeated_stalls_do_not_prolong_the_catch_up() {
+        let mut budgets = Budgets::default();
+        let states = [0, 6, 8, 13, 14].map(|seconds| {
+            let now = START + Duration::from_secs(seconds);
+            budgets.record_wakeup(now, now - MAX_EXTENSION);
+            budgets.is_catching_up(now)
+        });
+        assert_eq!(states, [true, true, false, false, true]);
     }
 
     #[test]

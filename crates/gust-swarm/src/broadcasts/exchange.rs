@@ -107,9 +107,7 @@ impl Exchange {
             self.links.entry(connection).or_default();
         }
         self.deferred.retain(|_, (_, until)| now < *until);
-        if self.deferred.is_empty() {
-            self.deferred.shrink_to_fit();
-        }
+        self.deferred.shrink_to(2 * self.deferred.len());
         if now >= self.next_comparison_at {
             self.next_comparison_at = now + COMPARISON_INTERVAL;
             if let Some(link) = self.rng.choice(self.links.values_mut()) {

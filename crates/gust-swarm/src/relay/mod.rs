@@ -292,7 +292,11 @@ impl Relay {
     /// Records the share of the CPU that established connections use, which limits admission.
     pub fn handle_cpu_load(&mut self, percent: u8) {
         self.context.budgets.record_cpu_load(percent);
-        self.live.record_cpu_load(self.context.now.instant, percent);
+        let now = self.context.now.instant;
+        // Catching up fills the CPU, but says nothing about how many viewers the relay can serve.
+        if !self.context.budgets.is_catching_up(now) {
+            self.live.record_cpu_load(now, percent);
+        }
     }
 
     /// Records that the oldest unhandled input has waited for `delay`.

@@ -283,6 +283,12 @@ impl Pool {
         }
         let trial_count = self.replace_blocking_links(now.instant);
         self.detect_partition(now.instant);
+        // Relays that resume together need their CPU time for other work than these handshakes.
+        if self.get_resumption_time(now.instant).is_some()
+            && self.count_working(now.instant, Trust::Independent, false) * 2 > target
+        {
+            return self.cancel_dials(now.instant, now.instant);
+        }
         while let Some(address) = self.select_untried(now.instant, target, trial_count) {
             self.dial_candidate(now, address);
         }
@@ -330,15 +336,18 @@ impl Pool {
             state.probe_count = 0;
             state.candidates.clear_failures();
         }
-        // Relays that resume together need their CPU time for other work than these handshakes.
-        while self.count_working(now, Trust::Bootstrap, false) >= target
+        if self.count_working(now, Trust::Bootstrap, false) >= target
             && self.control_links.cut_off_at > Instant::default()
-            && let Some(index) = self.links.iter().position(|link| {
-                link.is_control()
-                    && !link.is_connected()
-                    && link.dialled_at() <= self.control_links.cut_off_at
-            })
         {
+            self.cancel_dials(now, self.control_links.cut_off_at);
+        }
+    }
+
+    /// Closes the control links that were dialled by `latest` and have not connected.
+    fn cancel_dials(&mut self, now: Instant, latest: Instant) {
+        let is_pending =
+            |link: &Link| link.is_control() && !link.is_connected() && link.dialled_at() <= latest;
+        while let Some(index) = self.links.iter().position(is_pending) {
             self.close_link(now, index, Duration::ZERO);
         }
     }
