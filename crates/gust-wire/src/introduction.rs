@@ -247,6 +247,7 @@ impl Lookup {
                 relay.verify(authorities)?;
                 self.relays.retain(|entry| entry.1.id != contact.id);
                 self.relays.truncate(self.length - 1);
+                self.relays.reserve_exact(1);
                 self.relays.insert(index, (rank, contact));
                 self.confirmation_count *= usize::from(index >= MIN_SEARCH_WIDTH);
             }

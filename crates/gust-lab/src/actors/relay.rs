@@ -33,8 +33,8 @@ pub struct RelayActor {
     meter: WorkMeter,
     /// What has been recorded about each channel that an event names.
     channels: Vec<ObservedChannel>,
-    /// The parts received in the current and the previous duplicate window.
-    received_parts: [FxHashSet<Digest>; 2],
+    /// Short digests of the parts received in the current and the previous duplicate window.
+    received_parts: [FxHashSet<u32>; 2],
     payload_bytes: u64,
     distinct_payload_bytes: u64,
     egress_bytes: BTreeMap<Option<ChannelRank>, u64>,
@@ -153,7 +153,7 @@ impl RelayActor {
     /// Records a received message, and returns whether it may change the observed control state.
     fn observe_message(&mut self, time: Time, message: &Message) -> bool {
         if let Message::Live(LiveMessage::Part(part)) = message {
-            let digest = digest_hash(part.header.hash());
+            let digest = digest_hash(part.header.hash()).0 as u32;
             let [current, previous] = &mut self.received_parts;
             self.payload_bytes += part.payload.len() as u64;
             if current.insert(digest) && !previous.contains(&digest) {
