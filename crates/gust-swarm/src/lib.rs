@@ -18,6 +18,8 @@ mod publisher_keys;
 mod recent_set;
 mod relay;
 mod settings;
+#[cfg(feature = "fixtures")]
+mod sharing;
 mod sorted_set;
 mod stats;
 mod witness;
@@ -25,4 +27,6 @@ mod witness;
 pub use budget::{Budgets, WorkClass};
 pub use relay::{Relay, RelayEvent};
 pub use settings::{ChannelPolicy, RelaySettings};
+#[cfg(feature = "fixtures")]
+pub use sharing::SharedChunks;
 pub use stats::{ChannelStats, Offender, RelayStats};

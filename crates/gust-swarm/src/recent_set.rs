@@ -6,7 +6,7 @@ use crate::sorted_set::{Keyed, SortedSet};
 #[derive(Debug)]
 pub(crate) struct RecentSet<T: Copy + Ord, const COUNT: usize>([SortedSet<Entry<T>>; 2]);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Entry<T>(T);
 
 impl<T: Copy + Ord> Keyed for Entry<T> {

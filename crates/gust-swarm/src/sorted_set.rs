@@ -1,23 +1,29 @@
 //! A sorted set that stores nothing but its items. A `BTreeMap` takes half as much again for unused
 //! slots, and a copy of each key.
 
+use std::sync::Arc;
+
 use crate::growth::ReserveOne;
 
-/// A longer chunk is split, which bounds the cost of an insertion.
-const MAX_CHUNK_LENGTH: usize = 128;
-
 /// An item from which its key can be computed cheaply.
-pub(crate) trait Keyed {
+pub(crate) trait Keyed: Clone {
     type Key: Copy + Ord;
+    /// A longer chunk is split, which bounds the cost of an insertion.
+    const MAX_CHUNK_LENGTH: usize = 128;
 
     fn get_key(&self) -> Self::Key;
+
+    /// Returns where to split a full `chunk`: above its first key, and not above its last.
+    fn find_split_key(chunk: &[Self]) -> Self::Key {
+        chunk[chunk.len() / 2].get_key()
+    }
 }
 
 /// Has at most one item for each key.
 #[derive(Clone, Debug)]
 pub(crate) struct SortedSet<T: Keyed> {
-    /// No chunk is empty.
-    chunks: Vec<Vec<T>>,
+    /// Copied on write. No chunk is empty.
+    chunks: Vec<Arc<Vec<T>>>,
     /// For each chunk, a key that is above those of earlier chunks and not above any of its own.
     lower_bounds: Vec<T::Key>,
     length: usize,
@@ -48,7 +54,7 @@ impl<T: Keyed> SortedSet<T> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.chunks.iter().flatten()
+        self.chunks.iter().flat_map(|chunk| chunk.iter())
     }
 
     /// Returns the items whose keys are at least `key`.
@@ -56,17 +62,17 @@ impl<T: Keyed> SortedSet<T> {
         let (chunk_index, Ok(index) | Err(index)) = self.find_key(key);
         let mut chunks = self.chunks[chunk_index..].iter();
         let first = chunks.next().map_or(&[][..], |chunk| &chunk[index..]);
-        first.iter().chain(chunks.flatten())
+        first.iter().chain(chunks.flat_map(|chunk| chunk.iter()))
     }
 
     /// Replaces the item with the same key, if there is one.
     pub fn insert(&mut self, item: T) {
         let key = item.get_key();
         if self.is_empty() {
-            (self.chunks, self.lower_bounds) = (vec![Vec::new()], vec![key]);
+            (self.chunks, self.lower_bounds) = (vec![Arc::default()], vec![key]);
         }
         let (chunk_index, found) = self.find_key(key);
-        let chunk = &mut self.chunks[chunk_index];
+        let chunk = Arc::make_mut(&mut self.chunks[chunk_index]);
         match found {
             Ok(index) => chunk[index] = item,
             Err(index) => {
@@ -76,12 +82,12 @@ impl<T: Keyed> SortedSet<T> {
                 self.lower_bounds[0] = self.lower_bounds[0].min(key);
             }
         }
-        if chunk.len() > MAX_CHUNK_LENGTH {
-            let upper = chunk.split_off(MAX_CHUNK_LENGTH / 2);
+        if chunk.len() > T::MAX_CHUNK_LENGTH {
+            let split_key = T::find_split_key(chunk);
+            let upper = chunk.split_off(chunk.partition_point(|item| item.get_key() < split_key));
             chunk.shrink_to_fit();
-            self.lower_bounds
-                .insert(chunk_index + 1, upper[0].get_key());
-            self.chunks.insert(chunk_index + 1, upper);
+            self.lower_bounds.insert(chunk_index + 1, split_key);
+            self.chunks.insert(chunk_index + 1, upper.into());
         }
     }
 
@@ -90,15 +96,29 @@ impl<T: Keyed> SortedSet<T> {
         let (chunk_index, Ok(index)) = self.find_key(key) else {
             return false;
         };
-        self.chunks[chunk_index].remove(index);
+        Arc::make_mut(&mut self.chunks[chunk_index]).remove(index);
         self.length -= 1;
         self.compact_chunk(chunk_index);
         true
     }
 
+    #[cfg(feature = "fixtures")]
+    pub fn iter_chunks_mut(&mut self) -> impl Iterator<Item = &mut Arc<Vec<T>>> {
+        self.chunks.iter_mut()
+    }
+
     pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
-        (self.chunks.iter_mut()).for_each(|chunk| chunk.retain(&mut is_kept));
-        self.length = self.chunks.iter().map(Vec::len).sum();
+        for chunk in &mut self.chunks {
+            // A chunk that loses nothing stays shared.
+            if let Some(index) = chunk.iter().position(|item| !is_kept(item)) {
+                let chunk = Arc::make_mut(chunk);
+                chunk.remove(index);
+                chunk
+                    .extract_if(index.., |item| !is_kept(item))
+                    .for_each(drop);
+            }
+        }
+        self.length = self.chunks.iter().map(|chunk| chunk.len()).sum();
         (0..self.chunks.len())
             .rev()
             .for_each(|index| self.compact_chunk(index));
@@ -108,7 +128,7 @@ impl<T: Keyed> SortedSet<T> {
     fn find_key(&self, key: T::Key) -> (usize, Result<usize, usize>) {
         let end = self.lower_bounds.partition_point(|&bound| bound <= key);
         let index = end.saturating_sub(1);
-        let chunk = self.chunks.get(index).map_or(&[][..], Vec::as_slice);
+        let chunk = self.chunks.get(index).map_or(&[][..], |chunk| chunk);
         (index, chunk.binary_search_by_key(&key, T::get_key))
     }
 
@@ -119,7 +139,7 @@ impl<T: Keyed> SortedSet<T> {
             self.chunks.remove(index);
             self.lower_bounds.remove(index);
         } else if chunk.capacity() > chunk.len() * 3 / 2 {
-            chunk.shrink_to_fit();
+            Arc::make_mut(chunk).shrink_to_fit();
         }
     }
 }

@@ -5,7 +5,7 @@ use std::fmt::Arguments;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use gust_check::{CrashMode, MILLISECOND, Record, RelayIndex, SECOND, Time};
-use gust_swarm::{Relay, RelaySettings};
+use gust_swarm::{Relay, RelaySettings, SharedChunks};
 use gust_wire::{Command, Input, Node, Now};
 use rand::prelude::*;
 
@@ -146,6 +146,13 @@ impl Host {
             actor.prefetch_role();
         }
         self.probe.as_deref().map(prefetch_value);
+    }
+
+    pub fn share_chunks(&mut self, shared: &SharedChunks) {
+        if let Some(Actor::Relay(actor)) = &mut self.actor {
+            let relay: &mut Relay = (**actor).borrow_mut();
+            relay.share_chunks(shared);
+        }
     }
 
     /// Ends the actor at the end of the run.

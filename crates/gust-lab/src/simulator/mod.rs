@@ -25,6 +25,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use gust_check::{FaultKind, History, Record, RelayIndex, SECOND, Time};
+use gust_swarm::SharedChunks;
 use gust_swarm::control::RecordSet;
 use rand::prelude::*;
 use rayon::prelude::*;
@@ -219,6 +220,7 @@ impl Simulation {
                     .par_iter_mut()
                     .try_for_each(Shard::flush_history))
                 .context("cannot write the history to a temporary file")?;
+                self.share_chunks();
                 release_free_pages();
             }
         }
@@ -261,6 +263,11 @@ impl Simulation {
             .into_par_iter()
             .with_max_len(1)
             .for_each(|_| run_queues(rayon::current_thread_index().unwrap_or_default()));
+    }
+
+    fn share_chunks(&mut self) {
+        let (world, shared) = (&self.world, SharedChunks::default());
+        (self.shards.par_iter_mut()).for_each(|shard| shard.share_chunks(world, &shared));
     }
 
     fn write_diagnosis(&mut self, writer: Option<&mut DiagnosisWriter>) -> std::io::Result<()> {

@@ -9,6 +9,7 @@ use std::sync::Mutex;
 
 use gust_check::{History, Time};
 use gust_malicious::inspect::get_header;
+use gust_swarm::SharedChunks;
 use rustc_hash::FxHashMap;
 
 use super::World;
@@ -110,6 +111,13 @@ impl Shard {
         {
             lock_inbox(inbox).append(events);
         }
+    }
+
+    /// Lets the relays share what is equal in their tables. They are the first hosts.
+    pub fn share_chunks(&mut self, world: &World, shared: &SharedChunks) {
+        let relay_count = (world.environment.plan.relays.len()).div_ceil(self.outgoing.len());
+        let relays = self.hosts.iter_mut().take(relay_count).flatten();
+        relays.for_each(|host| host.share_chunks(shared));
     }
 
     /// Ends every actor.

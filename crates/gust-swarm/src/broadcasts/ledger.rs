@@ -70,6 +70,11 @@ impl Ledger {
         }
     }
 
+    #[cfg(feature = "fixtures")]
+    pub fn share_chunks(&mut self, shared: &crate::SharedChunks) {
+        self.table.share_chunks(shared);
+    }
+
     pub fn table(&self) -> &RecordTable {
         &self.table
     }

@@ -154,6 +154,11 @@ impl Broadcasts {
         }
     }
 
+    #[cfg(feature = "fixtures")]
+    pub fn share_chunks(&mut self, shared: &crate::SharedChunks) {
+        self.ledger.share_chunks(shared);
+    }
+
     pub fn handle_tick(&mut self, environment: &mut Environment<'_>) {
         self.ledger.expire_records(environment.now);
         self.exchange.handle_tick(environment, &self.ledger);

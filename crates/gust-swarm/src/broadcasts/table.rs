@@ -28,13 +28,32 @@ pub(super) enum Placement {
 
 impl Keyed for VerifiedBroadcastRecord {
     type Key = RecordId;
+    const MAX_CHUNK_LENGTH: usize = 32;
 
     fn get_key(&self) -> RecordId {
         RecordId::from_record(self)
     }
+
+    /// Splits at the highest bit in which the IDs differ, so that the chunks do not depend on the order of arrival.
+    fn find_split_key(chunk: &[Self]) -> RecordId {
+        let [first, last] = [0, chunk.len() - 1].map(|index| {
+            let bytes = chunk[index].get_key().0.into_iter();
+            bytes.fold(0, |value, byte| value << 8 | u128::from(byte))
+        });
+        let bit_index = (first ^ last).ilog2();
+        let bytes = (last >> bit_index << bit_index).to_be_bytes();
+        RecordId(*bytes.last_chunk().expect("an ID has under 16 bytes"))
+    }
 }
 
 impl RecordTable {
+    #[cfg(feature = "fixtures")]
+    pub fn share_chunks(&mut self, shared: &crate::SharedChunks) {
+        let list_ids =
+            |chunk: &Vec<VerifiedBroadcastRecord>| Vec::from_iter(chunk.iter().map(Keyed::get_key));
+        (self.0.iter_chunks_mut()).for_each(|chunk| shared.records.share_chunk(chunk, list_ids));
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -159,4 +178,40 @@ fn compute_digest(salt: u64, ids: impl Iterator<Item = RecordId>) -> [u8; 8] {
             .chain(ids.flat_map(|id| id.0)),
     );
     blake3::hash(&bytes).as_bytes().as_chunks().0[0]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use gust_log::fixtures::{create_broadcast_record, create_session_key, derive_key};
+    use gust_log::{BroadcastState, NetworkId};
+
+    use super::*;
+
+    #[test]
+    fn tables_share_every_chunk_whatever_the_order_of_arrival_and_then_change_apart() {
+        let mut records = Vec::from_iter((0..300).map(|index| {
+            let key = create_session_key(&derive_key("identity", index), 1, 1..=1);
+            let record =
+                create_broadcast_record(&key, NetworkId([0; 32]), 1, 1, BroadcastState::Open);
+            VerifiedBroadcastRecord::from_own_storage(key.sign_record(record))
+        }));
+        let shared = crate::SharedChunks::default();
+        let [mut first, mut second] = [1, 2].map(|seed| {
+            fastrand::Rng::with_seed(seed).shuffle(&mut records);
+            let mut table = RecordTable::default();
+            records
+                .iter()
+                .for_each(|record| table.insert(record.clone()));
+            table.share_chunks(&shared);
+            table
+        });
+        let mut pairs = first.0.iter_chunks_mut().zip(second.0.iter_chunks_mut());
+        assert!(pairs.all(|(own, other)| Arc::ptr_eq(own, other)));
+        drop(pairs);
+        let id = records[0].get_key();
+        first.remove(id);
+        assert!(first.get(id).is_none() && second.get(id).is_some());
+    }
 }

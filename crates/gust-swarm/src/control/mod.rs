@@ -51,6 +51,8 @@ use postponed::{PostponedProofs, get_pulled_tree};
 pub use record_set::RecordSet;
 pub use roster::Roster;
 use roster_exchange::RosterExchange;
+#[cfg(feature = "fixtures")]
+pub(crate) use roster_table::Bucket as RosterBucket;
 use ungranted::FloorExchange;
 
 use crate::Budgets;
@@ -263,6 +265,11 @@ impl ControlPlane {
     /// Replaces the answer to `GetHealth`.
     pub fn set_health(&mut self, health: RelayHealth) {
         self.health = health;
+    }
+
+    #[cfg(feature = "fixtures")]
+    pub(crate) fn share_chunks(&mut self, shared: &crate::SharedChunks) {
+        self.records.share_chunks(shared);
     }
 
     /// Returns the record set.

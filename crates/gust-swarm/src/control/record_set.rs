@@ -177,6 +177,11 @@ impl RecordSet {
         self.roster_table.get_lease(id)
     }
 
+    #[cfg(feature = "fixtures")]
+    pub(super) fn share_chunks(&mut self, shared: &crate::SharedChunks) {
+        self.roster_table.share_chunks(shared);
+    }
+
     pub(super) fn roster_table(&self) -> &RosterTable {
         &self.roster_table
     }

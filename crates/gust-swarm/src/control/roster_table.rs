@@ -13,13 +13,19 @@ pub(super) struct RosterTable {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Bucket {
+pub(crate) struct Bucket {
     /// Sorted by prefix.
     entries: Vec<RosterEntry>,
     digest: OnceLock<u64>,
 }
 
-#[derive(Clone, Debug)]
+impl PartialEq for Bucket {
+    fn eq(&self, other: &Self) -> bool {
+        self.entries == other.entries
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct RosterEntry {
     prefix: RelayPrefix,
     pub advertisement: Advertisement,
@@ -49,6 +55,18 @@ impl RosterTable {
     /// Returns a counter that rises with every change.
     pub fn revision(&self) -> u64 {
         self.revision
+    }
+
+    #[cfg(feature = "fixtures")]
+    pub fn share_chunks(&mut self, shared: &crate::SharedChunks) {
+        let list_versions = |bucket: &Bucket| {
+            let versions = bucket.entries.iter().map(RosterEntry::get_version);
+            Vec::from_iter(
+                versions.map(|version| (version.relay.0, version.advertisement, version.lease)),
+            )
+        };
+        (self.buckets.iter_mut())
+            .for_each(|bucket| shared.roster.share_chunk(bucket, list_versions));
     }
 
     pub fn get(&self, prefix: RelayPrefix) -> Option<&RosterEntry> {

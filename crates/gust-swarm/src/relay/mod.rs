@@ -192,6 +192,13 @@ impl Relay {
         self.process_events();
     }
 
+    /// Shares memory with the other relays of a simulation that are given `shared`. No behaviour changes.
+    #[cfg(feature = "fixtures")]
+    pub fn share_chunks(&mut self, shared: &crate::SharedChunks) {
+        self.context.control.share_chunks(shared);
+        self.broadcasts.share_chunks(shared);
+    }
+
     /// Returns the archive's counters and gauges.
     pub fn archive_stats(&self) -> ArchiveStats {
         self.context.archive.stats()

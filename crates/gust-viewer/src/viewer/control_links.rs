@@ -284,9 +284,7 @@ impl Pool {
         let trial_count = self.replace_blocking_links(now.instant);
         self.detect_partition(now.instant);
         // Relays that resume together need their CPU time for other work than these handshakes.
-        if self.get_resumption_time(now.instant).is_some()
-            && self.count_working(now.instant, Trust::Independent, false) * 2 > target
-        {
+        if self.count_resumed(now.instant) * 2 > target {
             return self.cancel_dials(now.instant, now.instant);
         }
         while let Some(address) = self.select_untried(now.instant, target, trial_count) {
@@ -304,6 +302,19 @@ impl Pool {
                 && link.trust >= trust
                 && (has_dials || link.is_connected())
                 && !self.is_overdue(now, link)
+        })
+    }
+
+    /// Counts the independent control links that have outlasted a recent outage of every relay, and answer again.
+    fn count_resumed(&self, now: Instant) -> usize {
+        self.get_resumption_time(now).map_or(0, |resumed_at| {
+            self.count_links(|link| {
+                link.is_control()
+                    && link.trust >= Trust::Independent
+                    && link.is_connected()
+                    && link.dialled_at() + REPLY_TIMEOUT < resumed_at
+                    && !self.is_overdue(now, link)
+            })
         })
     }
 

@@ -16,7 +16,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for a link that has only asked for listings, while there are over [`MAX_KEPT_COUNT`] links. Audits reach
 /// 40 relays a second, which in a large network are never the same.
 const AUDIT_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_KEPT_COUNT: usize = 256;
+const MAX_KEPT_COUNT: usize = 128;
 
 #[derive(Debug, Default)]
 pub struct Links {
