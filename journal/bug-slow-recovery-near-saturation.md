@@ -33,3 +33,26 @@
 | `long-round-trips` | Not traced | A cap of 900 ms on the estimated round trip: less work, but 0.56% not live against 0.54% |
 | Lossy paths | In one seed, the publisher had spent its budget of copies | Twice the budget for failovers: 4 of 150 seeds fail, against 5 |
 | `reduced-bandwidth` | Viewers need 1,200 Mbit/s, and 25 relays have 625, so 99.9% is impossible. But under 10% are live, and saves are late, which no limit explains | A late relay starts no feed for a subscriber: no change |
+
+## Catching up is not load
+
+Simulated, the first 44 s of `pause-saturated`. Nearly all established viewers are live 3 s after the pause. The last few percent joined or changed channel during it, and need an
+admission. They were refused for 3 to 4 s, because catching up fills the CPU, although the relays had no more viewers than before.
+
+| Seeds 101 to 108 | Recovery, s: mean and worst | Live, % | Save p99, s | Work over its bound |
+|---|---|---|---|---|
+| Before | 6.4; 7.7 | 99.77 | 5.0 | 1.05 |
+| A viewer whose links answer again closes its pending dials, and starts none for 3 s | 6.2; 7.3 | 99.80 | 5.2 | 1.03 |
+| For 4 s after a pause, admission keeps the earlier CPU reading | 5.5; 7.5 | 99.84 | 5.8 | 1.29 |
+| No backlog or repair for 4 s | 6.5; 7.6 | 99.79 | 5.1 | 1.06 |
+| The first two | 4.8; 7.8 | 99.87 | 5.8 | 1.15 |
+| **The first two, for 4 and 7 s** | 4.4; 5.1 | 99.96 | 6.0 | 1.18 |
+
+Both needed a limit. A starved relay stalls again and again, and with its reading kept throughout, `starve` recovered in 7.1 and 8.0 s instead of 3.3 and 5.3. The reading is
+now kept for at most half of the time (4.1 and 4.8 s). The viewer's pause made `restart` 0.45 s slower, and now applies only to links that outlasted the outage.
+
+It stays open: seeds 1 to 4 of the whole scenario take 5.8, 3.9, 3.5 and 5.0 s, and three of them save a segment later than 10 s. The CPU is still over 90% busy 12 s after the pause, against
+68% before it, while backlogs are uploaded and repaired.
+
+**A looser ration of connections failed.** Viewers that replace control links dial 150 to 400 times a second, against a ration of 25, so a joiner can be refused for 20 s. One connection a
+second for 8 viewers, less two for each refused subscription, recovered 0.6 and 1.1 s sooner on two seeds. But in `viewers-over-cpu` established viewers were then live 92 and 95% of the time.

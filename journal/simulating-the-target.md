@@ -2,7 +2,7 @@
 
 **Problem.** `gusthaven.toml` has 6,000 relays and 1.5 million viewers. A tenth of it took 15 to 17 GB, so the whole needed about 160 GB. It also ran without shards, whose bytes would have taken over a terabyte.
 
-**Result.** The goal is missed. Shards are now simulated, and a weighted run needs about 85 GB and 7 CPU-hours (extrapolated). At 600 relays a weighted run is kinder than a single one, so it cannot yet show that the target passes. The whole target has not been run. [A second pass](#a-second-pass) reached 62 to 70 GB, and made the weights agree.
+**Result.** The goal is missed. Shards are now simulated, and a weighted run needs about 85 GB and 7 CPU-hours (extrapolated). At 600 relays a weighted run is kinder than a single one, so it cannot yet show that the target passes. The whole target has not been run. [A second pass](#a-second-pass) reached 62 to 70 GB, and made the weights agree. [A third](#a-third-pass) ran the whole target.
 
 All figures are simulated, from one run of seed 1 each, on four cores of a busy machine. "60" and "600" are `gusthaven-60.toml` and `gusthaven-600.toml`.
 
@@ -154,3 +154,46 @@ The first 30 s of 600 without shards, seed 21, after joins became cheaper:
 | Relay CPU-s/GB | 4.84 | 4.67 |
 
 Times now agree within 9%, and the weighted run is no longer the kinder one in latency. It still omits two points of overhead. The fork, the revocation and the audit were not compared.
+
+## A third pass
+
+Only the whole target shows what grows with relays times channels, so these runs used a separate machine with 32 cores and 62 GiB. Weight 4, one run each.
+
+| Build | GiB at 19 s | At 48 s | End | Wall time until then |
+|---|---|---|---|---|
+| 297d0745, glibc | | | Killed at 57 s. It grew 0.6 GB a virtual second; `--diagnose` takes 2 GB more, and the history 8 GB of disk | 22.5 min |
+| Smaller structures, `malloc_trim`, the heap profiler | 37.2 | 54.2 | Stopped at 58 s and 60.3 GiB | 31 min |
+| Two allocators, threads keep their shards, narrow rank indices, 256 audit links, no profiler; also newer product code | 36.3 | 54.8 | Killed at 60 s and 62.3 GiB | 20 min |
+
+The peak is at 60 s, when the viewers leave. The heap was 52,200 MiB at 49 s, and the profile is as flat as ever: signed headers 4,600, sorted sets 3,800, the relays' header
+history 2,500, connections 2,200, live windows 1,900, rank orders 1,700. The profiler is now kept, as the feature `heap-profile`.
+
+**Time.** With glibc alone the machine was 26% idle and switched context 120,000 times a second, because a message is freed by another thread under the lock of its arena.
+Allocations of up to 256 bytes now go to mimalloc, and each thread runs the same eight shards before it takes others'. Events rose from 0.9 to 1.3 million a second; the two
+changes were not measured apart at that size. At a tenth on eight threads, the split allocator needs the same memory as glibc (2.93 and 2.96 GB) and 9% less CPU time.
+
+| Change | Gain at the target, GB (calculated from profiles) |
+|---|---|
+| `malloc_trim` each virtual second | Resident memory is 1.07 times the heap; it was about 1.17 |
+| Relays share equal chunks of the table of broadcast records, which now splits at the highest differing bit, so that the order of arrival does not matter | 2.4 |
+| The same for the roster's buckets, all of which lease renewals had copied by 29 s | 1.0 |
+| Links for shard audits close after 3 s once there are 128 | 3 at 60 s, and more later |
+| Rank orders in 16 bits | 0.9 |
+| A publisher keeps each answer's relays in a sorted slice | 0.7 |
+| A simulated connection's ten times in five bytes each | 0.6 |
+| Exact capacity for a viewer's candidates and lookup, work samples and session entries | 1.2 |
+| Emptied tables of the record flood shrink; version budgets are pruned every 10 s | 1 |
+| Smaller records on a simulated disk; shorter digests for duplicates | 0.7 |
+
+Headers in a file-backed mapping would free 7 GB. It was not built, because a search of the header history touches old ones.
+
+**Two of these were faults of the product.** From 45 s on, audits make each relay dial 37 holders a second, and each link stayed open for 30 s: over 2,000 connections a relay at the target
+(calculated). And a busy relay sent its load on every connection from a relay, although only the swarm's links read it. At 600 relays that was 104,000 messages a second at 55 s, twice
+the number at 18 s and nearly as many as parts.
+
+### The tenth, whole
+
+| Build | Seed | Violations | Live, % | Worst cohort p99, ms | Join p99, ms | Overhead |
+|---|---|---|---|---|---|---|
+| 8f5a90da, weight 4 | 202 | [One rewind](rewinds-at-scale.md) | 100.000 | 995 | 1,655 | 1.120 |
+| With that fixed, single viewers, before [faster joins](fast-joins.md) | 201 | None | 99.999 | 958 | 1,819 | 1.120 |
