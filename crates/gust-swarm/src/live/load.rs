@@ -294,7 +294,8 @@ impl Load {
         let byte_count =
             self.get_capacity_share(READER_PERCENT) * interval.as_millis() as u64 / 1000;
         let live_rate = self.total.bytes_per_second + self.burst_bytes;
-        if live_rate >= self.get_capacity_share(MAX_COMMITTED_PERCENT) {
+        // A relay without live capacity has no allowance to wait for, and must still hand its video over.
+        if byte_count > 0 && live_rate >= self.get_capacity_share(MAX_COMMITTED_PERCENT) {
             Uplink::Full(byte_count)
         } else if self.compute_percent() >= MIN_STARVING_PERCENT {
             Uplink::Scarce(byte_count)
