@@ -13,6 +13,9 @@ use crate::growth::ReserveOne;
 
 /// Silence after which a link is probed.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Almost every answer arrives sooner, and is itself the sign of life. A probe that is sent then still exposes a
+/// silent relay within 1.5 s of the request.
+const ANSWER_PROBE_DELAY: Duration = Duration::from_millis(750);
 /// A link that carries channels sends a `Ping` at least this often, from which the peer knows that
 /// its subscriber still runs.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -210,18 +213,23 @@ impl Links {
         }
     }
 
-    /// Keeps a link open and probed while an answer is expected. Returns false if it has ended.
+    /// Keeps a link open while the answer to a request sent at `sent_at` is expected, and probes it once that is
+    /// late. Returns false if it has ended.
     pub fn await_answer(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
         connection: ConnectionId,
+        sent_at: Instant,
     ) -> bool {
         let Some(link) = self.links.get_mut(&connection) else {
             return false;
         };
         link.used_at = now;
-        if link.probed_at.is_none() && now - link.heard_at >= PING_INTERVAL {
+        if link.probed_at.is_none()
+            && now - link.heard_at >= PING_INTERVAL
+            && now - sent_at >= ANSWER_PROBE_DELAY
+        {
             link.send_ping(now, outbox, connection);
         }
         true

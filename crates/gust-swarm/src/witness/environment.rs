@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gust_log::{Advertisement, ControlRecord, RelayId, SignedHeader};
-use gust_wire::{ConnectionId, Now, Outbox, SilentRelays};
+use gust_wire::{ConnectionId, Instant, Now, Outbox, SilentRelays};
 
 use crate::archive::Archive;
 use crate::control::ControlPlane;
@@ -81,8 +81,8 @@ impl Environment<'_> {
     }
 
     /// Returns whether a link on which an answer is expected is still open, and keeps it so.
-    pub(super) fn is_link_open(&mut self, connection: ConnectionId) -> bool {
+    pub(super) fn is_link_open(&mut self, connection: ConnectionId, sent_at: Instant) -> bool {
         self.links
-            .await_answer(self.now.instant, self.outbox, connection)
+            .await_answer(self.now.instant, self.outbox, connection, sent_at)
     }
 }
