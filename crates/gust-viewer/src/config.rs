@@ -30,6 +30,9 @@ pub struct ViewerConfig {
     pub playback: Playback,
     /// Which quality of a stream with several is played.
     pub rendition: RenditionChoice,
+    /// Let relays hold parts for up to [`gust_wire::CADENCE_INTERVAL`] and write them together, which saves
+    /// them CPU time. Set it unless somebody watches the live edge.
+    pub requests_coalescing: bool,
     /// Independently chosen relays that stay connected for revocations and conflict proofs.
     pub control_relay_count: u8,
     /// Emit [`crate::ViewerEvent::Header`] for every validly signed header, for audits.
@@ -150,6 +153,7 @@ impl ViewerConfig {
             is_pinned: false,
             playback: Playback::default(),
             rendition: RenditionChoice::default(),
+            requests_coalescing: false,
             control_relay_count: DEFAULT_CONTROL_RELAY_COUNT,
             reports_headers: false,
             keeps_headers: true,

@@ -128,6 +128,7 @@ impl Channel {
                 scope.placement.is_home() && scope.is_home(relay)
             }),
             is_thinned: false,
+            is_coalescing_requested: false,
             start: match subscription.start {
                 Start::Position(position) | Start::KeyframeFrom(position) => position,
                 Start::Keyframe => Position::default(),
@@ -290,6 +291,7 @@ impl Channel {
             transport,
             is_home: false,
             is_thinned: false,
+            is_coalescing_requested: false,
             start: Position::default(),
             renditions,
         };

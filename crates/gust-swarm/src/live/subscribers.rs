@@ -19,7 +19,7 @@ const SURGE_FACTOR: usize = 15;
 /// An audience has shrunk once it is this many times smaller than its peak.
 const SHRINK_FACTOR: u32 = 3;
 
-type Recipients = Arc<[ConnectionId]>;
+pub(super) type Recipients = Arc<[ConnectionId]>;
 
 /// The sender of a message on an accepted connection.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +53,7 @@ pub(super) struct Subscriber {
     pub is_home: bool,
     /// A standby that has asked for one header a segment.
     pub is_thinned: bool,
+    pub is_coalescing_requested: bool,
     /// The lowest position that the subscription covers, or the default.
     pub start: Position,
     pub renditions: RenditionSet,
@@ -81,6 +82,8 @@ struct Audience {
     size: u32,
     /// Rebuilt on first use after a change, so that a burst of joins costs one scan per part.
     connections: Option<Recipients>,
+    /// The same, as [`Subscribers::partition_viewers`] returns them.
+    partition: Option<[Recipients; 2]>,
 }
 
 #[derive(Debug, Default)]
@@ -112,7 +115,7 @@ impl Peer {
 }
 
 impl Subscriber {
-    fn group(self) -> Option<Group> {
+    pub fn group(self) -> Option<Group> {
         match (self.mode, self.role) {
             (SubscriptionMode::Control, _) => None,
             (SubscriptionMode::Headers, Role::Viewer) if self.is_thinned => {
@@ -273,6 +276,14 @@ impl Subscribers {
         self.unreferred_count
     }
 
+    /// Sets [`Subscriber::is_coalescing_requested`].
+    pub fn set_coalescing(&mut self, now: Instant, connection: ConnectionId, is_requested: bool) {
+        if let Some(mut subscriber) = self.get(connection) {
+            subscriber.is_coalescing_requested = is_requested;
+            self.insert(now, connection, subscriber);
+        }
+    }
+
     /// Returns the sampled viewers in any mode, plus those that a surge will add.
     pub fn project_viewer_count(&mut self, now: Instant) -> usize {
         self.advance_period(now);
@@ -337,6 +348,24 @@ impl Subscribers {
             .clone()
     }
 
+    /// Returns the push viewers of `renditions` that have not requested coalescing, and those that have.
+    pub fn partition_viewers(&mut self, renditions: RenditionSet) -> [Recipients; 2] {
+        let Some(index) = self.find_audience(Group::PushViewers, renditions) else {
+            return Default::default();
+        };
+        let collect_viewers = |is_requested| {
+            let members = self.entries.iter().filter(|(_, subscriber)| {
+                subscriber.is_member(Group::PushViewers, renditions)
+                    && subscriber.is_coalescing_requested == is_requested
+            });
+            members.map(|(&connection, _)| connection).collect()
+        };
+        let cached = &mut self.audiences[index].partition;
+        cached
+            .get_or_insert_with(|| [false, true].map(collect_viewers))
+            .clone()
+    }
+
     /// Returns the viewers of `renditions` whose push covers `position`.
     pub fn find_viewers_of(&self, position: Position, renditions: RenditionSet) -> Recipients {
         let members = self.iter().filter(|(_, subscriber)| {
@@ -388,11 +417,13 @@ impl Subscribers {
                 renditions,
                 size: 0,
                 connections: None,
+                partition: None,
             });
             self.audiences.len() - 1
         });
         apply_weight(&mut self.audiences[index].size);
         self.audiences[index].connections = None;
+        self.audiences[index].partition = None;
         self.audiences.retain(|audience| audience.size > 0);
     }
 

@@ -4,6 +4,7 @@ mod admission;
 mod balance;
 mod cadence;
 mod checkpoints;
+mod coalescing;
 mod comparison;
 mod delivery;
 mod fixture;

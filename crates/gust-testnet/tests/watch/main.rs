@@ -1,6 +1,7 @@
 //! What `gust watch` plays, names and waits for, with real publishers and relays.
 
 mod audience;
+mod coalescing;
 mod fixture;
 mod outages;
 mod rewinds;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use gust_log::{ChannelId, Position, RenditionSet, VerifiedHeader};
-use gust_wire::schedule::{Action, Arrival, Demand, Peer, Scheduler, Want};
+use gust_wire::schedule::{Action, Arrival, Coalescing, Demand, Peer, Scheduler, Want};
 use gust_wire::{
     ConnectionId, Instant, LiveMessage, Now, PartRange, Start, Subscription, SubscriptionMode,
 };
@@ -142,6 +142,31 @@ impl Delivery {
                 link.record_round_trip(round_trip);
                 peer.record_round_trip(round_trip);
             }
+        }
+    }
+
+    /// Tells the relays that push whether coalescing is requested.
+    pub fn update_coalescing(&self, pool: &mut Pool) {
+        let (channel, is_enabled) = (self.channel, pool.config.requests_coalescing);
+        for link in pool.links.iter().filter(|link| link.is_source()) {
+            (pool.outbox).send_control(
+                link.connection,
+                LiveMessage::Coalesce {
+                    channel,
+                    is_enabled,
+                },
+            );
+        }
+    }
+
+    /// Records a `Coalesce` from `link`.
+    pub fn record_coalescing(&mut self, link: &Link, is_enabled: bool, is_requested: bool) {
+        if let Some(peer) = self.scheduler.find_peer_mut(link.connection) {
+            peer.set_coalescing(match (is_enabled, is_requested) {
+                (false, _) => Coalescing::Off,
+                (true, true) => Coalescing::Requested,
+                (true, false) => Coalescing::Imposed,
+            });
         }
     }
 
@@ -405,6 +430,16 @@ impl Delivery {
         link.record_request(now);
         pool.outbox
             .send_control(link.connection, LiveMessage::Subscribe(subscription));
+        if mode == SubscriptionMode::Push && pool.config.requests_coalescing {
+            let (channel, is_enabled) = (self.channel, true);
+            (pool.outbox).send_control(
+                link.connection,
+                LiveMessage::Coalesce {
+                    channel,
+                    is_enabled,
+                },
+            );
+        }
     }
 }
 

@@ -226,6 +226,17 @@ impl Viewer {
         }
     }
 
+    /// Changes [`ViewerConfig::requests_coalescing`], for example while a player is hidden.
+    pub fn set_coalescing(&mut self, now: Now, is_requested: bool) {
+        if std::mem::replace(&mut self.pool.config.requests_coalescing, is_requested)
+            != is_requested
+        {
+            self.update_session(now, |session, context| {
+                session.delivery().update_coalescing(context.pool)
+            });
+        }
+    }
+
     /// Changes the rendition of this session, at its next keyframe, and of later ones.
     pub fn set_rendition(&mut self, now: Now, choice: RenditionChoice) {
         self.pool.config.rendition = choice;

@@ -577,6 +577,10 @@ impl Session {
                     .begin_regroup(context, index, &relays, &self.timeline);
                 self.request_maintenance();
             }
+            LiveMessage::Coalesce { is_enabled, .. } => {
+                let is_requested = context.pool.config.requests_coalescing;
+                (self.supply).record_coalescing(link, is_enabled, is_requested)
+            }
             LiveMessage::Manifest { init, .. } => self.timeline.renditions.offer_init(&init),
             LiveMessage::LimitRenditions { first_index, .. } => {
                 self.supply

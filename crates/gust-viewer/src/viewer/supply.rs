@@ -408,6 +408,12 @@ impl Supply {
         self.delivery.record_acceptance(now, link, mode, has_head);
     }
 
+    /// Records a `Coalesce` from `link`.
+    pub fn record_coalescing(&mut self, link: &Link, is_enabled: bool, is_requested: bool) {
+        self.delivery
+            .record_coalescing(link, is_enabled, is_requested);
+    }
+
     /// Counts a replayed part against `link`.
     pub fn record_replay(&mut self, now: Instant, link: &Link) {
         self.delivery.record_replay(now, link);

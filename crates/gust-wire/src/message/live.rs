@@ -98,6 +98,10 @@ define_messages! {
         Prefetch(ChannelId) = 35,
         /// Follows a `Subscribed` with [`Head::Unknown`] once the relay knows that no broadcast is running.
         NoBroadcast(ChannelId) = 36,
+        /// From a viewer: its push may hold each part for up to [`crate::CADENCE_INTERVAL`], which saves the
+        /// relay writes. From a relay: the push does so, as requested or for lack of CPU time. Both last until
+        /// the next `Subscribe`.
+        Coalesce { channel: ChannelId, is_enabled: bool } = 40,
     }
 }
 
@@ -195,6 +199,7 @@ impl LiveMessage {
             | Self::Prefetch(channel)
             | Self::NoBroadcast(channel)
             | Self::ResumeHeaders { channel, .. }
+            | Self::Coalesce { channel, .. }
             | Self::Cancel(PartRange { channel, .. })
             | Self::Cancelled(PartRange { channel, .. })
             | Self::Subscribed { channel, .. }

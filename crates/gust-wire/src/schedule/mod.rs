@@ -21,7 +21,7 @@ use self::assignment::{Assignment, Kind, REQUEST_LIFETIME};
 pub use self::demand::{Action, Arrival, Demand, Want};
 use self::downlink::{Downlink, MAX_CREDIT, get_transfer_limit};
 pub use self::estimate::PeerEstimate;
-pub use self::peer::Peer;
+pub use self::peer::{Coalescing, Peer};
 use crate::{ConnectionId, Instant, RetryBudget};
 
 /// The end of a push.

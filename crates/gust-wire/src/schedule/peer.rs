@@ -6,7 +6,7 @@ use gust_log::Position;
 
 use super::demand::Arrival;
 use super::estimate::PeerEstimate;
-use crate::{ConnectionId, Instant};
+use crate::{CADENCE_INTERVAL, ConnectionId, Instant};
 
 /// A peer counts as delivering or announcing for a little longer than the longest part.
 const ACTIVITY_DURATION: Duration = Duration::from_millis(1200);
@@ -21,6 +21,18 @@ const MAX_PUSH_TIMEOUT: Duration = Duration::from_millis(400);
 /// Allowance for the jitter of one part.
 const JITTER: Duration = Duration::from_millis(20);
 
+/// Whether a peer's push holds parts back, to send them in bursts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Coalescing {
+    /// It sends each part at once.
+    #[default]
+    Off,
+    /// The receiver has asked for it, so the delay is no lateness.
+    Requested,
+    /// The peer is busy, or says so. It misses no deadline by that, but an earlier peer can replace it.
+    Imposed,
+}
+
 /// A peer that announces parts, and can be asked for them.
 #[derive(Debug)]
 pub struct Peer {
@@ -29,6 +41,7 @@ pub struct Peer {
     added_at: Instant,
     /// It holds payloads.
     is_warm: bool,
+    coalescing: Coalescing,
     /// The highest position that it has announced, and when.
     head: Option<(Position, Instant)>,
     /// When it last sent any part.
@@ -56,6 +69,7 @@ impl Peer {
             estimate,
             added_at: now,
             is_warm: false,
+            coalescing: Coalescing::Off,
             head: None,
             received_at: Instant::default(),
             sampled_at: None,
@@ -72,7 +86,12 @@ impl Peer {
 
     /// Records the peer's acceptance of a subscription. It `is_warm` if it holds payloads.
     pub fn record_acceptance(&mut self, is_warm: bool) {
-        self.is_warm = is_warm;
+        (self.is_warm, self.coalescing) = (is_warm, Coalescing::Off);
+    }
+
+    /// Records the peer's notice, which lasts until its next acceptance.
+    pub fn set_coalescing(&mut self, coalescing: Coalescing) {
+        self.coalescing = coalescing;
     }
 
     /// Records the time from a request to its short reply.
@@ -86,7 +105,11 @@ impl Peer {
             return;
         }
         if self.head.replace((position, now)).is_some() && announced_at > self.added_at {
-            let (sample, weight) = (now - announced_at, u32::from(self.sample_count.min(3)));
+            let due_at = match self.coalescing {
+                Coalescing::Requested => announced_at + CADENCE_INTERVAL,
+                Coalescing::Off | Coalescing::Imposed => announced_at,
+            };
+            let (sample, weight) = (now - due_at, u32::from(self.sample_count.min(3)));
             self.deviation = (self.deviation * 15 + sample.abs_diff(self.lateness)) / 16;
             self.lateness = (self.lateness * weight + sample) / (weight + 1);
             self.usual_lateness = (self.usual_lateness * 31 + sample) / 32;
@@ -195,8 +218,12 @@ impl Peer {
 
     /// Returns the time for a pushed part.
     pub fn get_push_timeout(&self) -> Duration {
-        (self.lateness + self.deviation * 4 + self.estimate.round_trip() / 2)
-            .clamp(MIN_PUSH_TIMEOUT, MAX_PUSH_TIMEOUT)
+        let timeout = self.lateness + self.deviation * 4 + self.estimate.round_trip() / 2;
+        let min_timeout = match self.coalescing {
+            Coalescing::Off => MIN_PUSH_TIMEOUT,
+            Coalescing::Requested | Coalescing::Imposed => MIN_PUSH_TIMEOUT + CADENCE_INTERVAL,
+        };
+        timeout.clamp(min_timeout, MAX_PUSH_TIMEOUT)
     }
 
     /// Returns the deadline for a pushed part. The timeout runs from when the part was due, so a peer that has

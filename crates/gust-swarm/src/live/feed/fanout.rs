@@ -9,6 +9,7 @@ use gust_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::coalescer::Coalescer;
 use super::request_budget::RequestBudget;
 use super::window::{REQUEST_LIFETIME, Window};
 use crate::WorkClass;
@@ -39,6 +40,7 @@ pub(super) struct Fanout {
     /// The subscribers whose requests have lately been admitted, and when first.
     requesters: FxHashMap<ConnectionId, Instant>,
     pub budget: RequestBudget,
+    pub coalescer: Coalescer,
 }
 
 /// A request for parts that the relay did not hold yet.
@@ -92,18 +94,28 @@ impl Fanout {
                 let Some(part) = part else {
                     continue;
                 };
-                // A backlog that is fetched for one viewer would fill the slow links of the others.
-                let connections =
-                    if group == Group::PushViewers && window.is_behind_latest(position) {
+                let connections = match group {
+                    // A backlog that is fetched for one viewer would fill the slow links of the others.
+                    Group::PushViewers if window.is_behind_latest(position) => {
                         scope.subscribers.find_viewers_of(position, renditions)
-                    } else {
-                        scope.subscribers.get_connections(group, renditions)
-                    };
+                    }
+                    Group::PushViewers => {
+                        self.coalescer.push_part(scope, renditions, part);
+                        continue;
+                    }
+                    _ => scope.subscribers.get_connections(group, renditions),
+                };
                 scope
                     .context
                     .outbox
                     .broadcast(connections, LiveMessage::Part(part), priority);
             }
+        }
+        if let Some(latest) = window
+            .latest()
+            .filter(|latest| previous.is_none() && latest.position == position)
+        {
+            self.coalescer.finish_part(scope, latest);
         }
     }
 
@@ -307,6 +319,7 @@ impl Fanout {
                 || *request.positions.start() < range.first
                 || *request.positions.end() > range.last
         });
+        self.coalescer.release_parts(scope, sender);
         scope.send_control(sender, LiveMessage::Cancelled(range));
     }
 

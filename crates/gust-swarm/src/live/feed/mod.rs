@@ -2,6 +2,7 @@
 
 mod acknowledgements;
 mod challenges;
+mod coalescer;
 mod fanout;
 mod fetcher;
 mod health;
@@ -305,6 +306,7 @@ impl Feed {
             search_deadline,
             self.challenges.poll_timeout(),
             self.publishers.poll_timeout(),
+            self.fanout.coalescer.poll_timeout(),
             (self.punctuality.get_deadline()).filter(|_| self.upstreams.has_thinned()),
         ];
         deadlines
@@ -317,6 +319,7 @@ impl Feed {
     pub fn handle_timeout(&mut self, scope: &mut Scope) -> bool {
         let now = scope.now;
         self.publishers.handle_timeout(scope);
+        self.fanout.coalescer.handle_timeout(scope);
         self.resume_if_late(scope);
         if now >= self.review_at {
             self.review_at = get_next_review_time(now);
@@ -416,6 +419,9 @@ impl Feed {
             LiveMessage::Cancel(range) => self.fanout.cancel_requests(scope, sender, range),
             LiveMessage::ThinHeaders(_) => {
                 scope.subscribers.set_thinned(scope.now, sender, true);
+            }
+            LiveMessage::Coalesce { is_enabled, .. } => {
+                (self.fanout.coalescer).handle_request(scope, sender, is_enabled)
             }
             LiveMessage::Prefetch(_) if can_prefetch(scope, self, sender) => {
                 self.fetch_payloads(scope, None)
@@ -544,6 +550,7 @@ impl Feed {
 
     /// Sends the parts with which a push subscription starts.
     pub fn start_push(&mut self, scope: &mut Scope, peer: Peer, start: Start) {
+        self.fanout.coalescer.start_push(scope, peer.connection);
         let first = match self.admit_request(scope, peer) {
             true => (self.fanout).send_backlog(scope, &mut self.window, peer, start),
             false => None,
@@ -663,6 +670,7 @@ impl Feed {
 
     /// Unsubscribes, and empties the window, whose head would be stale for the next subscriber.
     pub fn leave_swarm(&mut self, scope: &mut Scope) {
+        self.fanout.coalescer.flush_parts(scope);
         if self.is_attached() {
             (self.window, self.fanout, self.fetcher) = Default::default();
         }
@@ -683,6 +691,7 @@ impl Feed {
             self.publishers.remove_revoked(floor);
             self.health.reset(scope.now);
             self.raids.remove_revoked(floor);
+            self.fanout.coalescer.remove_revoked(floor);
             self.push_start = Position::default();
             self.fanout
                 .reset_announced(self.latest().map(|latest| latest.position));

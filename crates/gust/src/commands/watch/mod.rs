@@ -88,6 +88,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if args.rendition.trim().eq_ignore_ascii_case("audio") {
         output.select_audio_only();
     }
+    config.requests_coalescing = output.is_regular_file() || args.output.is_none() && hls.is_some();
     config.follows_raids = !args.ignore_raids;
     config.gap_timeout = args.gap_timeout.into();
     config.rendition = match args.rendition.as_str().into() {
