@@ -68,7 +68,7 @@ pub(super) async fn run_browser_viewer(
         }
         while let Some(event) = viewer.poll_event() {
             if let ViewerEvent::Play(play) = event {
-                progress.record_payload(play.part.payload.len());
+                progress.record_play(&play.part);
                 if !std::mem::replace(&mut has_joined, true) {
                     progress.record_join();
                 }

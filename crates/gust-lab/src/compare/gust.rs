@@ -45,6 +45,7 @@ pub(super) struct Relays<'a> {
     browser_endpoint: Endpoint,
     /// While set, publishers send a hundredth of their rate.
     is_rate_reduced: Arc<AtomicBool>,
+    requests_coalescing: bool,
 }
 
 impl<'a> Relays<'a> {
@@ -97,7 +98,15 @@ impl<'a> Relays<'a> {
             network,
             browser_endpoint,
             is_rate_reduced: Arc::default(),
+            requests_coalescing: false,
         })
+    }
+
+    pub fn with_coalescing(self) -> Self {
+        Self {
+            requests_coalescing: true,
+            ..self
+        }
     }
 
     /// Measures verifying viewers, spread over `channel_count` channels by Zipf's law.
@@ -107,7 +116,10 @@ impl<'a> Relays<'a> {
         let start_viewer = |_, progress| {
             let rank = rand_distr::Distribution::sample(&popularity, &mut rand::rng()) as usize;
             run_viewer(
-                ViewerConfig::new(&self.network),
+                ViewerConfig {
+                    requests_coalescing: self.requests_coalescing,
+                    ..ViewerConfig::new(&self.network)
+                },
                 channels[rank - 1],
                 progress,
             )
@@ -278,7 +290,7 @@ async fn run_viewer(
     progress.record_join();
     loop {
         if let ViewerEvent::Play(play) = watcher.next_event().await {
-            progress.record_payload(play.part.payload.len());
+            progress.record_play(&play.part);
         }
     }
 }

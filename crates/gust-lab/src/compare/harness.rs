@@ -10,6 +10,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use gust_log::Part;
+use gust_net::{Clock, SystemClock};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tempfile::TempDir;
@@ -36,6 +38,8 @@ pub(super) struct Sample {
     pub cpu_seconds: f64,
     pub delivered_bytes: u64,
     pub join_count: u64,
+    /// The mean time from capture to play, if the viewers know it.
+    pub delay_ms: f64,
     /// Resident memory of the servers before the first viewer, and at the end.
     pub initial_resident_bytes: u64,
     pub resident_bytes: u64,
@@ -46,11 +50,20 @@ pub(super) struct Sample {
 pub(super) struct Progress {
     delivered_bytes: AtomicU64,
     join_count: AtomicU64,
+    play_count: AtomicU64,
+    delay_sum_ms: AtomicU64,
 }
 
 impl Progress {
     pub fn record_payload(&self, length: usize) {
         self.delivered_bytes.fetch_add(length as u64, Relaxed);
+    }
+
+    pub fn record_play(&self, part: &Part) {
+        self.record_payload(part.payload.len());
+        let delay_ms = (SystemClock.now().unix_ms).saturating_sub(part.header.capture_time_ms);
+        self.delay_sum_ms.fetch_add(delay_ms, Relaxed);
+        self.play_count.fetch_add(1, Relaxed);
     }
 
     pub fn join_count(&self) -> u64 {
@@ -189,8 +202,14 @@ impl Harness {
         sleep(WARM_UP).await;
 
         let (start, before) = (Instant::now(), self.read_server_usage()?);
-        progress.delivered_bytes.store(0, Relaxed);
-        progress.join_count.store(0, Relaxed);
+        for counter in [
+            &progress.delivered_bytes,
+            &progress.join_count,
+            &progress.play_count,
+            &progress.delay_sum_ms,
+        ] {
+            counter.store(0, Relaxed);
+        }
         sleep(self.window).await;
         let after = self.read_server_usage()?;
         self.check_failures()?;
@@ -200,6 +219,8 @@ impl Harness {
             cpu_seconds: after.cpu_time.saturating_sub(before.cpu_time).as_secs_f64(),
             delivered_bytes: progress.delivered_bytes.load(Relaxed),
             join_count: progress.join_count(),
+            delay_ms: progress.delay_sum_ms.load(Relaxed) as f64
+                / progress.play_count.load(Relaxed).max(1) as f64,
             initial_resident_bytes,
             resident_bytes: after.resident_bytes,
         })

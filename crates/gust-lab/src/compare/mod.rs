@@ -84,6 +84,8 @@ enum Case {
     GustAllConnections,
     /// The same with viewers on encrypted WebSockets.
     GustBrowser,
+    /// The same with native viewers that ask for coalesced writes.
+    GustCoalesced,
     /// One relay that ingests, stores and serves 100 channels of Zipf popularity.
     GustSkewedChannels,
     /// Memory of idle subscribed connections.
@@ -199,6 +201,12 @@ async fn measure_case(
         },
         Case::GustAllConnections => start_relays(5)?.measure_viewers(load, 1).await,
         Case::GustBrowser => start_relays(5)?.measure_browser_viewers(load).await,
+        Case::GustCoalesced => {
+            start_relays(5)?
+                .with_coalescing()
+                .measure_viewers(load, 1)
+                .await
+        }
         Case::GustSkewedChannels => start_relays(1)?.measure_viewers(load, 100).await,
         Case::GustIdle => start_relays(1)?.measure_idle_connections(load).await,
         Case::GustJoins => start_relays(1)?.measure_joins(load).await,

@@ -24,6 +24,7 @@ const DELIVERED_SHARE: Figure = ("delivered_share", |sample| {
     let offered_rate = sample.load.viewer_count * sample.load.bytes_per_second;
     sample.delivered_bytes as f64 / sample.seconds / offered_rate as f64
 });
+const DELAY: Figure = ("mean_delay_ms", |sample| sample.delay_ms);
 const MEMORY: Figure = ("resident_mb", |sample| sample.resident_bytes as f64 / 1e6);
 const IDLE_MEMORY: Figure = ("resident_mb_without_viewers", |sample| {
     sample.initial_resident_bytes as f64 / 1e6
@@ -50,6 +51,11 @@ pub(super) fn compute_figures(case: Case, sample: &Sample) -> Figures {
         Case::GustIdle => &[CONNECTION_MEMORY, IDLE_MEMORY],
         Case::GustJoins => &[JOIN_RATE, JOIN_SIZE, BUSY_CORES],
         Case::GustSaturated | Case::GustSaturatedEightCores => &[THROUGHPUT, BUSY_CORES, MEMORY],
+        Case::Gust
+        | Case::GustAllConnections
+        | Case::GustBrowser
+        | Case::GustCoalesced
+        | Case::GustSkewedChannels => &[COST, VIEWERS, DELIVERED_SHARE, DELAY, MEMORY],
         _ => &[COST, VIEWERS, DELIVERED_SHARE, MEMORY],
     };
     figures
