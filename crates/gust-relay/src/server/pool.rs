@@ -20,8 +20,9 @@ const EVENT_BATCH_CAPACITY: usize = 32;
 /// Delay before a thread offers a batch to a full channel again.
 const EVENT_RETRY_DELAY: Duration = Duration::from_micros(200);
 
-/// From this load the node's thread sheds connections, long before admission calls it full.
-const MAX_LOCAL_LOAD: f64 = 0.3;
+/// From this load the node's thread sheds connections, just before the relay would coalesce its writes.
+/// Threads cost CPU time, and a long fan-out starts them at any load. See `journal/coalescing.md`.
+const MAX_LOCAL_LOAD: f64 = 0.5;
 /// New connections go to worker threads for this long after the node's thread was last busy.
 const OFFLOAD_DURATION: Duration = Duration::from_secs(30);
 
