@@ -7,11 +7,12 @@ use std::sync::Arc;
 use gust_log::RelayId;
 use gust_wire::{Message, Priority};
 use rustls::{ClientConfig, ServerConfig};
+use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::busy::parse_busy_response;
 use super::frame::{FrameAssembler, OutgoingFrame};
 use super::send_queue::{PushOutcome, SendQueue};
-use super::tls::{Handshake, RecordLayer, measure_record};
+use super::tls::{ClientSession, Handshake, RecordLayer, measure_record};
 use super::{TransportError, WebSocketDecoder, websocket};
 use crate::clock::read_monotonic_clock;
 
@@ -55,7 +56,7 @@ pub struct Transfer {
 pub struct Connection {
     encryption: Encryption,
     websocket: Option<Box<WebSocketDecoder>>,
-    /// The key that the peer must prove; after the handshake, the key that it did prove.
+    /// The key that the peer has proved.
     peer: Option<RelayId>,
     incomplete_record: Vec<u8>,
     assembler: FrameAssembler,
@@ -67,6 +68,7 @@ pub struct Connection {
 }
 
 enum Encryption {
+    Dialled(Box<ClientSession>),
     Handshaking(Box<Handshake>),
     Established(RecordLayer),
     /// A WebSocket on loopback or behind a proxy that terminates TLS, or a stream that QUIC encrypts.
@@ -91,11 +93,10 @@ impl Connection {
         expected_peer: Option<RelayId>,
     ) -> Result<Self, TransportError> {
         let mut unwritten = Vec::new();
-        let handshake = Box::new(Handshake::connect(config, &mut unwritten)?);
+        let session = ClientSession::connect(config, expected_peer, &mut unwritten)?;
         Ok(Self {
-            peer: expected_peer,
             unwritten,
-            ..Self::new(Encryption::Handshaking(handshake))
+            ..Self::new(Encryption::Dialled(Box::new(session)))
         })
     }
 
@@ -135,13 +136,11 @@ impl Connection {
 
     /// Whether every handshake has completed.
     pub fn is_established(&self) -> bool {
-        matches!(
-            self.encryption,
-            Encryption::Established(_) | Encryption::Disabled
-        ) && self
-            .websocket
-            .as_ref()
-            .is_none_or(|websocket| websocket.is_upgraded())
+        !self.encryption.is_handshaking()
+            && self
+                .websocket
+                .as_ref()
+                .is_none_or(|websocket| websocket.is_upgraded())
     }
 
     /// The relay key that the peer of an established connection proved.
@@ -206,12 +205,16 @@ impl Connection {
             TransportError::WebSocket(_) | TransportError::Frame(_)
         );
         let message = (is_protocol_error && self.websocket.is_some() && self.is_established())
-            .then_some(websocket::ERROR_MESSAGE);
+            .then(|| websocket::build_close_message(CloseCode::Protocol));
         match &mut self.encryption {
             Encryption::Handshaking(handshake) => handshake.take_alert(),
             Encryption::AwaitingPreface => None,
             _ if !self.unwritten.is_empty() || self.phase == Phase::Finished => None,
-            Encryption::Disabled => message.map(Vec::from),
+            Encryption::Dialled(session) => {
+                let mut output = Vec::new();
+                session.seal_alert(&mut output).ok().map(|()| output)
+            }
+            Encryption::Disabled => message,
             Encryption::Established(records)
                 if is_protocol_error || matches!(error, TransportError::ClosedByPeer) =>
             {
@@ -302,7 +305,7 @@ impl Connection {
         if matches!(self.encryption, Encryption::Disabled) {
             return self.handle_plaintext(bytes, messages);
         }
-        if matches!(self.encryption, Encryption::Handshaking(_))
+        if self.encryption.is_handshaking()
             && let Some(error) = parse_busy_response(bytes)
         {
             return Err(error);
@@ -310,11 +313,18 @@ impl Connection {
         while let Some(length) = measure_record(bytes)? {
             let record;
             (record, bytes) = bytes.split_at_mut(length);
-            if let Encryption::Established(records) = &mut self.encryption {
-                let plaintext = records.open(record)?;
-                self.handle_plaintext(plaintext, messages)?;
-            } else {
-                self.advance_handshake(record)?;
+            match &mut self.encryption {
+                Encryption::Dialled(session) => {
+                    let assemble = |plaintext: &[u8]| self.assembler.push(plaintext, messages);
+                    let result = session.handle_record(record, &mut self.unwritten, assemble);
+                    self.peer = session.peer();
+                    result?;
+                }
+                Encryption::Established(records) => {
+                    let plaintext = records.open(record)?;
+                    self.handle_plaintext(plaintext, messages)?;
+                }
+                _ => self.advance_handshake(record)?,
             }
         }
         self.incomplete_record = bytes.to_vec();
@@ -325,9 +335,6 @@ impl Connection {
         if let Encryption::Handshaking(handshake) = &mut self.encryption
             && let Some((records, peer)) = handshake.handle_record(record, &mut self.unwritten)?
         {
-            if let Some(expected) = self.peer.filter(|&expected| Some(expected) != peer) {
-                return Err(TransportError::WrongRelay { expected });
-            }
             self.peer = peer;
             self.encryption = Encryption::Established(records);
         }
@@ -407,13 +414,15 @@ impl Connection {
         }
         let is_last_batch = self.phase == Phase::Draining && self.sendable_priority().is_none();
         if is_last_batch && self.websocket.is_some() && self.is_established() {
-            plaintext.extend(websocket::CLOSE_MESSAGE);
+            plaintext.extend(websocket::build_close_message(CloseCode::Normal));
         }
         self.encryption.seal(plaintext, output)?;
         if is_last_batch {
             self.phase = Phase::Finished;
-            if let Encryption::Established(records) = &mut self.encryption {
-                records.seal_close_notify(output)?;
+            match &mut self.encryption {
+                Encryption::Dialled(session) => session.seal_alert(output)?,
+                Encryption::Established(records) => records.seal_close_notify(output)?,
+                _ => {}
             }
         }
         Ok(())
@@ -421,12 +430,21 @@ impl Connection {
 }
 
 impl Encryption {
-    fn seal(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> Result<(), rustls::Error> {
+    fn is_handshaking(&self) -> bool {
         match self {
+            Self::Dialled(session) => session.peer().is_none(),
+            Self::Handshaking(_) | Self::AwaitingPreface => true,
+            Self::Established(_) | Self::Disabled => false,
+        }
+    }
+
+    fn seal(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> Result<(), TransportError> {
+        match self {
+            Self::Dialled(session) => session.seal(plaintext, output)?,
             Self::Established(records) => records.seal(plaintext, output)?,
             Self::Disabled => output.extend_from_slice(plaintext),
             Self::Handshaking(_) | Self::AwaitingPreface => {
-                return Err(rustls::Error::HandshakeNotComplete);
+                return Err(rustls::Error::HandshakeNotComplete.into());
             }
         }
         Ok(())

@@ -1,13 +1,17 @@
 //! The server side of WebSocket (RFC 6455), without I/O.
 //!
 //! One binary message holds one frame, length prefix included. Server messages are not masked, so
-//! browsers are served from the same shared buffers as native viewers.
+//! browsers are served from the same shared buffers as native viewers. tungstenite parses and formats the
+//! headers. Its own connection type is not used, since it copies each payload into buffers of its own.
 
+use std::io::Cursor;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use aws_lc_rs::digest;
 use data_encoding::BASE64;
 use gust_wire::PROTOCOL_NAME;
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use super::TransportError;
 
@@ -17,35 +21,32 @@ const MAX_REQUEST_HEADERS: usize = 64;
 /// RFC 6455 section 1.3.
 const ACCEPT_GUID: &[u8] = b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
-const FINAL: u8 = 0x80;
-const MASKED: u8 = 0x80;
-const CONTINUATION: u8 = 0;
-const BINARY: u8 = 2;
-const CLOSE: u8 = 8;
-const PING: u8 = 9;
-const PONG: u8 = 10;
 const MAX_CONTROL_PAYLOAD: u64 = 125;
 const MAX_HEADER_LENGTH: usize = 14;
 
-/// A close message with status 1000, normal closure.
-pub(super) const CLOSE_MESSAGE: [u8; 4] = [FINAL | CLOSE, 2, 0x03, 0xe8];
-/// A close message with status 1002, protocol error.
-pub(super) const ERROR_MESSAGE: [u8; 4] = [FINAL | CLOSE, 2, 0x03, 0xea];
-
 /// Appends the header of a binary message of `length` bytes.
 pub(super) fn append_binary_header(length: usize, output: &mut Vec<u8>) {
-    output.push(FINAL | BINARY);
-    match u16::try_from(length) {
-        Ok(length @ ..=125) => output.push(length as u8),
-        Ok(length) => {
-            output.push(126);
-            output.extend_from_slice(&length.to_be_bytes());
-        }
-        Err(_) => {
-            output.push(127);
-            output.extend_from_slice(&(length as u64).to_be_bytes());
-        }
-    }
+    append_header(OpCode::Data(Data::Binary), length, output);
+}
+
+/// Returns a close message with status `code`.
+pub(super) fn build_close_message(code: CloseCode) -> Vec<u8> {
+    let mut output = Vec::new();
+    append_control_message(Control::Close, &u16::from(code).to_be_bytes(), &mut output);
+    output
+}
+
+fn append_control_message(control: Control, payload: &[u8], output: &mut Vec<u8>) {
+    append_header(OpCode::Control(control), payload.len(), output);
+    output.extend_from_slice(payload);
+}
+
+fn append_header(opcode: OpCode, length: usize, output: &mut Vec<u8>) {
+    let header = FrameHeader {
+        opcode,
+        ..FrameHeader::default()
+    };
+    (header.format(length as u64, output)).expect("a vector accepts every write");
 }
 
 /// Parses what a WebSocket client sends: the upgrade request, then masked fragments.
@@ -75,7 +76,8 @@ enum State {
 
 #[derive(Clone, Copy, Debug)]
 struct Fragment {
-    opcode: u8,
+    opcode: OpCode,
+    is_final: bool,
     remaining_length: u64,
     /// Rotated so that its first byte applies to the next payload byte.
     mask: [u8; 4],
@@ -129,8 +131,7 @@ impl WebSocketDecoder {
     pub(super) fn take_reply(&mut self, output: &mut Vec<u8>) {
         output.extend(std::mem::take(&mut self.response));
         if let Some(payload) = self.ping_payload.take() {
-            output.extend([FINAL | PONG, payload.len() as u8]);
-            output.extend(payload);
+            append_control_message(Control::Pong, &payload, output);
         }
     }
 
@@ -171,11 +172,11 @@ impl WebSocketDecoder {
         let Some((fragment, header_length)) = parse_header(&self.buffer)? else {
             return Ok(input.len());
         };
-        if matches!(fragment.opcode, BINARY | CONTINUATION) {
-            if self.expects_continuation != (fragment.opcode == CONTINUATION) {
+        if let OpCode::Data(data) = fragment.opcode {
+            if self.expects_continuation != (data == Data::Continue) {
                 return Err(TransportError::WebSocket("fragments are out of order"));
             }
-            self.expects_continuation = self.buffer[0] & FINAL == 0;
+            self.expects_continuation = !fragment.is_final;
         }
         self.buffer.clear();
         self.continue_fragment(fragment);
@@ -194,8 +195,8 @@ impl WebSocketDecoder {
             *byte ^= mask;
         }
         match fragment.opcode {
-            BINARY | CONTINUATION => handle_payload(payload)?,
-            _ => self.buffer.extend_from_slice(payload),
+            OpCode::Data(_) => handle_payload(payload)?,
+            OpCode::Control(_) => self.buffer.extend_from_slice(payload),
         }
         fragment.mask.rotate_left(length % 4);
         fragment.remaining_length -= length as u64;
@@ -209,11 +210,11 @@ impl WebSocketDecoder {
             self.state = State::Payload(fragment);
             return;
         }
-        if fragment.opcode == PING {
+        if fragment.opcode == OpCode::Control(Control::Ping) {
             self.ping_payload = Some(self.buffer.clone());
         }
         self.buffer.clear();
-        self.state = if fragment.opcode == CLOSE {
+        self.state = if fragment.opcode == OpCode::Control(Control::Close) {
             State::Finished
         } else {
             State::Header
@@ -300,46 +301,26 @@ fn list_header_values<'a>(
 
 /// Returns the fragment that `bytes` starts and its header's length, if the header is complete.
 fn parse_header(bytes: &[u8]) -> Result<Option<(Fragment, usize)>, TransportError> {
-    let Some((&[first, second], rest)) = bytes.split_first_chunk() else {
+    let mut cursor = Cursor::new(bytes);
+    let unexpected = || TransportError::WebSocket("expected a binary, ping, pong or close message");
+    let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(|_| unexpected())? else {
         return Ok(None);
     };
-    if second & MASKED == 0 {
-        return Err(TransportError::WebSocket("a client fragment is not masked"));
-    }
-    let (short_length, extension_length) = match second & !MASKED {
-        126 => (0, 2),
-        127 => (0, 8),
-        length => (u64::from(length), 0),
-    };
-    let Some((extension, &mask)) = rest
-        .get(..extension_length + 4)
-        .and_then(<[u8]>::split_last_chunk)
-    else {
-        return Ok(None);
-    };
-    let length = extension
-        .iter()
-        .fold(short_length, |sum, &byte| sum << 8 | u64::from(byte));
-    // The reserved bits stay in `opcode`, so a fragment that sets one is refused.
-    let opcode = first & !FINAL;
-    match opcode {
-        BINARY | CONTINUATION => {}
-        CLOSE if length == 1 => {
+    let mask = (header.mask).ok_or(TransportError::WebSocket("a client fragment is not masked"))?;
+    match header.opcode {
+        _ if header.rsv1 || header.rsv2 || header.rsv3 => return Err(unexpected()),
+        OpCode::Data(Data::Binary | Data::Continue) => {}
+        OpCode::Control(Control::Close) if length == 1 => {
             return Err(TransportError::WebSocket("a close status is truncated"));
         }
-        CLOSE | PING | PONG if first & FINAL != 0 && length <= MAX_CONTROL_PAYLOAD => {}
-        _ => {
-            return Err(TransportError::WebSocket(
-                "expected a binary, ping, pong or close message",
-            ));
-        }
+        OpCode::Control(_) if header.is_final && length <= MAX_CONTROL_PAYLOAD => {}
+        _ => return Err(unexpected()),
     }
-    Ok(Some((
-        Fragment {
-            opcode,
-            remaining_length: length,
-            mask,
-        },
-        2 + extension_length + 4,
-    )))
+    let fragment = Fragment {
+        opcode: header.opcode,
+        is_final: header.is_final,
+        remaining_length: length,
+        mask,
+    };
+    Ok(Some((fragment, cursor.position() as usize)))
 }

@@ -1,14 +1,11 @@
 //! Drives a rustls handshake to the point where its traffic keys can be extracted.
 
-use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use gust_log::RelayId;
-use rustls::client::UnbufferedClientConnection;
-use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncodeTlsData, UnbufferedStatus};
-use rustls::{ClientConfig, CommonState, ServerConfig};
+use rustls::{CommonState, ServerConfig};
 
 use super::identity::parse_relay_id;
 use super::record::{KeySchedule, RecordLayer};
@@ -30,19 +27,23 @@ pub struct Handshake {
 }
 
 enum Side {
-    Client(UnbufferedClientConnection),
+    /// The peer in the tests of the record layer.
+    #[cfg(test)]
+    Client(rustls::client::UnbufferedClientConnection),
     Server(UnbufferedServerConnection),
 }
 
 impl Handshake {
     /// Starts a client handshake and appends the `ClientHello` to `output`.
+    #[cfg(test)]
     pub fn connect(
-        config: Arc<ClientConfig>,
+        config: Arc<rustls::ClientConfig>,
         output: &mut Vec<u8>,
     ) -> Result<Self, TransportError> {
-        // Relays are identified by key. An IP address as the name suppresses the SNI extension.
-        let name = ServerName::from(IpAddr::from(Ipv4Addr::UNSPECIFIED));
-        let mut side = Side::Client(UnbufferedClientConnection::new(config, name)?);
+        let name = super::client::get_server_name();
+        let mut side = Side::Client(rustls::client::UnbufferedClientConnection::new(
+            config, name,
+        )?);
         side.advance(&mut Vec::new(), output)?;
         Ok(Self::new(side))
     }
@@ -123,6 +124,7 @@ impl Side {
         output: &mut Vec<u8>,
     ) -> Result<Progress, TransportError> {
         match self {
+            #[cfg(test)]
             Self::Client(client) => apply_status(client.process_tls_records(input), output),
             Self::Server(server) => apply_status(server.process_tls_records(input), output),
         }
@@ -135,6 +137,7 @@ impl Side {
             .and_then(<[_]>::first);
         let peer = certificate.map(|key| parse_relay_id(key)).transpose()?;
         let (secrets, schedule) = match self {
+            #[cfg(test)]
             Self::Client(connection) => {
                 let (secrets, schedule) = connection.dangerous_into_kernel_connection()?;
                 (secrets, KeySchedule::Client(schedule))
@@ -149,6 +152,7 @@ impl Side {
 
     fn common_state(&self) -> &CommonState {
         match self {
+            #[cfg(test)]
             Self::Client(connection) => connection,
             Self::Server(connection) => connection,
         }

@@ -43,7 +43,7 @@ pub fn build_client_config(key: Option<&SecretKey>, has_priority: bool) -> Arc<C
     };
     config.alpn_protocols = vec![protocol.to_vec()];
     config.resumption = Resumption::disabled();
-    config.enable_secret_extraction = true;
+    config.enable_secret_extraction = cfg!(test);
     Arc::new(config)
 }
 

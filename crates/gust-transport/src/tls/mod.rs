@@ -1,6 +1,8 @@
-//! TLS 1.3: rustls performs the handshake, and [`RecordLayer`] protects the traffic.
+//! TLS 1.3. A dialled connection is rustls's alone. On an accepted one rustls performs the handshake, and
+//! [`RecordLayer`] protects the traffic.
 
 mod cipher;
+mod client;
 mod handshake;
 mod identity;
 mod record;
@@ -13,6 +15,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::{ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
 
+pub(crate) use client::ClientSession;
 pub(crate) use handshake::Handshake;
 pub use identity::{build_client_config, build_relay_server_config, claims_priority};
 pub(crate) use record::{RecordLayer, measure_record};

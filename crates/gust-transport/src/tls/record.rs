@@ -1,10 +1,9 @@
-//! The TLS 1.3 record layer (RFC 8446 section 5) of an established connection.
+//! The TLS 1.3 record layer (RFC 8446 section 5) of an accepted connection.
 //!
 //! rustls copies each record into its own allocation before it encrypts. This layer encrypts from
 //! a buffer shared by all viewers straight into the buffer passed to `write`, and keeps no buffer
 //! per connection. rustls still derives every key. See `journal/relay-io.md`.
 
-use rustls::client::ClientConnectionData;
 use rustls::crypto::cipher::{Iv, NONCE_LEN, Nonce};
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
@@ -148,8 +147,8 @@ impl RecordLayer {
         Ok(())
     }
 
-    /// `KeyUpdate` is the only legal post-handshake message: relays issue no session tickets and
-    /// do not offer post-handshake authentication.
+    /// `KeyUpdate` is the only legal post-handshake message from a client: relays do not ask for
+    /// post-handshake authentication.
     fn handle_key_update(&mut self, fragment: &[u8]) -> Result<(), TransportError> {
         let expected = &KEY_UPDATE_HEADER[self.key_update_offset..];
         if expected.starts_with(fragment) {
@@ -174,7 +173,8 @@ impl RecordLayer {
 
 /// rustls's key schedule, which derives the next traffic secrets.
 pub(super) enum KeySchedule {
-    Client(KernelConnection<ClientConnectionData>),
+    #[cfg(test)]
+    Client(KernelConnection<rustls::client::ClientConnectionData>),
     Server(KernelConnection<ServerConnectionData>),
 }
 
@@ -184,6 +184,7 @@ type Secret = (u64, ConnectionTrafficSecrets);
 impl KeySchedule {
     fn derive_send_secret(&mut self) -> Result<Secret, rustls::Error> {
         match self {
+            #[cfg(test)]
             Self::Client(schedule) => schedule.update_tx_secret(),
             Self::Server(schedule) => schedule.update_tx_secret(),
         }
@@ -191,6 +192,7 @@ impl KeySchedule {
 
     fn derive_receive_secret(&mut self) -> Result<Secret, rustls::Error> {
         match self {
+            #[cfg(test)]
             Self::Client(schedule) => schedule.update_rx_secret(),
             Self::Server(schedule) => schedule.update_rx_secret(),
         }
