@@ -214,20 +214,26 @@ impl Links {
     }
 
     /// Keeps a link open while the answer to a request sent at `sent_at` is expected, and probes it once that is
-    /// late. Returns false if it has ended.
+    /// late. A relay may answer probes and never the request, so they become rarer, unless further work has begun
+    /// to wait for it at `queued_at`. Returns false if the link has ended.
     pub fn await_answer(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
         connection: ConnectionId,
         sent_at: Instant,
+        queued_at: Instant,
     ) -> bool {
         let Some(link) = self.links.get_mut(&connection) else {
             return false;
         };
         link.used_at = now;
+        let interval = match queued_at > link.heard_at {
+            true => PING_INTERVAL,
+            false => (link.heard_at - sent_at).clamp(PING_INTERVAL, KEEPALIVE_INTERVAL),
+        };
         if link.probed_at.is_none()
-            && now - link.heard_at >= PING_INTERVAL
+            && now - link.heard_at >= interval
             && now - sent_at >= ANSWER_PROBE_DELAY
         {
             link.send_ping(now, outbox, connection);
@@ -390,5 +396,36 @@ mod tests {
         let round_trip = Duration::from_millis(120);
         links.handle_pong(connected_at + round_trip, connection);
         assert_eq!(links.round_trip(connection), Some(round_trip));
+    }
+
+    /// Returns the milliseconds after a request at which a relay that answers only pings is probed.
+    fn list_probe_times(queued_at_ms: u64) -> Vec<u64> {
+        let authority = derive_key("authority", 0);
+        let [own, peer] = [0, 1].map(|index| create_relay(&authority, index, "domain", 100).1);
+        let (mut links, mut outbox) = (Links::default(), Outbox::default());
+        let connection = links.open_link(Instant::default(), &mut outbox, &own, &peer);
+        links.handle_connected(Instant::default(), &mut outbox, connection);
+        while outbox.poll_command().is_some() {}
+        let sent_at = Instant::from_micros(5_000_000);
+        let tick_times_ms = (1..=160).map(|index| index * 250).filter(|&time_ms| {
+            let now = sent_at + Duration::from_millis(time_ms);
+            let queued_at =
+                sent_at + Duration::from_millis(queued_at_ms * u64::from(time_ms >= queued_at_ms));
+            links.await_answer(now, &mut outbox, connection, sent_at, queued_at);
+            outbox.poll_command().is_some() && links.record_activity(now, connection)
+        });
+        tick_times_ms.collect()
+    }
+
+    #[test]
+    fn probes_for_an_unanswered_request_start_late_and_back_off_until_more_work_waits() {
+        assert_eq!(
+            list_probe_times(0),
+            [750, 1750, 3500, 7000, 14_000, 24_000, 34_000]
+        );
+        assert_eq!(
+            list_probe_times(20_000)[4..],
+            [14_000, 20_000, 30_000, 40_000]
+        );
     }
 }

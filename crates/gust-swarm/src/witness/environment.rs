@@ -81,8 +81,18 @@ impl Environment<'_> {
     }
 
     /// Returns whether a link on which an answer is expected is still open, and keeps it so.
-    pub(super) fn is_link_open(&mut self, connection: ConnectionId, sent_at: Instant) -> bool {
-        self.links
-            .await_answer(self.now.instant, self.outbox, connection, sent_at)
+    pub(super) fn is_link_open(
+        &mut self,
+        connection: ConnectionId,
+        sent_at: Instant,
+        queued_at: Instant,
+    ) -> bool {
+        self.links.await_answer(
+            self.now.instant,
+            self.outbox,
+            connection,
+            sent_at,
+            queued_at,
+        )
     }
 }

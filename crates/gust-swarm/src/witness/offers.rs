@@ -44,6 +44,7 @@ pub(super) struct OfferQueue {
     waiting: VecDeque<Item>,
     /// The length of `waiting` after the last [`Self::thin_backlog`].
     thinned_length: usize,
+    pushed_at: Instant,
 }
 
 impl OfferQueue {
@@ -62,6 +63,11 @@ impl OfferQueue {
         (self.iter_items().next()).map_or(Duration::ZERO, |item| now - item.queued_at)
     }
 
+    /// Returns when the newest item was queued.
+    pub fn get_push_time(&self) -> Instant {
+        self.pushed_at
+    }
+
     pub fn iter_items(&self) -> impl Iterator<Item = &Item> {
         self.offered.iter().chain(&self.waiting)
     }
@@ -71,6 +77,7 @@ impl OfferQueue {
         let index = (self.waiting.iter().take(MAX_OFFER_LENGTH)).position(|other| {
             other.form != Form::Whole && (item.form == Form::Whole || other.is_old && !item.is_old)
         });
+        self.pushed_at = item.queued_at;
         self.waiting.reserve_one();
         self.waiting
             .insert(index.unwrap_or(self.waiting.len()), item);

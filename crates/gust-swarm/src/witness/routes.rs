@@ -394,7 +394,7 @@ impl Routes {
         let now = environment.now.instant;
         let is_late = environment.budgets.is_late(now);
         let has_waited = |timeout| now - hop.sent_at >= timeout && !is_late;
-        let is_open = environment.is_link_open(connection, hop.sent_at);
+        let is_open = environment.is_link_open(connection, hop.sent_at, hop.queue.get_push_time());
         let is_silent = !is_open
             || has_waited(ANSWER_TIMEOUT) && environment.links.is_unresponsive(now, connection);
         // A witness answers once it runs again, so its offer stands as long as its link.
