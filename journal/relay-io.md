@@ -156,3 +156,15 @@ A WebSocket header now takes a TLS record of its own, so the part is encrypted f
 | `gust-browser` | 0.92, 1.04 | 1.06 (1.02-1.07) | 2.0 |
 
 An invocation in between gave ratios of 2.0 and 1.7. The goal of 3 is missed. These cases run on one core, where the thread policy changes nothing. The largest term left is the standby's five headers a second, each on a connection that carries nothing else, so the transport cannot merge them.
+
+## Whose record layer
+
+A scratch build served accepted connections with rustls's buffered API, in the same event loop. Real processes on a busy shared Xeon VM; `gust-lab compare --cases gust --viewers 500`, alternating:
+
+| Record layer | CPU-s/GB |
+|---|---|
+| Our own | 0.56, 0.58, 0.50, 0.54 |
+| rustls | 0.71, 0.64, 0.61, 0.65 |
+
+rustls costs 10 to 27% more, 20% on average, against a bar of 15%, so accepted connections keep our layer. Dialled ones have no fan-out, and now use rustls alone: a viewer or publisher runs no
+record code of ours. tungstenite now parses and formats WebSocket headers. The reassembly stays ours, since it unmasks in place and keeps no buffer for an idle browser.
