@@ -66,6 +66,7 @@ pub enum Limit {
     UnrevokedStolenKey,
     ForkAcrossPartition,
     UnprotectedLoss,
+    HoldersOutOfReach,
 }
 
 /// One violation.

@@ -23,8 +23,9 @@ pub fn check_publishers(log: &ChannelLog, verdict: &mut Verdict) {
         let mut report = |class, description| {
             verdict.add_violation(class, None, format!("{}: {description}", run.machine.host))
         };
-        check_events(log, run, &mut report);
+        check_saves(log, run, &mut report);
         check_exit(log, index, &mut report);
+        check_abandonments(log, run, verdict);
     }
     let saved = log.segments.iter().filter(|segment| segment.save.is_some());
     verdict.add_coverage("saved segments", saved.count());
@@ -49,53 +50,49 @@ pub fn check_publishers(log: &ChannelLog, verdict: &mut Verdict) {
     check_forks(log, verdict);
 }
 
-fn check_events(log: &ChannelLog, run: &Run, report: &mut impl FnMut(Class, String)) {
-    let mut has_false_abandonment = false;
+fn check_saves(log: &ChannelLog, run: &Run, report: &mut impl FnMut(Class, String)) {
+    for (_, event) in &run.events {
+        let PublisherEvent::Saved { last, receipts } = event else {
+            continue;
+        };
+        let own = (receipts.iter()).filter(|receipt| receipt.record.last == *last);
+        let relays = own.filter_map(|receipt| {
+            (log.history.relays.ids.iter()).position(|&id| id == receipt.record.relay)
+        });
+        let domains = BTreeSet::from_iter(
+            relays.map(|index| index % log.history.scenario.network.domain_count),
+        );
+        if domains.len() < SAVED_DOMAIN_COUNT || log.find_segment(last.hash).is_none() {
+            let (position, domain_count) = (last.position, domains.len());
+            let description = format!("saves {position} with receipts from {domain_count} domains");
+            report(Class::FalseSave, description);
+        }
+    }
+}
+
+/// A run abandons no saved segment, unless it cannot reach any honest relay that acknowledged it.
+fn check_abandonments(log: &ChannelLog, run: &Run, verdict: &mut Verdict) {
     for (time_ms, event) in &run.events {
-        match event {
-            PublisherEvent::Saved { last, receipts } => {
-                let own = receipts
-                    .iter()
-                    .filter(|receipt| receipt.record.last == *last);
-                let relays = own.filter_map(|receipt| {
-                    log.history
-                        .relays
-                        .ids
-                        .iter()
-                        .position(|&id| id == receipt.record.relay)
-                });
-                let domains = BTreeSet::from_iter(
-                    relays.map(|index| index % log.history.scenario.network.domain_count),
-                );
-                if domains.len() < SAVED_DOMAIN_COUNT || log.find_segment(last.hash).is_none() {
-                    report(
-                        Class::FalseSave,
-                        format!(
-                            "saves {} with receipts from {} domains",
-                            last.position,
-                            domains.len()
-                        ),
-                    );
-                }
-            }
-            PublisherEvent::Abandoned { sequence, .. } if !has_false_abandonment => {
-                let is_saved = |segment: &Segment| {
-                    segment.sequence == *sequence
-                        && segment.is_saved_by(*time_ms)
-                        && log.get_run(segment.run_index).role == run.role
-                        // A revocation voids the only statements of its save.
-                        && (log.get_run(segment.run_index).key_kind == KeyKind::Identity
- || !log.may_be_revoked(segment, *time_ms))
-                };
-                has_false_abandonment = log.segments.iter().any(is_saved);
-                if has_false_abandonment {
-                    report(
-                        Class::FalseAbandonment,
-                        format!("abandons the saved sequence {sequence}"),
-                    );
-                }
-            }
-            _ => {}
+        let PublisherEvent::Abandoned { sequence, .. } = event else {
+            continue;
+        };
+        let is_saved = |segment: &&Segment| {
+            let signer = log.get_run(segment.run_index);
+            segment.sequence == *sequence
+                && segment.is_saved_by(*time_ms)
+                && signer.role == run.role
+                // A revocation voids the only statements of its save.
+                && (signer.key_kind == KeyKind::Identity || !log.may_be_revoked(segment, *time_ms))
+        };
+        if let Some(segment) = log.segments.iter().find(is_saved) {
+            let is_in_reach = segment.receipts.iter().any(|&(_, relay, _)| {
+                (log.history.relays).is_helpful(relay, run.machine.side, &(*time_ms..=*time_ms))
+            });
+            verdict.add_violation(
+                Class::FalseAbandonment,
+                (!is_in_reach).then_some(Limit::HoldersOutOfReach),
+                format!("{}: abandons the saved sequence {sequence}", run.machine.host),
+            );
         }
     }
 }
