@@ -115,17 +115,7 @@ impl Class {
     /// The classes of [`Expectation::Frequent`]. Remove one from this list or the next once it is fixed.
     pub const FREQUENT: &[Self] = &[];
     /// The classes of [`Expectation::Rare`].
-    pub const RARE: &[Self] = &[
-        Self::LosingBranch,
-        Self::HonestFork,
-        Self::ViewerOmitsSavedVideo,
-        Self::ViewerDeniesSavedVideo,
-        Self::ViewerSkipsPendingVideo,
-        Self::RewindEndsEarly,
-        Self::FalseAbandonment,
-        Self::CommandTimeout,
-        Self::ViewerFailsAfterRecovery,
-    ];
+    pub const RARE: &[Self] = &[Self::ViewerFailsAfterRecovery];
 
     /// Returns whether the product has such violations.
     pub fn get_expectation(self) -> Expectation {

@@ -5,8 +5,8 @@ use gust_net::client::query_shows;
 use gust_testnet::{RelayDisk, TestNetwork, create_channel};
 
 const SEED_COUNT: u64 = 300;
-/// More seeds with a rare class show a regression. The commonest is expected in 2.5 of them.
-const MAX_RARE_SEED_COUNT: usize = 10;
+/// More seeds with a rare class show a regression. It is expected in under one of them.
+const MAX_RARE_SEED_COUNT: usize = 2;
 
 #[test]
 fn seeds_show_each_frequent_known_issue_and_no_unknown_violation() {

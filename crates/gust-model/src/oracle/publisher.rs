@@ -91,7 +91,10 @@ fn check_abandonments(log: &ChannelLog, run: &Run, verdict: &mut Verdict) {
             verdict.add_violation(
                 Class::FalseAbandonment,
                 (!is_in_reach).then_some(Limit::HoldersOutOfReach),
-                format!("{}: abandons the saved sequence {sequence}", run.machine.host),
+                format!(
+                    "{}: abandons the saved sequence {sequence}",
+                    run.machine.host
+                ),
             );
         }
     }
