@@ -15,7 +15,7 @@ LAST_PART = 0xFFFF
 
 
 def check_exit_code(history: History, findings: Findings, viewer: Action, record: Record) -> None:
-    """A viewer must exit 4 after a gap of unknown content, which only a killed publisher leaves."""
+    """A viewer must exit 4 after a gap of unknown content, which only a takeover leaves."""
     has_unknown_gap = any(
         r.get("reason") == "unknown" for r in history.list_events(viewer.name, "gap")
     )
@@ -30,9 +30,10 @@ def check_exit_code(history: History, findings: Findings, viewer: Action, record
         for kill in history.plan.list_actions("kill")
         for source in sources
     )
+    has_thief = any(source.label == "thief" and source.time < record["time"] for source in sources)
     exit_code, detail = record["exit_code"], (viewer.name, record)
     is_expected = not exit_code or (
-        exit_code == UNCONFIRMED_EXIT_CODE and has_unknown_gap and has_crash
+        exit_code == UNCONFIRMED_EXIT_CODE and has_unknown_gap and (has_crash or has_thief)
     )
     findings.require(is_expected, Severity.TIMELINESS, "viewer exit", detail)
     findings.require(

@@ -8,8 +8,8 @@ from audit.plan import Action, Phase, Plan, Relay
 
 PUBLISH_TIME = 8
 JOIN_TIME = 12
-# `gust publish` waits this long for an open broadcast whose homes it cannot reach.
-TAKEOVER_WAIT_S = 20
+# `gust publish` waits this long for an encoder whose connections a partition has left open.
+TAKEOVER_WAIT_S = 60
 BEHAVIOURS = (
     "alter,forge,drop_control,ack_and_drop",
     "withhold,lure,drop_control,ack_and_drop",
