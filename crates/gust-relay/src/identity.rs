@@ -5,12 +5,11 @@ use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use gust_log::{RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed};
-use gust_swarm::RelaySettings;
 use gust_swarm::control::UNKNOWN_ADDRESS;
+use gust_swarm::{ChannelPolicy, RelaySettings};
 use gust_wire::{Contact, Network, Transport, format_webtransport_address};
 
 use super::limits::Limits;
-use super::policy_history::{ChannelLists, record_lists};
 use super::server::derive_webtransport_key;
 use super::traffic_quota::TrafficQuota;
 use super::{BrowserConfig, RelayAddresses, RelayConfig, RelayError};
@@ -98,16 +97,16 @@ impl RelayIdentity {
         }
         let advertisement = Signed::sign_with_fields(advertisement, fields, &self.key);
         let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
-        let lists = ChannelLists {
-            allow: config.channels.allow.clone(),
-            block: config.channels.block.clone(),
+        let channel_policy = ChannelPolicy {
+            allowed: config.channels.allow.clone(),
+            blocked: config.channels.block.clone(),
         };
         let settings = RelaySettings {
             learned_port: addresses.learned_port,
             bandwidth_mbit: limits.get_live_mbit(),
             cache_bytes: limits.cache_bytes,
             memory_bytes: limits.memory_bytes,
-            channel_policy: record_lists(&config.data_directory, lists, serial / 1000),
+            channel_policy,
             ..RelaySettings::new(self.key.clone(), advertisement, self.network.clone(), seed)
         };
         Ok((settings, limits))

@@ -17,7 +17,6 @@ mod init;
 mod leave;
 mod limits;
 mod marker;
-mod policy_history;
 mod reload;
 pub mod schedule;
 mod seeds;

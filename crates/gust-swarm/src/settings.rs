@@ -49,8 +49,6 @@ pub struct ChannelPolicy {
     pub allowed: Option<BTreeSet<ChannelId>>,
     /// These channels are never carried or stored.
     pub blocked: BTreeSet<ChannelId>,
-    /// The Unix time of the latest change, and a policy that blocks whatever was blocked shortly before it.
-    pub former: Option<(u64, Box<ChannelPolicy>)>,
 }
 
 impl RelaySettings {
@@ -78,13 +76,6 @@ impl RelaySettings {
 }
 
 impl ChannelPolicy {
-    /// Returns whether an earlier policy blocked `channel`, and may have been in force after `unix_seconds`.
-    pub fn was_blocked_after(&self, channel: ChannelId, unix_seconds: u64) -> bool {
-        (self.former.as_ref()).is_some_and(|(changed_at, former)| {
-            *changed_at > unix_seconds && !former.is_allowed(channel)
-        })
-    }
-
     /// Returns whether the operator carries `channel`.
     pub fn is_allowed(&self, channel: ChannelId) -> bool {
         !self.blocked.contains(&channel)

@@ -357,7 +357,6 @@ impl TestNetwork {
                     save_ages_seconds: Default::default(),
                     started_at_sequence: Default::default(),
                     is_blocked: false,
-                    was_blocked: false,
                 }))
                 .into()
             }

@@ -15,8 +15,6 @@ use super::statements::measure_statement;
 
 /// The frame space that a listing saves with each segment below [`MAX_LISTING_LENGTH`].
 const SEGMENT_ID_BYTES: usize = 48;
-/// Time for a publisher to notice the end of a block, and return from the later ranks.
-const UNBLOCK_MARGIN_SECONDS: u64 = 3600;
 
 #[derive(Debug, Default)]
 pub(super) struct Listings {
@@ -102,10 +100,6 @@ fn create_listing(
         save_ages_seconds: Vec::new(),
         started_at_sequence: status.started_at_sequence(),
         is_blocked: environment.placement.is_blocked(control, channel),
-        was_blocked: environment.placement.policy().was_blocked_after(
-            channel,
-            (catalog.compute_retained_from(now)).saturating_sub(UNBLOCK_MARGIN_SECONDS),
-        ),
     };
     let is_blocked = listing.is_blocked;
     let (first_sequence, mut last_sequence) = sequences.into_inner();

@@ -41,10 +41,6 @@ impl Placement {
         self.policy = policy;
     }
 
-    pub fn policy(&self) -> &ChannelPolicy {
-        &self.policy
-    }
-
     /// Returns whether both the network and the operator admit `channel`.
     pub fn is_permitted(&self, control: &ControlPlane, channel: ChannelId) -> bool {
         control.is_admitted(channel) && self.policy.is_allowed(channel)

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gust_log::{
-    Advertisement, AttributeValue, ChannelId, ControlRecord, LeaseHorizon, NetworkAttribute,
-    OriginKey, PublicKey, RecordKey, RecordKind, RelayId, RelayLease, SEARCHED_RANK_COUNT, Signed,
-    TierShape,
+    AttributeValue, ChannelId, ControlRecord, LeaseHorizon, NetworkAttribute, OriginKey, PublicKey,
+    RecordKey, RecordKind, RelayId, RelayLease, Signed, TierShape,
 };
 use gust_wire::{Admission, Digest, Network};
 
@@ -26,8 +25,6 @@ pub struct RecordSet {
     roster_table: RosterTable,
     horizon: LeaseHorizon,
     roster: Arc<Roster>,
-    /// The roster of the replaced authorities, unless all of it had joined or been denied at the start.
-    former_roster: Arc<Roster>,
     /// Relays that have a deny-list entry, lifted ones included.
     listed_relays: BTreeSet<PublicKey>,
     /// The channels whose grant has gone with its authority. Their records stay in force, but out
@@ -44,16 +41,10 @@ pub struct RecordSet {
 impl RecordSet {
     /// Collects the records on a relay's disk that are valid on `network` as it is now configured.
     pub fn from_stored(mut records: Vec<ControlRecord>, network: &Network) -> Self {
-        let (mut former_channels, mut former_roster) = (Vec::new(), Roster::default());
+        let mut former_channels = Vec::new();
         for record in records.extract_if(.., |record| !is_valid_on(record, network)) {
-            match (record, network.admission) {
-                (ControlRecord::Grant(grant), Admission::Granted) => {
-                    former_channels.push(grant.channel)
-                }
-                (ControlRecord::Advertisement(relay), _) => {
-                    former_roster.insert(&relay, RankState::Ranked)
-                }
-                _ => {}
+            if let (ControlRecord::Grant(grant), Admission::Granted) = (record, network.admission) {
+                former_channels.push(grant.channel);
             }
         }
         // A grant or an advertisement precedes the records that need it.
@@ -71,31 +62,7 @@ impl RecordSet {
                 set.ungranted.entry(channel.into()).or_default();
             }
         }
-        if former_roster
-            .relays()
-            .iter()
-            .any(|relay| set.is_left_behind(relay))
-        {
-            set.former_roster = former_roster.into();
-        }
         set
-    }
-
-    /// Returns the relays on which `channel` could save under the replaced authority, and that have neither
-    /// joined the new one nor been denied by it. A publisher with the old network file still uses them.
-    pub fn list_former_holders(&self, channel: ChannelId) -> Vec<Advertisement> {
-        let mut relays = self
-            .former_roster
-            .storage_order(channel, SEARCHED_RANK_COUNT);
-        relays.retain(|relay| self.is_left_behind(relay));
-        relays
-    }
-
-    fn is_left_behind(&self, former: &Advertisement) -> bool {
-        self.get_register(former.id(), RecordKind::Advertisement)
-            .is_none()
-            && !self.is_denied(former.id())
-            && !former.certificate.is_expired(self.expiry_time_ms)
     }
 
     /// Stores a record that the caller has verified, and returns whether it improved the set.

@@ -522,20 +522,6 @@ fn is_found_behind_blocking_relays(has_earlier_show: bool, delay_seconds: u64) -
 }
 
 #[test]
-fn listing_names_a_former_block_for_longer_than_the_retention() {
-    let mut network = ArchiveNetwork::start(1);
-    let mut former = gust_swarm::ChannelPolicy::default();
-    former.blocked.insert(get_channel());
-    for (age_seconds, expected) in [(0, true), (7300, true), (11_000, false)] {
-        let former = Some((START - age_seconds, Box::new(former.clone())));
-        network.update_relay(0, |host, _| host.settings.channel_policy.former = former);
-        network.restart_relay(0);
-        let listing = request_listing(&mut network, 0, SEQUENCES);
-        assert_eq!((listing.is_blocked, listing.was_blocked), (false, expected));
-    }
-}
-
-#[test]
 fn relays_that_block_a_channel_point_to_its_holders_beyond_the_searched_ranks() {
     assert!(is_found_behind_blocking_relays(false, 15));
     assert!(is_found_behind_blocking_relays(true, 0));

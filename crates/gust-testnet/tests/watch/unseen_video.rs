@@ -341,3 +341,42 @@ fn file_does_not_play_a_show_that_began_and_ended_in_the_second_of_its_start() {
     channel.finish_show(second, 5);
     channel.assert_complete(viewer, 2 * SECOND, &[second]);
 }
+
+#[test]
+fn pipe_ends_although_its_key_is_revoked_while_it_checks_a_restart() {
+    let mut channel = Channel::start(0);
+    let viewer = channel.start_viewer(Playback::Streamed, StartAt::Live);
+    let first = channel.start_show();
+    channel.run_for_seconds(6);
+    channel.kill_publisher(first);
+    channel.run_for_seconds(8);
+    let second = channel.restart_show(first);
+    channel.run_for_seconds(8);
+    channel.set_message_filter(viewer, |_, message| {
+        Some(SECOND * u32::from(matches!(message, Message::Broadcast(_))))
+    });
+    channel.update_client(second, Streamer::finish_input);
+    channel.run_for(SECOND / 4);
+    channel.revoke_key(second);
+    channel.wait_for_exit(viewer, 10 * SECOND, 0);
+}
+
+#[test]
+fn late_freshness_proof_does_not_postdate_the_start_of_a_file() {
+    let mut channel = Channel::start(0);
+    let first = channel.start_show();
+    channel.run_for_seconds(5);
+    channel.kill_publisher(first);
+    let zone = partition_minority(&mut channel);
+    let viewer = channel.start_viewer(Playback::Lossless, StartAt::Live);
+    channel.set_zone(viewer, zone);
+    channel.run_for_seconds(6);
+    let second = channel.restart_show(first);
+    wait_for_first_part(&mut channel, second);
+    channel.run_for_seconds(6);
+    channel.heal_partitions();
+    channel.finish_show(second, 15);
+    let outcome = channel.wait_for_exit(viewer, 10 * SECOND, 0);
+    let expected = channel.list_parts(&[second]);
+    assert!(outcome.list_parts().ends_with(&expected), "{}", describe_events(&outcome));
+}

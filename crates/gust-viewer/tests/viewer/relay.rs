@@ -237,7 +237,6 @@ impl Relay {
                     save_ages_seconds: Vec::new(),
                     started_at_sequence: 0,
                     is_blocked: false,
-                    was_blocked: false,
                     is_synchronized: true,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]

@@ -121,8 +121,6 @@ pub struct Listing {
     pub started_at_sequence: u64,
     /// The relay does not carry the channel, so a further rank is searched in its place.
     pub is_blocked: bool,
-    /// It blocked the channel while a retained segment may have been saved, so a further rank is searched too.
-    pub was_blocked: bool,
 }
 
 impl Listing {

@@ -169,28 +169,6 @@ fn load_after_authority_change(mut records: Vec<ControlRecord>) -> RecordSet {
 }
 
 #[test]
-fn relays_of_a_replaced_authority_are_former_holders_until_they_join_or_are_denied() {
-    let [leaked, authority] = ["leaked", "authority"].map(|name| derive_key(name, 0));
-    let create_entry = |authority, index| fixtures::create_relay(authority, index, "domain", 100).1;
-    let former = [1, 2, 3].map(|index| create_entry(&leaked, index));
-    let mut records =
-        load_after_authority_change(former.clone().map(ControlRecord::Advertisement).into());
-    assert_eq!(records.list_former_holders(get_channel(0)).len(), 3);
-    records.insert_verified(ControlRecord::Advertisement(create_entry(&authority, 1)));
-    let denial = Denial {
-        authority: authority.public_key(),
-        subject: former[1].id().into(),
-        serial: 1,
-        is_denied: true,
-    };
-    records.insert_verified(ControlRecord::Denial(Signed::sign(denial, &authority)));
-    assert_eq!(records.list_former_holders(get_channel(0)), former[2..]);
-    let stored = (records.iter().cloned()).chain(former.clone().map(ControlRecord::Advertisement));
-    let records = load_after_authority_change(stored.collect());
-    assert_eq!(records.list_former_holders(get_channel(0)), former[2..]);
-}
-
-#[test]
 fn revocations_reach_empty_relays_while_their_channels_await_a_new_grant() {
     let mut network = TestNetwork::start_with_admission(4, Admission::Granted);
     let has_every_floor = |network: &TestNetwork| {

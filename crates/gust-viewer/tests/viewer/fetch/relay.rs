@@ -205,7 +205,6 @@ impl ModelRelay {
                     save_ages_seconds: Vec::new(),
                     started_at_sequence: self.started_at_sequence,
                     is_blocked: self.behaviour == Behaviour::Block,
-                    was_blocked: false,
                     is_synchronized,
                 };
                 if matches!(self.behaviour, Behaviour::Rebuild | Behaviour::FailRebuild) {
