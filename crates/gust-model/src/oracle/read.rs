@@ -8,7 +8,7 @@ use gust_log::Part;
 use super::log::{ChannelLog, SPREAD_MS, Segment};
 use crate::finding::{Class, Limit, Verdict};
 use crate::history::Read;
-use crate::scenario::{Cut, Phase, Role};
+use crate::scenario::{Cut, Phase, ReadKind, Role};
 
 /// The output is valid, but could not be confirmed as the newest or as complete.
 pub const UNCONFIRMED_EXIT_CODE: i32 = 4;
@@ -51,6 +51,17 @@ impl<'a> ReadCheck<'a> {
         let (relays, machine) = (&self.log.history.relays, &self.read.machine);
         if !self.has_honest_contact(machine.started_ms) {
             return Some(Limit::NoHonestContact);
+        }
+        let has_partition = |time_ms| {
+            relays
+                .iter_partitions(&(time_ms..=time_ms))
+                .next()
+                .is_some()
+        };
+        // One quorum then has answers from both sides.
+        let spans_healing = has_partition(machine.started_ms) && !has_partition(time_ms);
+        if spans_healing && self.read.kind == ReadKind::Shows && !relays.colluders.is_empty() {
+            return Some(Limit::ColludersSpanPartition);
         }
         let times = machine.started_ms.saturating_sub(RECONNECT_MS)..=time_ms;
         relays
