@@ -378,5 +378,9 @@ fn late_freshness_proof_does_not_postdate_the_start_of_a_file() {
     channel.finish_show(second, 15);
     let outcome = channel.wait_for_exit(viewer, 10 * SECOND, 0);
     let expected = channel.list_parts(&[second]);
-    assert!(outcome.list_parts().ends_with(&expected), "{}", describe_events(&outcome));
+    assert!(
+        outcome.list_parts().ends_with(&expected),
+        "{}",
+        describe_events(&outcome)
+    );
 }

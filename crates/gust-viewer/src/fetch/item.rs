@@ -144,6 +144,7 @@ impl ItemBuilder<'_> {
             && (self
                 .search
                 .list_possible_holders(&(sequence..=sequence), |_| false))
-            .is_empty()
+            .iter()
+            .all(|&(_, is_silent)| !is_silent)
     }
 }

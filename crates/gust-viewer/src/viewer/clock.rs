@@ -209,8 +209,16 @@ impl PublisherClock {
         FRESH_AGE_MS.contains(&self.estimate_age_ms(now, header))
     }
 
-    /// Returns the most likely Unix time on the clock of the publisher of `header`.
+    /// Returns the most likely Unix time on the clock of the publisher of `header`. A proof that an outage has delayed
+    /// is seconds wide, so the wall clock counts if it lies within such a one.
     pub fn estimate_time_ms(&self, now: Now, header: &PartHeader) -> u64 {
+        let proof = (self.find_proof(header.broadcast)).or(self.proofs.iter().flatten().next());
+        if let Some(proof) = proof.filter(|proof| proof.round_trip_ms > MAX_DIVERGENCE_MS) {
+            let lead_ms = proof.get_upper_bound_ms(now.instant) - now.unix_ms as i64;
+            if (0..=proof.round_trip_ms + MIN_IMPROVEMENT_MS).contains(&lead_ms) {
+                return now.unix_ms;
+            }
+        }
         (header.capture_time_ms).saturating_add_signed(self.estimate_age_ms(now, header))
     }
 

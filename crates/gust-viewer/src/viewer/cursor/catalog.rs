@@ -262,8 +262,10 @@ impl Catalog {
     pub fn has_missed_video(&self, start: Position, running: Option<BroadcastId>) -> bool {
         let after_start = Position::new(start.sequence + 2, 0);
         let is_missed = |extent: Extent| {
-            let has_ended_at_start =
-                extent.state == BroadcastState::Ended && extent.end.sequence <= start.sequence + 1;
+            let has_ended_at_start = self.iter_extents().any(|other| {
+                (other.id, other.state) == (extent.id, BroadcastState::Ended)
+                    && other.end.sequence <= start.sequence + 1
+            });
             let first = if extent.get_start() >= start && !has_ended_at_start {
                 start
             } else {
@@ -366,6 +368,14 @@ impl Catalog {
                     && extent.state != BroadcastState::Open
                     && extent.serial >= self.floor
             })
+    }
+
+    /// Returns whether a record or an end marker closes an unrevoked broadcast that has `position`.
+    pub fn is_closed_at(&self, position: Position) -> bool {
+        self.iter_unrevoked().any(|extent| {
+            extent.state != BroadcastState::Open
+                && (extent.get_start()..extent.end).contains(&position)
+        })
     }
 
     /// Returns whether the last record that begins by `position` is open, and its key is not revoked.

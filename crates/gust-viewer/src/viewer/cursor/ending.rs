@@ -8,7 +8,7 @@ use super::pauses::Pauses;
 use super::wait::ANSWER_TIMEOUT;
 use crate::viewer::context::Context;
 use crate::viewer::timeline::Timeline;
-use crate::{ViewerEvent, ViewerWarning};
+use crate::{GapReason, ViewerEvent, ViewerWarning};
 
 #[derive(Debug, Default)]
 pub struct Ending {
@@ -51,8 +51,11 @@ impl Ending {
         // A revocation may have withdrawn an end marker that an unrevoked record confirms.
         if timeline.last_header().is_none()
             && timeline.has_started()
-            && let Some(end) = next.and_then(|next| catalog.find_signed_end(next))
+            && let Some(position) = next.or(timeline.uncovered_position())
+            && let Some(end) = catalog.find_signed_end(position)
+            && (next.is_some() || catalog.find_next_start(position).is_none())
         {
+            timeline.skip_to(position, GapReason::Revoked);
             timeline.pass_end(end.serial, context.events);
         }
         let may_continue = timeline.is_lossless() && !timeline.has_passed_final_sequence();

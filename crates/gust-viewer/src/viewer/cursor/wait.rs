@@ -99,7 +99,7 @@ pub fn compute_timeout(hole: Hole, circumstances: &Circumstances) -> Duration {
     // A file waits for an encoder that has closed its broadcast with a backlog, even if another show follows.
     let is_replaced = takeover.is_some_and(|(sequence, is_other_directory)| {
         !circumstances.is_file
-            || is_other_directory && catalog.is_open_at(hole.start)
+            || is_other_directory && !catalog.is_closed_at(hole.start)
             || get_age(sequence) >= max_timeout
     });
     let is_settled = takeover.is_some_and(|(sequence, is_other_directory)| {
