@@ -77,6 +77,13 @@ impl Hole {
             }
             _ => {}
         }
+        // A raid's broadcast began before its notice, and nothing has shown where.
+        if catalog.find_raid_after(self.start) == Some(self.end)
+            && catalog.find_published(self.start).is_none()
+            && matches!(self.reason, NeverPublished | BeyondHead | Revoked)
+        {
+            self.reason = Unclosed;
+        }
         self
     }
 }
