@@ -49,7 +49,7 @@ Seeds 600,000 to 604,999 ran once, on the code before the last fixes, and six ha
 | 601,295 | A revocation withdrew an end marker during the pipe's check | Fixed |
 | 602,367 | The backlog above | Fixed |
 | 603,725 | A raid notice arrived before any header of its broadcast, and a `revoked` gap ran up to it | Fixed |
-| 603,496 | A restored backup abandoned a saved segment in a partition | Accepted if no holder is in reach |
+| 603,496 | A restored backup abandoned a saved segment in a partition, with one holder in reach that had just restarted | Open |
 | 604,232 | Two colluders and one honest relay, all with empty disks and alone, confirmed "not live yet" | Open |
 
 A primary that returns within 1.5 s of a takeover, to relays that cannot reach the standby's, still forks. A longer wait only

@@ -17,9 +17,10 @@ use rayon::prelude::*;
 
 pub use self::execute::MessageTrace;
 pub use self::finding::{Class, Expectation, Finding, Limit, Verdict, Violation};
-use self::history::History;
+use self::history::{History, Outcome};
 pub use self::report::{Report, Tolerance};
 pub use self::scenario::Family;
+use self::scenario::ReadKind;
 
 /// Runs `seeds` on all cores. With `family`, it skips the seeds of the others.
 pub fn run_seeds(seeds: Range<u64>, family: Option<Family>) -> Report {
@@ -46,8 +47,22 @@ fn judge_seed(seed: u64, trace: Option<MessageTrace>) -> (History, Verdict) {
     let mut scenario = generate::generate_scenario(seed);
     let history = execute::run_scenario(scenario.clone(), trace);
     let verdict = oracle::judge_history(&history);
-    let is_waiting = |violation: &Violation| violation.class == Class::ViewerFailsAfterRecovery;
-    if !verdict.violations.iter().any(is_waiting) || !oracle::has_pending_video(&history) {
+    let is_waiting = |violation: &Violation| {
+        history.reads.iter().any(|read| {
+            let prefix = format!("{} ", read.machine.host);
+            read.kind != ReadKind::Pipe
+                && matches!(&read.outcome, Outcome::Watch(outcome) if outcome.exit_code.is_none())
+                && violation.description.starts_with(&prefix)
+        })
+    };
+    let failures = Vec::from_iter(
+        (verdict.violations.iter())
+            .filter(|violation| violation.class == Class::ViewerFailsAfterRecovery),
+    );
+    if failures.is_empty()
+        || !failures.into_iter().all(is_waiting)
+        || !oracle::has_pending_video(&history)
+    {
         return (history, verdict);
     }
     if let Some((stop_ms, _)) = scenario.steps.last_mut() {

@@ -15,6 +15,7 @@ use self::read::ReadCheck;
 pub use self::watch::PENDING_TIMEOUT_MS;
 use crate::finding::{Class, Verdict};
 use crate::history::{History, Outcome};
+use crate::scenario::Role;
 
 pub fn judge_history(history: &History) -> Verdict {
     let mut verdict = Verdict::default();
@@ -45,7 +46,7 @@ pub fn judge_history(history: &History) -> Verdict {
     verdict
 }
 
-/// Returns whether a publisher signed a segment that nobody has saved or abandoned.
+/// Returns whether the streamer signed a segment that nobody has saved or abandoned.
 pub fn has_pending_video(history: &History) -> bool {
     let events = history.runs.iter().flat_map(|run| &run.events);
     let is_abandoned = |expected: u64| {
@@ -54,5 +55,7 @@ pub fn has_pending_video(history: &History) -> bool {
         })
     };
     let log = ChannelLog::new(history, 0);
-    (log.segments.iter()).any(|segment| segment.save.is_none() && !is_abandoned(segment.sequence))
+    (log.segments.iter())
+        .filter(|segment| log.get_run(segment.run_index).role != Role::Thief)
+        .any(|segment| segment.save.is_none() && !is_abandoned(segment.sequence))
 }

@@ -15,7 +15,7 @@ use crate::fetch::{
 use crate::viewer::events::EventQueue;
 use crate::viewer::link::Link;
 use crate::viewer::pool::Pool;
-use crate::viewer::timeline::Timeline;
+use crate::viewer::timeline::{MEMORY_SEQUENCES, Timeline};
 
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
@@ -77,8 +77,9 @@ impl Hole {
             }
             _ => {}
         }
-        // A raid's broadcast began before its notice, and nothing has shown where.
+        // A raid's broadcast began before its notice, and the live feed has not shown where.
         if catalog.find_raid_after(self.start) == Some(self.end)
+            && self.end.sequence > self.start.sequence + MEMORY_SEQUENCES
             && catalog.find_published(self.start).is_none()
             && matches!(self.reason, NeverPublished | BeyondHead | Revoked)
         {
