@@ -85,7 +85,8 @@ impl ControlPlane {
             outbox.send_control(connection, ControlMessage::Records(vec![record]));
         }
         link.domain = Some(member.domain().clone());
-        (link.last_heard_at, link.is_dormant) = (now.instant, false);
+        link.heartbeat.record_message(now.instant);
+        link.is_dormant = false;
         self.membership.report_peer_address(outbox, connection);
         self.send_ungranted_floors(outbox, connection);
         if self.is_isolated {
