@@ -6,7 +6,6 @@
 mod cached_order;
 mod catch_up;
 mod flood;
-mod heartbeat;
 mod lost_ranks;
 mod membership;
 mod neighbour;
@@ -34,7 +33,7 @@ use gust_log::{
     RelayAdvertisement, RelayId, SecretKey, Signed,
 };
 use gust_wire::{
-    Admission, ConnectionId, ControlMessage, Digest, Input, Instant, MAX_RECORDS_PER_MESSAGE,
+    Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
     MAX_RELAYS_PER_MESSAGE, Message, Network, Now, Outbox, Priority, RelayHealth, RelayQuery,
     SessionMessage, TokenBucket, measure_frame,
 };
@@ -60,8 +59,10 @@ use crate::Budgets;
 
 /// Period of link maintenance.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
-/// Period at which a changed digest is sent.
+/// Period of digests, which also serve as keep-alives.
 const DIGEST_INTERVAL: Duration = Duration::from_secs(1);
+/// The same on dormant links. It is long enough for a neighbour that only receives to notice too.
+const DORMANT_DIGEST_INTERVAL: Duration = Duration::from_secs(5);
 /// Period at which other relays' renewals are written to disk.
 const RENEWAL_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 /// Period of certificate expiry checks. Certificates last a year.
@@ -155,8 +156,7 @@ pub struct ControlPlane {
     next_update_at: Option<Instant>,
     next_tick_at: Instant,
     next_digest_at: Instant,
-    /// The digest that every responsive neighbour has been sent.
-    sent_digest: Option<Digest>,
+    next_dormant_digest_at: Instant,
     next_expiry_at: Instant,
     next_renewal_write_at: Instant,
 }
@@ -198,7 +198,7 @@ impl ControlPlane {
             next_update_at: None,
             next_tick_at: now.instant,
             next_digest_at: now.instant,
-            sent_digest: None,
+            next_dormant_digest_at: now.instant,
             next_expiry_at: now.instant,
             next_renewal_write_at: now.instant,
         };
@@ -434,8 +434,6 @@ impl ControlPlane {
             for connection in self.overlay.expire_links(now.instant) {
                 self.close_link(outbox, connection);
             }
-            let probed = self.overlay.select_probes(now.instant);
-            outbox.broadcast(probed, ControlMessage::GetDigest, Priority::Control);
         }
         let connections: Vec<ConnectionId> = self.overlay.responsive_connections().collect();
         self.is_isolated =
@@ -447,10 +445,10 @@ impl ControlPlane {
         self.exchange_ungranted_floors(outbox);
         self.update_catch_up(now, outbox, budgets);
         self.maintain_roster(now, outbox, budgets.is_late(now.instant));
-        self.send_digests(now.instant, outbox);
         if now.instant >= self.next_digest_at {
             self.next_digest_at = now.instant + DIGEST_INTERVAL;
             self.publish_advertisement(now, outbox);
+            self.send_digests(now.instant, outbox);
             self.write_marker();
             self.persist.resume_writes();
             self.flood.reset_attribute_limits();
@@ -499,8 +497,7 @@ impl ControlPlane {
             .get_mut(&connection)
             .filter(|link| link.is_established())
         {
-            link.heartbeat.record_message(now.instant);
-            link.is_dormant = false;
+            (link.last_heard_at, link.is_dormant) = (now.instant, false);
             if self.is_isolated {
                 self.begin_catch_up(now, outbox);
             }
@@ -580,12 +577,6 @@ impl ControlPlane {
             ControlMessage::UngrantedFloorsReceived => self.complete_floor_page(connection),
             ControlMessage::JoinOverlay(relay) => self.handle_join(now, outbox, connection, relay),
             ControlMessage::Digest(digest) => self.handle_digest(now, outbox, connection, digest),
-            ControlMessage::GetDigest => {
-                if self.is_overlay_connection(connection) {
-                    outbox
-                        .send_control(connection, ControlMessage::Digest(self.get_pulled_digest()));
-                }
-            }
             ControlMessage::Query { session, query } => {
                 self.handle_query(now, outbox, connection, session, &query)
             }
@@ -801,18 +792,17 @@ impl ControlPlane {
             .is_some_and(overlay::Link::is_outbound)
     }
 
-    fn get_pulled_digest(&self) -> Digest {
-        get_pulled_tree(self.postponed.as_ref(), &self.records).root_digest()
-    }
-
     fn send_digests(&mut self, now: Instant, outbox: &mut Outbox) {
-        let digest = self.get_pulled_digest();
-        let has_changed =
-            now >= self.next_digest_at && self.sent_digest.replace(digest) != Some(digest);
-        let connections = self.overlay.select_digest_recipients(now, has_changed);
+        let connections = if now >= self.next_dormant_digest_at {
+            self.next_dormant_digest_at = now + DORMANT_DIGEST_INTERVAL;
+            self.overlay.established_connections().collect()
+        } else {
+            self.overlay.responsive_connections().collect()
+        };
+        let tree = get_pulled_tree(self.postponed.as_ref(), &self.records);
         outbox.broadcast(
             connections,
-            ControlMessage::Digest(digest),
+            ControlMessage::Digest(tree.root_digest()),
             Priority::Control,
         );
     }

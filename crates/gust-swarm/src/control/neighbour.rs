@@ -85,8 +85,7 @@ impl ControlPlane {
             outbox.send_control(connection, ControlMessage::Records(vec![record]));
         }
         link.domain = Some(member.domain().clone());
-        link.heartbeat.record_message(now.instant);
-        link.is_dormant = false;
+        (link.last_heard_at, link.is_dormant) = (now.instant, false);
         self.membership.report_peer_address(outbox, connection);
         self.send_ungranted_floors(outbox, connection);
         if self.is_isolated {

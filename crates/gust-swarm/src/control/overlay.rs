@@ -7,7 +7,6 @@ use std::time::Duration;
 use gust_log::{Advertisement, LeaseDuration, RelayId};
 use gust_wire::{ConnectionId, Contact, ControlMessage, Instant, Outbox, TokenBucket, Transport};
 
-use super::heartbeat::{Heartbeat, needs_probes};
 use super::preferred::PreferredNeighbours;
 use super::reconcile::Reconciliation;
 use super::{Roster, TICK_INTERVAL};
@@ -21,6 +20,8 @@ const MAX_PENDING_DIALS: usize = 64;
 const OWN_DOMAIN_LINK_COUNT: usize = OUTBOUND_COUNT / 2;
 /// Most accepted neighbours. Only a bootstrap relay of a starting network comes near it.
 const MAX_INBOUND_COUNT: usize = 256;
+/// Three missed digests make a link dormant.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A dormant link is closed after this much silence.
 const DORMANT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Established dormant links to one relay in one direction: one, and an abandoned replacement.
@@ -58,7 +59,7 @@ pub(super) struct Link {
     pub contact: Contact,
     /// The certified domain, known once the link is established.
     pub domain: Option<Arc<str>>,
-    pub heartbeat: Heartbeat,
+    pub last_heard_at: Instant,
     /// The link has timed out and is being replaced. It stays open and carries records meanwhile:
     /// between overloaded relays it is slow, but a new handshake is slower.
     pub is_dormant: bool,
@@ -74,7 +75,7 @@ impl Link {
             kind,
             contact,
             domain: None,
-            heartbeat: Heartbeat::new(now),
+            last_heard_at: now,
             is_dormant: false,
             dial_timeout: DIAL_TIMEOUT,
             reconciliation: None,
@@ -90,13 +91,13 @@ impl Link {
         self.is_established() && !self.is_dormant
     }
 
-    fn has_timed_out(&self, now: Instant) -> bool {
+    fn get_timeout(&self) -> Duration {
         if self.is_dormant {
-            self.heartbeat.measure_silence(now) >= DORMANT_TIMEOUT
+            DORMANT_TIMEOUT
         } else if self.is_established() {
-            self.heartbeat.has_missed_probe(now)
+            SILENCE_TIMEOUT
         } else {
-            self.heartbeat.measure_silence(now) >= self.dial_timeout
+            self.dial_timeout
         }
     }
 
@@ -175,42 +176,12 @@ impl Overlay {
             .saturating_sub(self.links.values().filter(is_heard).count())
     }
 
-    /// Returns the responsive links that are to be probed now.
-    pub fn select_probes(&mut self, now: Instant) -> Arc<[ConnectionId]> {
-        let responsive = self.links.values().filter(|link| link.is_responsive());
-        if !needs_probes(now, responsive.map(|link| &link.heartbeat)) {
-            return Arc::default();
-        }
-        (self.links.iter_mut())
-            .filter_map(|(&connection, link)| {
-                (link.is_responsive() && link.heartbeat.try_probe(now)).then_some(connection)
-            })
-            .collect()
-    }
-
-    /// Returns the established links that are due a digest now, which is all if it `has_changed`.
-    pub fn select_digest_recipients(
-        &mut self,
-        now: Instant,
-        has_changed: bool,
-    ) -> Arc<[ConnectionId]> {
-        let due = self.links.iter_mut().filter(|(_, link)| {
-            link.is_established()
-                && (link.heartbeat.is_digest_due(now) || has_changed && !link.is_dormant)
-        });
-        due.map(|(&connection, link)| {
-            link.heartbeat.record_digest(now, &mut self.rng);
-            connection
-        })
-        .collect()
-    }
-
     /// Makes the links that have timed out dormant, and returns those to close.
     pub fn expire_links(&mut self, now: Instant) -> Vec<ConnectionId> {
         let mut connections: Vec<_> = self.links.keys().copied().collect();
         connections.retain(|&connection| {
             let link = &self.links[&connection];
-            if !link.has_timed_out(now) {
+            if now - link.last_heard_at < link.get_timeout() {
                 return self.is_needless_replacement(connection, link);
             }
             let is_kept = self.can_become_dormant(link);

@@ -226,11 +226,9 @@ fn compute_cost(message: &Message) -> u64 {
         Message::Directory(_) => REGISTRAR_REQUEST_COST,
         // A neighbour has one such request outstanding, which waits for the relay's budget.
         Message::Broadcast(_) => 0,
-        Message::Control(
-            ControlMessage::GetRoster { .. }
-            | ControlMessage::GetHealth
-            | ControlMessage::GetDigest,
-        ) => REQUEST_COST,
+        Message::Control(ControlMessage::GetRoster { .. } | ControlMessage::GetHealth) => {
+            REQUEST_COST
+        }
         // The control plane and the archive apply their own limits, and say when they refuse.
         Message::Control(_) | Message::Archive(_) | Message::Live(LiveMessage::Unsubscribe(_)) => 0,
         Message::Live(

@@ -34,10 +34,8 @@ define_messages! {
         } = 5,
         /// First message on a connection that a relay dials for the control overlay.
         JoinOverlay(Advertisement) = 6,
-        /// The digest of the sender's records other than advertisements and leases, sent to each overlay neighbour every few seconds.
+        /// The digest of the sender's records other than advertisements and leases, sent to each overlay neighbour every second.
         Digest(Digest) = 7,
-        /// Asks a neighbour that has been quiet for its `Digest`.
-        GetDigest = 40,
         /// One step of the requester's reconciliation number `session`.
         Query { session: u32, query: RecordQuery } = 8,
         /// Answers `Query`, in request order.
