@@ -310,17 +310,6 @@ impl Archive {
         (!is_dialled).then_some(input)
     }
 
-    /// Returns 0 for a replica link, and 1 for a shard link.
-    pub fn classify_link(&self, connection: ConnectionId) -> Option<usize> {
-        let protocols = &self.protocols;
-        [
-            protocols.replication.is_dialled(connection),
-            protocols.shards.is_dialled(connection),
-        ]
-        .iter()
-        .position(|&is_dialled| is_dialled)
-    }
-
     /// Discards the state of a connection. The relay calls it for each one that it closes itself.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         let protocols = &mut self.protocols;

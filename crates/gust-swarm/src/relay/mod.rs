@@ -3,7 +3,6 @@
 mod offenders;
 mod recent_revocations;
 mod sessions;
-mod sharing;
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -62,7 +61,6 @@ pub enum RelayEvent {
 pub struct Relay {
     context: Context,
     sessions: Sessions,
-    sharing: sharing::Sharing,
     offenders: Offenders,
     /// The failure domain that the connected peers know.
     announced_domain: Arc<str>,
@@ -94,7 +92,6 @@ impl Relay {
             directory: Directory::default(),
             context,
             sessions: Sessions::default(),
-            sharing: Default::default(),
             offenders: Offenders::default(),
             recent_revocations: Default::default(),
             introduction_budget: TokenBucket::new(CALM_INTRODUCTION_RATE, CALM_INTRODUCTION_RATE),
@@ -622,7 +619,6 @@ impl Relay {
             self.begin_drain(self.context.now);
         }
         let now = self.context.now.instant;
-        self.keep_shared_open();
         self.live.handle_tick(&mut self.context, TICK_INTERVAL);
         let Context {
             links,
@@ -798,7 +794,6 @@ impl Relay {
 impl Node for Relay {
     fn handle_input(&mut self, now: Now, input: Input) {
         self.advance_time(now);
-        let input = self.map_input(input);
         let health = self.context.budgets.health();
         (self.context.silent_relays).record_input(now.instant, health, &input);
         self.offenders.record_input(&input);
@@ -849,13 +844,8 @@ impl Node for Relay {
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        let command = loop {
-            let command = self.context.outbox.poll_command()?;
-            self.context.silent_relays.record_command(&command);
-            if let Some(command) = self.map_command(command) {
-                break command;
-            }
-        };
+        let command = self.context.outbox.poll_command()?;
+        self.context.silent_relays.record_command(&command);
         self.offenders.record_command(&command);
         if let Command::Send {
             connection,
