@@ -87,11 +87,11 @@ async function endShow(
     .locator("video")
     .evaluate((video) => (video as unknown as Record<string, number>).webkitAudioDecodedByteCount!);
   const { soundTimes } = await player.readRecording();
-  const soundMs = soundTimes.at(-1)! - soundTimes[0]!;
+  const soundSeconds = new Set(soundTimes.map((unixMs) => Math.floor(unixMs / 1000))).size;
   // Either amounts to about 6 s. Web Audio does not see the sound of a video element.
   assert.ok(
-    soundMs > 6000 || audioByteCount > 50_000,
-    `${soundMs} ms of sound were played, and ${audioByteCount} bytes decoded`,
+    soundSeconds >= 6 || audioByteCount > 50_000,
+    `${soundSeconds} s had sound, and ${audioByteCount} bytes decoded`,
   );
   await publisher.stop("SIGINT");
   await viewer.exited;

@@ -76,7 +76,8 @@ export function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): vo
     construct(target, parameters: [string, string]) {
       const socket = new target(...parameters);
       socket.addEventListener("message", ({ data }: MessageEvent<ArrayBuffer>) => {
-        if (data.byteLength > 1500) window.recording.mediaTimes.push(Date.now());
+        // A header has under 500 bytes, and the smallest part of a test clip about 550.
+        if (data.byteLength > 512) window.recording.mediaTimes.push(Date.now());
       });
       return socket;
     },
