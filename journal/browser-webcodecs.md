@@ -25,7 +25,7 @@ The goals were 45 ms, and 91 ms with sound. The second is missed by 1 ms on a qu
 | Chromium's audio output, 42, and the worklet's margin, 16, less the 32 by which the sound may follow | 26 |
 | Jitter and headroom, by subtraction | 18 |
 
-A second attempt bounds the headroom by two round trips, since a busy machine's spikes do not double as retransmissions do, and lets the sound follow by 36 ms. It has not
+A second attempt bounds the headroom by two round trips and a frame (with 5 ms for the frame, periodic stalls still stopped the sound), since a busy machine's spikes do not double as retransmissions do, and lets the sound follow by 36 ms. It has not
 been measured on a quiet host. On a busy one it gained little, because the viewer's round trip is sampled during the join, when the page is busy: 43 ms on loopback.
 What remains is a smaller audio buffer (`latencyHint`), and accepting short dropouts in exchange for delay.
 

@@ -64,7 +64,7 @@ test("jitter that no round trip explains is not doubled", () => {
   const frames = simulatePath(20, getDelayMs, { audioDelayMs: 30 }).filter(
     ({ timeMs }) => timeMs > 6000,
   );
-  assert.ok(frames.every(({ delayMs, stallMs }) => delayMs < 140 && stallMs === 0));
+  assert.ok(frames.every(({ delayMs, stallMs }) => delayMs < 170 && stallMs === 0));
 });
 
 test("one outage is skipped and leaves no buffer, and repeated ones are buffered", () => {

@@ -5,8 +5,8 @@ import type { PathEstimate } from "./messages";
 const PICTURE_TOLERANCE = { usualMs: 30, rareMs: 100 };
 /** Such jitter comes from retransmissions, which can take twice as long the next time. Less gets half. */
 const RETRANSMISSION_JITTER_MS = 120;
-/** The headroom without a round trip. The jitter of a busy machine does not double as a retransmission does. */
-const BASE_HEADROOM_MS = 5;
+/** Other jitter does not double, but the same stall delays a frame by up to one frame interval more or less. */
+const BASE_HEADROOM_MS = 35;
 const MAX_HEADROOM_MS = 300;
 /** Excess buffer above which a jump is better than faster playback. */
 const JUMP_THRESHOLD_MS = 1000;
