@@ -29,6 +29,9 @@ passed some time on an inference, called it `restart`, `revoked` or `expired`, a
 Pipes check only with their control relays, since an audience of them would overload 20 registrars. A restart and a standby on
 two sides of a partition that outlasts the show can therefore still give a pipe a false `restart`. No seed has shown that.
 
+A file first checked any wait of 2 s. One that was started together with a slow publisher then exited 4 for a whole show if most relays
+had died by its end. Waits under 10 s are no longer checked, which leaves a second encoder's show within those seconds unnoticed.
+
 ## How long a file waits for a backlog
 
 | Rule once another show follows | Skips video that is saved later | Waits five minutes for video that never comes |

@@ -39,6 +39,8 @@ use crate::{GapReason, Playback, StallReason, StartAt, ViewerEvent};
 
 /// The relays' time, by which a session dates its start and its reads, can be wrong by this many seconds.
 const CLOCK_ERROR_SECONDS: u64 = 2;
+/// A file that waits less was started together with its publisher, and does not depend on a read quorum at its end.
+const MIN_CHECKED_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Cursor {
@@ -270,7 +272,7 @@ impl Cursor {
         if let Some(first_sequence) = timeline.get_first_sequence()
             && std::mem::take(&mut self.has_lead_in)
             && timeline.playback() == Playback::Lossless
-            && (now.instant - timeline.started_at()).as_secs() >= CLOCK_ERROR_SECONDS
+            && now.instant - timeline.started_at() >= MIN_CHECKED_WAIT
         {
             let start = self.create_entry().estimate_start(now, timeline);
             (self.pauses).add_pause(start.sequence + CLOCK_ERROR_SECONDS..first_sequence);
