@@ -702,3 +702,74 @@ A second model checked these by reading.
 | The audit accepted a viewer's exit 4 after any kill of a publisher | Rejected. It now does so only if that state directory has not run again |
 
 `replace-every-relay.py` passed inside the full checks in 542 s, which took them over 12 minutes. It is now a release check.
+
+## Review of the changes since 8f5a90da
+
+A model that wrote none of the code read the diff. Its runs used unoptimized binaries of `12cf2634` on an overloaded machine.
+
+### The default part length
+
+The default fell from 200 to 50 ms. 26 scenarios and four lab tests then began to state 200 ms. Their workload and bounds are as before, but
+they no longer test what users run. Simulated, on each scenario's own seed:
+
+| Scenario | 200 ms | 50 ms |
+|---|---|---|
+| `outage-small` without its exemption | Passes | Live share 0.980 |
+| `cold-start` | Join p99 1.4 s | 15.6 s, and live share 0.987 |
+| `pause-busy` | Recovers in 5.7 s | Never recovers. Live share 0.913, save p99 23 s |
+| `pause-long` | Saves in time | Two saves are late, and one takes 23 s |
+| `revocation-in-overload` | Live share 0.59 | 0.23. The revocation still arrives within 10 s |
+| `partition-of-a-region` | Live share 0.992 | 0.990. No viewer is isolated |
+| `leak-partition` | Not run | One viewer is not live for 5.3 s, so its test would fail |
+| `region-loss` | Passes | Exceeds the bound on work by 22% |
+| `pause`, `partition`, `restart` | Exceed only the bound on work | The same |
+| `slow-sources`, `renditions`, `steady-slow-links` | Only the last was run, and passes | Pass. `slow-sources` has 93.8% at the highest rendition, against a bound of 93% |
+
+No run broke a safety property. These runs precede 910a97da, which changed the recovery from a pause.
+
+**Looser, and only partly repaired.** The first two rows now have expected failures at the default, the second among the sweeps. The others have none.
+`gust-lab explore` draws 100, 200 or 500 ms for its random faults and never the default; another draw would change its regression seeds.
+The streamer of `gust-testnet` keeps 200 ms. At 50 ms nine tests fail, since their kills abandon the open segment; that cause was inferred, not traced for each.
+
+### Rejected, and repaired
+
+| Change | What it could hide | Repair |
+|---|---|---|
+| The browser tests counted a message as media above 1,500 bytes, which most parts no longer reach | A healthy stream had six "stalls" in 12 s, so any skip to live was explained. No line of the check had changed | 512 bytes. The 11 encoder streams then passed in Firefox, once |
+| The ingest test took the time from the first sound to the last for the amount of sound | Silence in between | It counts the seconds that had sound |
+| The model ran a seed five minutes longer after any `ViewerFailsAfterRecovery`, if any segment was unsaved | A pipe that hangs, although it never waits for pending video | Only for a viewer that is no pipe and still runs, and not for a thief's segments |
+| Any list of shows across the end of a partition was a limit, if any relay colluded | Every fault of that read | A registrar on the other side must collude |
+
+### Looser, and accepted
+
+| Change | Reason, and what is no longer checked |
+|---|---|
+| That narrower limit, and `HoldersOutOfReach` | Both are wrong answers that failing seeds showed, and the product still gives them. They are listed limits without an expected failure |
+| A read may fail with exactly half of the registrars gone, and a range across a pause exits 4 without a quorum | By design: a read needs a strict majority. The tests have both sides of the new threshold |
+| A player's gap at a restart is `unknown`; the audit accepts exit 4 after a thief's `unknown` gap | By design. The audit does not check that the thief caused that gap. Exit 0 after one is still a violation |
+| A fetch that exits 4 with a thief's rival is not also `FetchOmitsSavedVideo` | The rival is judged by itself |
+| The audit's thieves start 60 s later, in a longer partition | A publisher now waits that long before it takes over. The checks are the same |
+| `known_issue_overload_stalls_established_viewers` is a sweep of 20 seeds | Its own seed passes, and the issue remains. It runs before a release, not in CI |
+| `saves-beyond-searched-ranks.py` waits up to 120 s for the first save and then 20 s, not 30 s in all | The old test was wrong: a publisher finds three relays among 36 after a random time. Its assertions stand, and a test in virtual time bounds the warning at 11 s. Nothing bounds that search below 120 s |
+| An idle relay may have 6 MB of anonymous memory, not 30 MB in all | The old figure was mostly the unoptimized program file, which has grown: the old test failed four runs of four, and a relay has 34.5 MB, 3.8 MB of it anonymous. No test bounds the total of a release build, which was 25 MB at 8f5a90da |
+| On a canvas, an underrun is 12 paints without a change | A canvas has no event for it. A freeze under 200 ms is not seen |
+| Most live browser tests run on WebCodecs | Six, and the encoder streams, also run on Media Source Extensions, and all do before a release. That is in Chromium only: Firefox's skip on that fallback is untested, not fixed |
+| Most browser tests of renditions send encoded tracks instead of using `--renditions` | A busy publisher omits a transcoded rendition. Two browser tests and the command-line tests still transcode |
+
+### As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| `file-omits-end-of-overtaken-segment.py` is deleted | It was run once more, and all four files exit 4. A test in virtual time asserts the same |
+| Eight rare classes of the model are forbidden, and the ninth may occur in 2 seeds, not 10 | Stricter. The seeds are the same |
+| The oracle tells shows from runs | A run may split only around another run's broadcast |
+| Command-line tests wait for two to four times as many parts; `slower_link_adds_its_transmission_time` has a quarter of the bounds | The faults still fall in mid-stream, and the relative tolerance is the same |
+| Two store tests write more segments | Segments are smaller, and must still fill the quota |
+| The scheduler's fixture has 200 ms of silence, not 1,000 | The assertions stand, and longer silences have their own test |
+| Browser tests read the canvas as well as the video element | Frames are still identified by their pixels. An unexpected fallback fails a test |
+| Tests of former blocks and former rosters are deleted | So is their code |
+| The checker and the comparison gain `best_rendition_share` and a mean delay | No definition of join time, latency or CPU changed. A scenario without `part_ms` has another workload, so its figures do not compare with earlier ones |
+
+### Not read
+
+The wire vectors, the fuzz targets, the new tests in virtual time, and the simulator outside its transport. No test was rerun with its fix reverted.
