@@ -218,6 +218,10 @@ export interface SessionStatus {
      * The age of the frame on display.
      */
     lagMs: number | undefined;
+    /**
+     * To the relay that sends the live video.
+     */
+    roundTripMs: number | undefined;
     range: Range | undefined;
     /**
      * The retained shows, oldest first.
