@@ -145,3 +145,9 @@ Simulated at the same commit, one run each:
 | Revocation, proof | 362, 143 ms | 261, 362 ms |
 
 In the halved run, the median viewer's latency rose by 1.8 s for one second when the relays failed at the peak. So the whole raided channel waited, probably for a failover at its homes. That was not traced.
+
+## 100 machines with ordinary packets
+
+**Question.** Every earlier run had packets of 60,000 bytes, so that slow start carried a whole backlog at once, and emulated links cannot lose unsynced writes for real. With packets of 1,500 bytes
+and 50 ms parts, does the kernel's TCP give the join and failover times that the simulator predicts, and is every saved segment fetched after a fifth of the relays lose power at a raid's peak?
+`machines-100` asks it of 60 relays and 40 load hosts with two cores each. The audience is sized for packets that cost 100 µs each.
