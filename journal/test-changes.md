@@ -705,7 +705,7 @@ A second model checked these by reading.
 
 ## Review of the changes since 8f5a90da
 
-A model that wrote none of the code read the diff. Its runs used unoptimized binaries of `12cf2634` on an overloaded machine.
+A model that wrote none of the code read the diff up to `708f0933`. Its runs used unoptimized binaries of `12cf2634` on an overloaded machine.
 
 ### The default part length
 
@@ -725,7 +725,8 @@ they no longer test what users run. Simulated, on each scenario's own seed:
 | `pause`, `partition`, `restart` | Exceed only the bound on work | The same |
 | `slow-sources`, `renditions`, `steady-slow-links` | Only the last was run, and passes | Pass. `slow-sources` has 93.8% at the highest rendition, against a bound of 93% |
 
-No run broke a safety property. These runs precede 910a97da, which changed the recovery from a pause.
+No run broke a safety property. These runs precede 910a97da, which changed the recovery from a pause, and the coalescing of parts on a busy relay.
+Only `outage-small` was run after both, and still fails (0.986).
 
 **Looser, and only partly repaired.** The first two rows now have expected failures at the default, the second among the sweeps. The others have none.
 `gust-lab explore` draws 100, 200 or 500 ms for its random faults and never the default; another draw would change its regression seeds.
@@ -752,6 +753,7 @@ The streamer of `gust-testnet` keeps 200 ms. At 50 ms nine tests fail, since the
 | `known_issue_overload_stalls_established_viewers` is a sweep of 20 seeds | Its own seed passes, and the issue remains. It runs before a release, not in CI |
 | `saves-beyond-searched-ranks.py` waits up to 120 s for the first save and then 20 s, not 30 s in all | The old test was wrong: a publisher finds three relays among 36 after a random time. Its assertions stand, and a test in virtual time bounds the warning at 11 s. Nothing bounds that search below 120 s |
 | An idle relay may have 6 MB of anonymous memory, not 30 MB in all | The old figure was mostly the unoptimized program file, which has grown: the old test failed four runs of four, and a relay has 34.5 MB, 3.8 MB of it anonymous. No test bounds the total of a release build, which was 25 MB at 8f5a90da |
+| The new test that jitter is not doubled allows 170 ms, not 140 | The buffer gained a frame of headroom. Twice the jitter is 200 ms |
 | On a canvas, an underrun is 12 paints without a change | A canvas has no event for it. A freeze under 200 ms is not seen |
 | Most live browser tests run on WebCodecs | Six, and the encoder streams, also run on Media Source Extensions, and all do before a release. That is in Chromium only: Firefox's skip on that fallback is untested, not fixed |
 | Most browser tests of renditions send encoded tracks instead of using `--renditions` | A busy publisher omits a transcoded rendition. Two browser tests and the command-line tests still transcode |
