@@ -14,5 +14,12 @@
 
 The reserved size depends on that of the recording, so a piped recording is first copied to a file. The sync of the media runs while it is hashed.
 
-For 518 MB in parts of one picture, an unoptimized build on a busy machine needs 53 MB and 4.5 to 4.8 s, of which verifying the recording alone takes 2.6 s. The old release build needed
-1,029 MB and 6.8 s there for 515 MB in 200 ms parts. `gust verify` of the clip needs 44 MB, and needed 521.
+Release builds, real:
+
+| | Recording | Export | `gust verify` of the clip |
+|---|---|---|---|
+| Before, on a busy machine, one run | 515 MB, 200 ms parts | 6.8 s, 1,029 MB | 6.4 s, 521 MB |
+| After, on a quieter one, two or three runs | 518 MB, one picture a part | 2.1-2.2 s, 48 MB | 2.7-2.8 s, 33 MB |
+
+The runs were not alternated, so the times compare only roughly. The export misses its 2 s narrowly. Verifying the recording alone takes 0.9 s, and the SHA-256 pass follows it on the same thread.
+Hashing the blocks on a second thread while they are written is untried. `gust verify` of a clip is now the slowest command, and checks the embedded recording twice.

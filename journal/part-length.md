@@ -39,7 +39,7 @@ Sound rides with the next picture. A part for each of its frames would add 47 pa
 ## 50 ms or one picture
 
 Real processes on a busy machine, unoptimized build: `scripts/measure-parts.py`, five relays and ten viewers, H.264 without B-frames and AAC. The delay runs from the RTMP
-socket to the pipe of `gust watch`. One run each.
+socket to the pipe of `gust watch`. One run each. [performance.md](../docs/performance.md#part-length) has a later release build on a quieter machine, where a picture takes 2 ms.
 
 | Video | `--part-duration` | Parts a second | Picture p50, p99, ms | Sound p50, ms | Viewer's overhead | All relays' CPU, ms/s |
 |---|---|---|---|---|---|---|
