@@ -164,6 +164,10 @@ Only the whole target shows what grows with relays times channels, so these runs
 | 297d0745, glibc | | | Killed at 57 s. It grew 0.6 GB a virtual second; `--diagnose` takes 2 GB more, and the history 8 GB of disk | 22.5 min |
 | Smaller structures, `malloc_trim`, the heap profiler | 37.2 | 54.2 | Stopped at 58 s and 60.3 GiB | 31 min |
 | Two allocators, threads keep their shards, narrow rank indices, 256 audit links, no profiler; also newer product code | 36.3 | 54.8 | Killed at 60 s and 62.3 GiB | 20 min |
+| **Shared chunks, 128 audit links; also faster joins** | 36.2 | 53.2 | **Finished, with a peak of 60.8 GiB** | 26 min 46 s with the check; 11.6 CPU-hours |
+
+The target fits, without the margin of 56 GiB that we aimed for. The last step was calculated to gain 5 GB and gained under 2 GiB. Faster joins took about 1 GB back (from a tenth), and the rest is
+not explained, since that run had no profiler. [Its results](where-the-time-goes.md#the-whole-target-simulated) are recorded separately.
 
 The peak is at 60 s, when the viewers leave. The heap was 52,200 MiB at 49 s, and the profile is as flat as ever: signed headers 4,600, sorted sets 3,800, the relays' header
 history 2,500, connections 2,200, live windows 1,900, rank orders 1,700. The profiler is now kept, as the feature `heap-profile`.
@@ -187,7 +191,7 @@ changes were not measured apart at that size. At a tenth on eight threads, the s
 
 Headers in a file-backed mapping would free 7 GB. It was not built, because a search of the header history touches old ones.
 
-**Two of these were faults of the product.** From 45 s on, audits make each relay dial 37 holders a second, and each link stayed open for 30 s: over 2,000 connections a relay at the target
+**Two of these were faults of the product.** At 600 relays, audits made each relay dial 37 holders a second at 55 s, and each link stayed open for 30 s: over 2,000 connections a relay at the target
 (calculated). And a busy relay sent its load on every connection from a relay, although only the swarm's links read it. At 600 relays that was 104,000 messages a second at 55 s, twice
 the number at 18 s and nearly as many as parts.
 

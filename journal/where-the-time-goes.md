@@ -76,6 +76,32 @@ checked every machine first, and cost 64. The three runs at a tenth cost 7.
 **Question.** The tenth runs beside other work, but `gusthaven` needs 32 idle cores and most of 64 GB. Does it fit in those and in 30 minutes, does it pass,
 and what fails at 6,000 relays that does not at 600? One separate machine of that size answers it.
 
+**It fits, and fails by two sessions.** Simulated, seed 303, weight 4, one run, on 31442b40 with the faster joins and the [memory changes](simulating-the-target.md#a-third-pass):
+1,994,160 sessions, 99.9997% live, an overhead of 1.11, and none of 3,000 audited segments lost. Times are in ms.
+
+| Phase | Count | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| Part, capture to verified | 429,206,567 | 426 | 590 | 868 | 4,358; 104,453 never |
+| The same after the first play | 427,120,541 | 426 | 586 | 827 | 4,358; 1,611 never |
+| The slowest part of a session | 1,924,424 | 729 | 1,270 | 2,130 | 4,358 |
+| Join | 466,096 | 635 | 1,036 | 1,622 | 10,420 |
+| Join of a raider | 150,000 | 643 | 1,016 | 1,483 | 10,420 |
+| Start of a rewind | 4,756 | 750 | 1,688 | 3,047 | 3,408 |
+| Save | 1,524,108 | 432 | 528 | 786 | 3,523 |
+| Cold fetch of a segment | 3,000 | 647 | 1,614 | 2,556 | 3,801 |
+| Spread of a proof | 86,792 | 122 | 162 | 197 | 614 |
+| Spread of a revocation | 97,808 | 136 | 201 | 311 | 733 |
+
+- **The raiders miss 1 s,** with a p99 of 1,204 ms; every other cohort is under it. The p99 of all parts is about 750 ms in calm seconds, and 1,070 to 1,630 ms from 23 to 27 s, when 300 relays
+  begin to withhold and the 20 busiest lose power.
+- **Joins miss 1.5 s by distance.** Their p99 is 1,286 and 1,368 ms at the two central sites, and 1,761 and 1,827 ms at the others.
+- **One raider first played after 10.4 s** (P5b and P8; session 479884, which joined at 26.2 s). The next slowest join took 3.9 s. Such an outlier suggests a viewer that heard only
+  colluders, which five random relays give 48 of 150,000 viewers. It was not traced.
+- **One rewind waited 13.5 s for a segment** (P4, counted four times for its weight; session 551136, from 41.8 s). It is on the fourth most popular channel, and had waited 6 s for its first part.
+  Such a channel's homes serve ten times the rewinds that they do at a tenth, which is the likely cause. It was not traced either: `--trace session:479884,session:551136` takes another run.
+- **Shard audits are the largest load that a tenth hides.** From 56 s to at least 63 s each relay accepts 106 to 139 connections from relays a second, against 22 to 31 before, and relays' CPU time rises by
+  a fifth. That is three times the mean that we calculated. All channels start together here, so their first audits coincide; closing idle audit links early adds to it, by an unmeasured share.
+
 The same machine then runs `processes-1000`, which needs 32 idle cores: do 1,000 real relays keep every property with colluders, churn, a raid, a fork and a revocation?
 
 ## 1,000 real relays on one machine
