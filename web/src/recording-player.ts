@@ -1,6 +1,6 @@
 import { MediaBuffer } from "./playback/media-buffer";
 import { Playback } from "./playback/playback";
-import type { Surface } from "./playback/renderer";
+import { MAX_BUFFER_SECONDS, type Surface } from "./playback/renderer";
 import type { RecordingDownload } from "./recording-download";
 import { type Player, PlayerError, type PlayerStatus } from "./status";
 import { describeGap, STREAMED_RECORDING_DISCLAIMER } from "./texts";
@@ -107,7 +107,7 @@ export class RecordingPlayer implements Player {
     playback.resetPosition();
     let fragmentCount = 0;
     for await (const fragment of this.#download.readFragments(sequence, leadCount, signal)) {
-      while (playback.renderer.isBufferFull && !signal.aborted)
+      while (playback.renderer.readAheadSeconds > MAX_BUFFER_SECONDS && !signal.aborted)
         await new Promise((resolve) => setTimeout(resolve, BUFFER_POLL_INTERVAL_MS));
       if (signal.aborted) return;
       if (!MediaBuffer.isSupported(fragment.mimeType))
