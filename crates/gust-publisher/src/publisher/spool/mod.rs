@@ -139,7 +139,8 @@ impl Spool {
 
     /// Returns whether relays have acknowledged every segment and statement.
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty() && !self.is_checking() && self.vouches.is_stored()
+        // The findings of a complete check have yet to close an earlier run's broadcast.
+        self.segments.is_empty() && self.holder_check.is_none() && self.vouches.is_stored()
     }
 
     pub fn last_receipt_at(&self) -> Instant {

@@ -58,11 +58,6 @@ impl Spool {
         }
     }
 
-    /// Returns whether the homes have yet to say what they hold of an earlier run.
-    pub(super) fn is_checking(&self) -> bool {
-        (self.holder_check.as_ref()).is_some_and(|check| !check.is_complete())
-    }
-
     /// Returns the result of [`Self::check_recovered`], once.
     pub fn take_findings(&mut self) -> Option<Findings> {
         (self.holder_check.take_if(|check| check.is_complete())).map(HolderCheck::into_findings)
