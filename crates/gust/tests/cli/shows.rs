@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 
-/// Returns the exit code and the listed shows.
+/// Returns the exit code and the listed shows, which are null while no relay listens.
 fn list_shows(cluster: &Cluster) -> (Option<i32>, Value) {
     let output = cluster.run(&[
         "shows",
@@ -18,7 +18,7 @@ fn list_shows(cluster: &Cluster) -> (Option<i32>, Value) {
     ]);
     (
         output.status.code(),
-        serde_json::from_slice(&output.stdout).unwrap(),
+        serde_json::from_slice(&output.stdout).unwrap_or_default(),
     )
 }
 
