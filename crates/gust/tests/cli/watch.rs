@@ -136,7 +136,12 @@ fn name_and_title_reach_viewers_as_text_and_the_next_run_replaces_them() {
             &format!("publisher-{index}"),
             &["--synthetic", "--name", "Ada", "--title", title],
         );
-        publisher.wait_for_events("saved", 1);
+        // The first save may be of a segment that the killed run left.
+        let first_sequence = publisher.wait_for_events("published", 1)["sequence"].as_u64();
+        wait_until("a save of this run", TIMEOUT, || {
+            (publisher.read_events("saved").iter())
+                .any(|event| event["sequence"].as_u64() >= first_sequence)
+        });
         let status = query_status(&cluster);
         assert_eq!([&status["name"], &status["title"]], ["Ada", title]);
         let event = viewer.wait_for_events("profile", index + 1);
