@@ -151,3 +151,24 @@ In the halved run, the median viewer's latency rose by 1.8 s for one second when
 **Question.** Every earlier run had packets of 60,000 bytes, so that slow start carried a whole backlog at once, and emulated links cannot lose unsynced writes for real. With packets of 1,500 bytes
 and 50 ms parts, does the kernel's TCP give the join and failover times that the simulator predicts, and is every saved segment fetched after a fifth of the relays lose power at a raid's peak?
 `machines-100` asks it of 60 relays and 40 load hosts with two cores each. The audience is sized for packets that cost 100 µs each.
+
+**It does.** Real, at 708f0933, one run, with 250 KB segments, 12 colluders, and 12 relays without power for 8 s at the raid's peak. It passed. The simulated run has the same seed, but draws other victims.
+
+| ms | Real: half, 90%, 99%, last | Simulated |
+|---|---|---|
+| Part, capture to verified | 146, 219, 426, 2,802 | 142, 218, 309, 2,638 |
+| The slowest part of a session | 524, 1,073, 1,573, 2,802 | 463, 1,028, 1,614, 2,638 |
+| Join | 397, 565, 946, 1,221 | 367, 514, 913, 1,556 |
+| Save | 279, 389, 754, 1,982 | 295, 395, 717, 1,925 |
+| Cold fetch | 494, 922, 1,516, 2,056 | 481, 909, 1,483, 3,310 |
+| Spread of a revocation | 147, 186, 586, 803 | 99, 135, 242, 365 |
+| Worst cohort p99 | 557 | 446 |
+| CPU in a relay's busiest second | 179, 252, 344, 344 | 75, 113, 142, 142 |
+
+Joins, saves and each session's worst delay, which is its failover, agree within 14%. The p99 of parts is 38% later than predicted, and was not traced. A relay's CPU time is 2.4 times the model's.
+At the peak the median relay machine spent 5% in programs and 19% in the kernel, lost 10% to the hypervisor and was 62% idle; the busiest was 34% idle. None waited for its disk. Processors differ by up to a factor of two between machines.
+
+**Every relay without power.** A second run, with seed 2, cut all 60 at 53 s for 6 s, with their unsynced writes lost. All 300 audited segments were fetched afterwards, each within 2.2 s.
+Viewers needed **6.8 s** to recover, against a goal of 5, and the run fails its live share with 99.879%.
+
+The machines cost 19 core-hours.
