@@ -152,7 +152,7 @@ In the halved run, the median viewer's latency rose by 1.8 s for one second when
 and 50 ms parts, does the kernel's TCP give the join and failover times that the simulator predicts, and is every saved segment fetched after a fifth of the relays lose power at a raid's peak?
 `machines-100` asks it of 60 relays and 40 load hosts with two cores each. The audience is sized for packets that cost 100 µs each.
 
-**It does.** Real, at 708f0933, one run, with 250 KB segments, 12 colluders, and 12 relays without power for 8 s at the raid's peak. It passed. The simulated run has the same seed, but draws other victims.
+**It does.** Real, at 960afbbd, one run, with 250 KB segments, 12 colluders, and 12 relays without power for 8 s at the raid's peak. It passed. The simulated run has the same seed, but draws other victims.
 
 | ms | Real: half, 90%, 99%, last | Simulated |
 |---|---|---|

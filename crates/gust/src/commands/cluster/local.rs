@@ -271,14 +271,22 @@ impl LocalRelay {
         Ok(())
     }
 
+    /// A relay serves video before it has caught up on broadcast records, but counts in no quorum until then.
     async fn query_readiness(&self) -> io::Result<bool> {
+        Ok(
+            self.request_page("/readyz").await?.split(' ').nth(1) == Some("200")
+                && (self.request_page("/metrics").await?.lines())
+                    .any(|line| line == "gust_broadcast_records_synchronized 1"),
+        )
+    }
+
+    async fn request_page(&self, path: &str) -> io::Result<String> {
         let mut stream = TcpStream::connect(self.admin_address).await?;
-        stream
-            .write_all(b"GET /readyz HTTP/1.0\r\nHost: localhost\r\n\r\n")
-            .await?;
+        let request = format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n");
+        stream.write_all(request.as_bytes()).await?;
         let mut response = String::new();
         stream.read_to_string(&mut response).await?;
-        Ok(response.split(' ').nth(1) == Some("200"))
+        Ok(response)
     }
 }
 
