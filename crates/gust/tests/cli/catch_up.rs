@@ -131,6 +131,13 @@ fn relays_that_lost_their_disks_confirm_no_list_of_shows_until_one_with_the_reco
     };
     let expected = assert_success(list_shows(&cluster));
     assert!(expected.contains("first_sequence"));
+    // The publisher exits once a majority has the last record, which need not include the disk that is kept.
+    wait_until("the last record on relay 4", TIMEOUT, || {
+        let relay = &cluster.relays[4].address;
+        let line = format!("shows {channel} --network network.toml --json --only-relay {relay}");
+        let output = cluster.run(&Vec::from_iter(line.split(' ')));
+        String::from_utf8_lossy(&output.stdout).trim() == expected.trim()
+    });
 
     (0..5).for_each(|index| cluster.kill_relay(index));
     for index in 0..4 {

@@ -309,11 +309,17 @@ impl Cluster {
         send_signal(self.relays[index].pid, signal);
     }
 
-    /// Kills a relay and waits until its port is closed.
+    /// Kills a relay and waits until it has released its ports and its store's lock.
     pub fn kill_relay(&self, index: usize) {
         self.signal_relay(index, Signal::KILL);
         wait_until("relay exit", TIMEOUT, || {
-            std::net::TcpStream::connect(&self.relays[index].address).is_err()
+            // A child of this test stays a zombie, whose files are closed once its other threads are gone.
+            let status =
+                std::fs::read_to_string(format!("/proc/{}/status", self.relays[index].pid));
+            status
+                .ok()
+                .is_none_or(|text| text.contains("State:\tZ") && text.contains("Threads:\t1\n"))
+                && std::net::TcpStream::connect(&self.relays[index].address).is_err()
         });
     }
 
