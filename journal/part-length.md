@@ -64,3 +64,19 @@ A relay needs about twice the CPU for a channel. Scenarios that ration CPU were 
 core now state `part_ms = 200`, as do the reproductions of known issues. `slow-sources` has no such limit, and its share at the best rendition fell from over 93% to 90.6%.
 
 A kill between the upload of a part and its write to the spool abandons that segment. That interval now comes four to six times as often.
+
+## Before and after, on real processes
+
+`raid.toml` on the process backend with emulated links, seed 1, on 32 cores, in turn. Before is 8f5a90da with 200 ms parts. After is 0d1e571e, with 50 ms parts and the changes to joins, failover and cadence.
+
+| Run | Seconds that the CPUs waited for their host | p50, ms | Worst cohort p99 | Join p99 | Overhead | CPU, s |
+|---|---|---|---|---|---|---|
+| Before | 23 | 348 | 938 | 1,155 | 1.223 | 1,114 |
+| After | 22 | 169 | 537 | 987 | 1.250 | 1,565 |
+| Before | 148 | 352 | 958 | 1,171 | 1.228 | 1,018 |
+| After: void, 90.2% live | 344 | 823 | Infinite | 14,156 | 1.500 | 1,632 |
+| Before | 526 | 358 | 889 | 1,212 | 1.220 | 1,092 |
+| After | 448 | 229 | 877 | 1,139 | 1.265 | 1,483 |
+
+On a quiet machine the median halves. The run takes 1.4 times the CPU, and so has less slack: the earlier build passed under the worst contention, and this one collapsed under less.
+In the void run the generator was 221 ms late, and one audited segment was not fetched in time.
