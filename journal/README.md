@@ -142,6 +142,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [P5b in generated scenarios](liveness-sweeps.md)
 - [Reruns of the missed timing promises](timing-reruns.md)
 - [Installing from a clean clone](installation.md)
+- [Figures of earlier builds](earlier-figures.md)
 
 ## Audits and reviews
 
