@@ -139,7 +139,7 @@ def follow_tutorial(terminal, relay_port, site_port):
     os.killpg(publisher.pid, signal.SIGINT)
     require(publisher.wait(TIMEOUT_S) == 0, "the publisher failed")
     terminal.check_command(fetch.replace("LINK", link))
-    probe = terminal.check_command("ffprobe -v error -count_frames -show_streams -of json show.mp4")
+    probe = terminal.check_command("ffprobe -v error -f mp4 -count_frames -show_streams -of json show.mp4")
     frame_counts = {stream["codec_name"]: int(stream["nb_read_frames"]) for stream in json.loads(probe)["streams"]}
     require(frame_counts["h264"] > 0 and frame_counts["aac"] > 0, f"show.mp4 has the frames {frame_counts}")
 
