@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
 use crate::harness::*;
 
@@ -19,18 +19,9 @@ const PUBLISH: &[&str] = &[
     "3s",
 ];
 
-struct KillOnDrop(Child);
-
-impl Drop for KillOnDrop {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
-fn spawn_with_stderr(cluster: &Cluster, arguments: &[&str], stderr: Stdio) -> KillOnDrop {
+fn spawn_with_stderr(cluster: &Cluster, arguments: &[&str], stderr: Stdio) -> ChildGuard {
     let mut command = create_command_in(&cluster.path(""), arguments);
-    KillOnDrop(
+    ChildGuard(
         command
             .stdout(Stdio::null())
             .stderr(stderr)
@@ -47,7 +38,11 @@ fn assert_broadcast_is_saved(create_stderr: impl Fn() -> Stdio) {
     let arguments = ["relay", "run", "--config", &cluster.relays[0].config];
     let _relay = spawn_with_stderr(&cluster, &arguments, create_stderr());
     cluster.wait_until_ready(0);
-    let mut publisher = spawn_with_stderr(&cluster, PUBLISH, create_stderr());
+    let mut publisher = spawn_with_stderr(
+        &cluster,
+        &[PUBLISH, &["--events", "publisher.jsonl"]].concat(),
+        create_stderr(),
+    );
     wait_until("publisher exit", TIMEOUT, || {
         publisher.0.try_wait().unwrap().is_some()
     });
@@ -108,7 +103,7 @@ fn a_relay_starts_although_its_standard_output_is_full() {
     command
         .stdout(File::create("/dev/full").unwrap())
         .stderr(Stdio::null());
-    let _relay = KillOnDrop(command.spawn().unwrap());
+    let _relay = ChildGuard(command.spawn().unwrap());
     wait_until("readiness", TIMEOUT, || {
         (cluster.request_admin(0, "/readyz")).is_ok_and(|text| text.contains(" 200 "))
     });

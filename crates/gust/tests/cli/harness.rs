@@ -3,13 +3,15 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, Command, Output, Stdio};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, PidfdFlags, kill_process, pidfd_open, pidfd_send_signal};
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -72,6 +74,16 @@ pub fn wait_until(description: &str, timeout: Duration, mut condition: impl FnMu
         );
         std::thread::sleep(Duration::from_millis(20));
     }
+    report_duration(description, start.elapsed(), timeout);
+}
+
+/// Prints a duration that came near its limit, so that a passing run shows which margins are thin.
+#[track_caller]
+pub fn report_duration(description: &str, duration: Duration, limit: Duration) {
+    if duration > limit / 3 && !limit.is_zero() {
+        let location = std::panic::Location::caller();
+        eprintln!("margin: {duration:.1?} of {limit:.1?} at {location}: {description}");
+    }
 }
 
 pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
@@ -86,11 +98,52 @@ pub fn read_memory_kb(pid: u32, field: &str) -> usize {
     line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }
 
+fn open_pidfd(pid: u32) -> OwnedFd {
+    pidfd_open(Pid::from_raw(pid as i32).unwrap(), PidfdFlags::empty()).unwrap()
+}
+
+/// Returns the last `count` lines of the file at `path`, cut to a readable width.
+fn read_tail(path: &Path, count: usize) -> String {
+    let text = fs::read_to_string(path).unwrap_or_default();
+    let lines = Vec::from_iter(text.lines());
+    let tail = lines[lines.len().saturating_sub(count)..].iter();
+    tail.map(|line| format!("{line:.250}\n")).collect()
+}
+
+/// Kills `child`. In a failing test it first prints how the process exited, or where each thread waits.
+fn stop_child(child: &mut Child, name: &str) {
+    if std::thread::panicking() {
+        let state = match child.try_wait().unwrap() {
+            Some(status) => status.to_string(),
+            None => {
+                let threads = fs::read_dir(format!("/proc/{}/task", child.id())).unwrap();
+                let functions = threads.flatten().map(|thread| {
+                    fs::read_to_string(thread.path().join("wchan")).unwrap_or_default()
+                });
+                format!("running, in {:?}", Vec::from_iter(functions))
+            }
+        };
+        eprintln!("--- {name}: {state} ---");
+    }
+    let _ = child.kill();
+    let _ = child.wait();
+}
+
+/// `pid` must be that of a child that has not been waited for, since the kernel reuses others.
 pub fn send_signal(pid: u32, signal: Signal) {
     let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
 }
 
-/// A background process, killed on drop. Its standard error is printed if the test fails.
+/// A process without log files of its own, killed on drop.
+pub struct ChildGuard(pub Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        stop_child(&mut self.0, "a child process");
+    }
+}
+
+/// A background process, killed on drop. The ends of its log and events are printed if the test fails.
 pub struct Process {
     pub child: Child,
     /// `DIRECTORY/NAME`, to which `.log`, `.out` and `.jsonl` are appended.
@@ -184,14 +237,14 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        stop_child(&mut self.child, &self.path_stem.to_string_lossy());
         if std::thread::panicking() {
-            eprintln!(
-                "--- {} ---\n{}",
-                self.path_stem.display(),
-                self.read_stderr()
-            );
+            for (extension, count) in [("log", 12), ("jsonl", 3)] {
+                eprint!(
+                    "{}",
+                    read_tail(&self.path_stem.with_extension(extension), count)
+                );
+            }
         }
     }
 }
@@ -215,6 +268,8 @@ pub struct Cluster {
     /// The channel ID of `identity.key`.
     pub channel: String,
     supervisor: Process,
+    /// Unlike a PID, each names no other process after its relay has exited.
+    relay_pidfds: Vec<OwnedFd>,
     restarted_relays: Vec<Process>,
     directory: TempDir,
     _permit: CorePermit,
@@ -241,16 +296,20 @@ impl Cluster {
             relays: Vec::new(),
             channel: String::new(),
             supervisor,
+            relay_pidfds: Vec::new(),
             restarted_relays: Vec::new(),
             directory,
             _permit,
         };
         wait_until("cluster.json", TIMEOUT, || {
+            assert_eq!(cluster.supervisor.child.try_wait().unwrap(), None);
             cluster.path("cluster.json").exists()
         });
         let mut manifest: Value =
             serde_json::from_slice(&fs::read(cluster.path("cluster.json")).unwrap()).unwrap();
         cluster.relays = serde_json::from_value(manifest["relays"].take()).unwrap();
+        cluster.relay_pidfds =
+            Vec::from_iter(cluster.relays.iter().map(|relay| open_pidfd(relay.pid)));
         cluster.channel =
             assert_success(cluster.run(&["key", "generate", "--output", "identity.key"]));
         cluster
@@ -305,21 +364,22 @@ impl Cluster {
             .unwrap()
     }
 
+    /// Has no effect on a relay that has exited.
     pub fn signal_relay(&self, index: usize, signal: Signal) {
-        send_signal(self.relays[index].pid, signal);
+        let _ = pidfd_send_signal(&self.relay_pidfds[index], signal);
     }
 
-    /// Kills a relay and waits until it has released its ports and its store's lock.
+    /// Kills a relay and waits for its exit.
     pub fn kill_relay(&self, index: usize) {
         self.signal_relay(index, Signal::KILL);
+        self.wait_for_relay_exit(index);
+    }
+
+    /// Waits until every thread of a relay has exited, which releases its ports and its store's lock.
+    pub fn wait_for_relay_exit(&self, index: usize) {
         wait_until("relay exit", TIMEOUT, || {
-            // A child of this test stays a zombie, whose files are closed once its other threads are gone.
-            let status =
-                std::fs::read_to_string(format!("/proc/{}/status", self.relays[index].pid));
-            status
-                .ok()
-                .is_none_or(|text| text.contains("State:\tZ") && text.contains("Threads:\t1\n"))
-                && std::net::TcpStream::connect(&self.relays[index].address).is_err()
+            let pidfd = PollFd::new(&self.relay_pidfds[index], PollFlags::IN);
+            poll(&mut [pidfd], Some(&Timespec::default())) == Ok(1)
         });
     }
 
@@ -332,6 +392,7 @@ impl Cluster {
             &["relay", "run", "--config", &self.relays[index].config],
         );
         self.relays[index].pid = process.child.id();
+        self.relay_pidfds[index] = open_pidfd(process.child.id());
         self.restarted_relays.push(process);
     }
 
@@ -357,8 +418,14 @@ pub fn request_path(address: &str, path: &str) -> std::io::Result<String> {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        send_signal(self.supervisor.child.id(), Signal::TERM);
-        let _ = self.supervisor.child.wait();
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("--- every log is kept in {} ---", self.path("").display());
+        }
+        if let Ok(None) = self.supervisor.child.try_wait() {
+            send_signal(self.supervisor.child.id(), Signal::TERM);
+            let _ = self.supervisor.child.wait();
+        }
     }
 }
 

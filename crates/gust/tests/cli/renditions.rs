@@ -1,23 +1,13 @@
 //! A stream with a transcoded rendition, from ffmpeg to files.
 
 use std::fs;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use crate::harness::*;
 use crate::video::{run_ffmpeg, wait_for_setting};
 
-/// An encoder that is killed on drop.
-pub struct Encoder(Child);
-
-impl Drop for Encoder {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
 /// Streams 180p at 2 Mbit/s in a loop, with a transcoded 90p. Returns the publisher and the encoder.
-pub fn start_renditions(cluster: &Cluster) -> (Process, Encoder) {
+pub fn start_renditions(cluster: &Cluster) -> (Process, ChildGuard) {
     assert_success(run_ffmpeg(
         &cluster.path("."),
         "-f lavfi -i testsrc2=s=320x180:r=30 -f lavfi -i sine=r=48000 -t 8 -pix_fmt yuv420p \
@@ -33,7 +23,7 @@ pub fn start_renditions(cluster: &Cluster) -> (Process, Encoder) {
         .stdin(Stdio::null())
         .stderr(Stdio::null())
         .spawn();
-    (publisher, Encoder(encoder.unwrap()))
+    (publisher, ChildGuard(encoder.unwrap()))
 }
 
 /// Returns the type and picture size of each track of `file`, after checking that it decodes.

@@ -17,7 +17,7 @@ mod renditions;
 mod sessions;
 
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -32,16 +32,6 @@ const SPREAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The promised bound from regaining an honest path to the state `live`.
 const LIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDENTITY: &str = "--identity identity.key";
-
-/// A process that is killed on drop.
-struct ChildGuard(Child);
-
-impl Drop for ChildGuard {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
 
 fn split_arguments(line: &str) -> Vec<&str> {
     line.split_whitespace().collect()
@@ -103,11 +93,17 @@ fn wait_for_every_state(viewers: &[(String, Process)], state: &str, timeout: Dur
 }
 
 fn spawn_lab(cluster: &Cluster, arguments: &[&str]) -> ChildGuard {
+    let mut options = std::fs::File::options();
+    let log = (options
+        .create(true)
+        .append(true)
+        .open(cluster.path("lab.log")))
+    .unwrap();
     let child = Command::new(Path::new(env!("CARGO_BIN_EXE_gust")).with_file_name("gust-lab"))
         .args(arguments)
         .current_dir(cluster.path(""))
         .stdout(Stdio::null())
-        .stderr(Stdio::null())
+        .stderr(log)
         .spawn();
     ChildGuard(child.expect("gust-lab is not built; run cargo test with --workspace"))
 }

@@ -29,6 +29,7 @@ fn run_in_namespace(workload: fn(&Cluster)) {
         .args(["--ignored", "--nocapture", "--exact"])
         .arg(std::thread::current().name().unwrap())
         .env(MARKER_VARIABLE, "1")
+        .stderr(Stdio::inherit())
         .output();
     assert!(assert_success(output.unwrap()).contains("1 passed"));
 }

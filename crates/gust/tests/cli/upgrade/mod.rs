@@ -89,11 +89,8 @@ fn assert_no_penalty(cluster: &Cluster, index: usize) {
 /// Drains the relay at `index`, and starts the later version in its place.
 fn upgrade_relay(cluster: &Cluster, index: usize) -> LaterRelay {
     cluster.signal_relay(index, Signal::TERM);
-    let entry = &cluster.relays[index];
-    wait_until("relay exit", TIMEOUT, || {
-        !Path::new(&format!("/proc/{}", entry.pid)).exists()
-    });
-    let relay = LaterRelay::spawn(&entry.config);
+    cluster.wait_for_relay_exit(index);
+    let relay = LaterRelay::spawn(&cluster.relays[index].config);
     cluster.wait_until_ready(index);
     relay
 }
