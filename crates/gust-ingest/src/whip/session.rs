@@ -88,8 +88,10 @@ impl Session {
                 rtc.add_local_candidate(candidate);
             }
         }
+        // The answer mirrors the offer's direction, and must be `recvonly` (RFC 9725 section 4.2).
         let parsed_offer =
-            SdpOffer::from_sdp_string(offer).map_err(|error| describe_error(&error))?;
+            SdpOffer::from_sdp_string(&offer.replace("\na=sendrecv", "\na=sendonly"))
+                .map_err(|error| describe_error(&error))?;
         let answer = rtc
             .sdp_api()
             .accept_offer(parsed_offer)
@@ -101,7 +103,7 @@ impl Session {
                 return Err(OfferError::Unsupported(name));
             }
         }
-        if count_sections(&answer, "a=recvonly") + count_sections(&answer, "a=sendrecv") == 0 {
+        if count_sections(&answer, "a=recvonly") == 0 {
             return Err(OfferError::Unsupported("track to send"));
         }
         let (mut frames, source) = create_queue(waker);

@@ -510,3 +510,19 @@ async fn offers_that_never_connect_do_not_replace_the_encoder_and_time_out() {
             .is_err()
     );
 }
+
+/// A browser's `addTrack` offers both directions.
+#[tokio::test]
+async fn the_answer_to_a_bidirectional_offer_only_receives() {
+    let server = start_server().await;
+    let config = configure_client()
+        .enable_h264(true)
+        .enable_opus(true, false);
+    let offer = create_offer(config, Direction::SendRecv, 1);
+    let (_, answer) = send_request(server.address, "POST /whip", HEADERS, &offer).await;
+    assert_eq!(answer.matches("a=recvonly").count(), 2, "{answer}");
+    assert!(
+        !answer.contains("a=sendrecv") && !answer.contains("a=ssrc"),
+        "{answer}"
+    );
+}
