@@ -14,6 +14,7 @@ const ASSOCIATION_TABLE: u8 = 0;
 const MAP_TABLE: u8 = 2;
 const PRIVATE_DATA: u8 = 0x06;
 const REGISTRATION_DESCRIPTOR: u8 = 0x05;
+const LANGUAGE_DESCRIPTOR: u8 = 0x0a;
 const EXTENSION_DESCRIPTOR: u8 = 0x7f;
 const OPUS_EXTENSION: u8 = 0x80;
 /// The main track, and as many renditions as a transcoder may add.
@@ -196,11 +197,23 @@ fn list_entries(mut map: &[u8]) -> Option<Vec<Entry>> {
     // The PID of the clock reference, and the descriptors of the program.
     map.try_get_u16().ok()?;
     read_descriptors(&mut map)?;
-    let mut entries = Vec::new();
+    let (mut entries, mut unlabelled_pid) = (Vec::<Entry>::new(), None);
     while let Ok(stream_type) = map.try_get_u8() {
         let pid = read_pid(map.try_get_u16().ok()?.to_be_bytes());
-        let identity = identify_stream(stream_type, &read_descriptors(&mut map)?);
+        let descriptors = read_descriptors(&mut map)?;
+        let identity = identify_stream(stream_type, &descriptors);
         entries.extend(identity.map(|(kind, format)| Entry { pid, kind, format }));
+        if stream_type == PRIVATE_DATA && descriptors.iter().all(|it| it.0 == LANGUAGE_DESCRIPTOR) {
+            unlabelled_pid = Some(pid);
+        }
+    }
+    // ffmpeg writes a codec that has no stream type, such as VP9, as private data. Subtitles and metadata have labels.
+    let missing_kind = [TrackKind::Video, TrackKind::Audio]
+        .into_iter()
+        .find(|&kind| entries.iter().all(|entry| entry.kind != kind));
+    if let Some((pid, kind)) = unlabelled_pid.zip(missing_kind) {
+        let format = Err("without an MPEG-TS stream type");
+        entries.push(Entry { pid, kind, format });
     }
     Some(entries)
 }
@@ -234,6 +247,7 @@ fn identify_stream(
         (REGISTRATION_DESCRIPTOR, b"AV01") => Some((Video, Err("AV1 in MPEG-TS"))),
         (REGISTRATION_DESCRIPTOR, b"BSSD") => Some((Audio, Err("PCM"))),
         (0x6a | 0x7a, _) => Some((Audio, Err("AC-3"))),
+        (0x7b, _) => Some((Audio, Err("DTS"))),
         _ => None,
     };
     Some(match stream_type {
@@ -246,6 +260,7 @@ fn identify_stream(
         0x03 | 0x04 => (Audio, Err("MP2 or MP3")),
         0x11 | 0x1c => (Audio, Err("AAC without ADTS headers")),
         0x81 | 0x87 => (Audio, Err("AC-3")),
+        0x82 | 0x83 => (Audio, Err("DTS or TrueHD")),
         PRIVATE_DATA => return descriptors.iter().find_map(identify_private),
         _ => return None,
     })

@@ -434,3 +434,26 @@ async fn a_picture_that_the_end_of_the_input_cuts_is_dropped() {
         assert!(decode_chunks(&chunks).video == expected[..119]);
     }
 }
+
+#[tokio::test]
+async fn a_track_in_an_unlabelled_codec_is_refused_instead_of_omitted() {
+    let clip = encode_clip("");
+    for (options, expected) in [
+        (
+            "-t 1 -c:v mjpeg",
+            "video codec without an MPEG-TS stream type",
+        ),
+        (
+            "-t 1 -c:a pcm_s16le -metadata:s:a language=eng",
+            "audio codec without an MPEG-TS stream type",
+        ),
+        (
+            "-t 1 -c:a dca -strict -2 -ar 48000 -ac 2",
+            "audio codec DTS",
+        ),
+    ] {
+        let stream = convert_to_mpegts(&clip, options);
+        let message = repackage_input(&stream).await.unwrap_err();
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+}
