@@ -173,4 +173,25 @@ mod tests {
         let addresses = resolver.resolve_address(NAME).await.unwrap();
         assert_eq!(addresses, create_answer(2));
     }
+
+    #[tokio::test]
+    async fn lookups_and_answers_are_limited() {
+        let (resolver, answers) = create_resolver();
+        let lookup = watch::channel(None).1;
+        *resolver.lock_names() = Names {
+            answers: HashMap::from_iter(
+                (0..MAX_NAME_COUNT).map(|index| (index.to_string(), create_answer(1))),
+            ),
+            lookups: HashMap::from_iter(
+                (0..MAX_LOOKUP_COUNT).map(|index| (index.to_string(), lookup.clone())),
+            ),
+        };
+        answers.send(Some(2)).unwrap();
+        let error = resolver.resolve_address(NAME).await.unwrap_err();
+        assert_eq!(error.to_string(), "1024 DNS lookups are still unanswered");
+        resolver.lock_names().lookups.remove("0");
+        let addresses = resolver.resolve_address(NAME).await.unwrap();
+        assert_eq!(addresses, create_answer(2));
+        assert_eq!(resolver.lock_names().answers.len(), 1);
+    }
 }

@@ -2,6 +2,7 @@
 
 mod broadcasts;
 mod evolution;
+mod limits;
 mod placement;
 mod profile;
 mod renditions;

@@ -151,4 +151,20 @@ mod tests {
         );
         assert_eq!(queue.complete_write(true), [second]);
     }
+
+    #[test]
+    fn registrations_beyond_the_limit_are_refused_until_a_write_starts() {
+        let (connection, waiter) = (ConnectionId(1), Waiter::Register(ChannelId([0; 32])));
+        let mut queue = WriteQueue::default();
+        for _ in 0..MAX_WAITER_COUNT {
+            queue.push_waiter(connection, waiter).unwrap();
+        }
+        assert_eq!(
+            queue.push_waiter(connection, waiter),
+            Err(RegistrarRefusal::Overloaded)
+        );
+        queue.poll_write(Instant::default()).unwrap();
+        assert_eq!(queue.push_waiter(connection, waiter), Ok(()));
+        assert_eq!(queue.complete_write(true).len(), MAX_WAITER_COUNT);
+    }
 }

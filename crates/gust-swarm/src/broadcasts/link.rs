@@ -209,3 +209,35 @@ impl Link {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_ids(batch: u8) -> Vec<RecordId> {
+        let create_id = |index: u32| {
+            RecordId(
+                *[[batch; 4], index.to_be_bytes(), [0; 4]]
+                    .concat()
+                    .as_array()
+                    .unwrap(),
+            )
+        };
+        (0..=MAX_LISTED_RECORD_COUNT as u32)
+            .map(create_id)
+            .collect()
+    }
+
+    #[test]
+    fn offers_in_both_directions_are_limited() {
+        let mut link = Link::default();
+        link.begin_offers();
+        link.add_offer(&create_ids(0), |_| false);
+        assert_eq!(link.missing.len(), MAX_LISTED_RECORD_COUNT);
+        (1..10).for_each(|batch| link.add_offer(&create_ids(batch), |_| false));
+        assert_eq!(link.missing.len(), MAX_MISSING_COUNT);
+        (create_ids(10).into_iter()).for_each(|id| link.add_record(id));
+        let offer = link.take_offer(Instant::default());
+        assert_eq!(offer.len(), MAX_LISTED_RECORD_COUNT);
+    }
+}
