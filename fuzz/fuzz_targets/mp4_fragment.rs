@@ -1,11 +1,9 @@
 //! Fragmented MP4 files, as a malicious streamer could sign them.
 #![no_main]
 
-use std::time::{Duration, Instant};
-
-use gust_fuzz::media::{encode_clip, read_tags};
+use gust_fuzz::media::{encode_clip, read_tags, transmux_tags};
 use gust_media::hls::HlsGateway;
-use gust_media::transmux::{TrackKind, Transmuxer};
+use gust_media::transmux::TrackKind;
 use gust_media::{CaptionDecoder, FragmentAssembler, OutputAssembler, PlayedPart, PlayerAdapter};
 
 /// Shorter than a fragment, so that fragments span parts.
@@ -55,17 +53,13 @@ fn check_input(input: &[u8]) -> bool {
 }
 
 fn create_seed(options: &str) -> Vec<u8> {
-    let mut transmuxer = Transmuxer::new(Duration::from_millis(100));
-    for mut tag in read_tags(&encode_clip(options)) {
+    let mut tags = read_tags(&encode_clip(options));
+    for tag in &mut tags {
         if tag.kind == TrackKind::Video && tag.body[1] == 1 {
             tag.body = [&tag.body[..5], CAPTION_UNIT, &tag.body[5..]]
                 .concat()
                 .into();
         }
-        transmuxer.push_tag(tag, Instant::now()).unwrap();
     }
-    transmuxer.flush();
-    let chunks: Vec<_> = std::iter::from_fn(|| transmuxer.poll_chunk()).collect();
-    let fragments = chunks.iter().flat_map(|chunk| &chunk.data);
-    chunks[0].init.iter().chain(fragments).copied().collect()
+    transmux_tags(tags)
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use gust_fuzz::network::{Delivery, MessageKind, get_message_kind, run_broadcast};
 use gust_fuzz::{FIRST_SEQUENCE, FIXTURE};
-use gust_log::{ControlRecord, Part, Position, RaidNotice, SessionKey, Statement};
+use gust_log::{ControlRecord, Part, Position, RaidNotice, SessionKey, Statement, Thumbnail};
 use gust_wire::*;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -307,6 +307,21 @@ fn list_fault_messages() -> Vec<Message> {
             indices: vec![0, 1],
         }
         .into(),
+        DirectoryMessage::GetChanges { after: 0 }.into(),
+        DirectoryMessage::GetListed(vec![channel]).into(),
+        DirectoryMessage::Survey {
+            request_id: 0,
+            channels: vec![(channel, true)],
+        }
+        .into(),
+        DirectoryMessage::PutThumbnail(key.sign_record(Thumbnail {
+            channel,
+            delegation_hash,
+            sequence,
+            image: vec![0xff, 0xd8, 0xff].into(),
+        }))
+        .into(),
+        DirectoryMessage::GetThumbnail(channel).into(),
         SessionMessage::Draining.into(),
         SessionMessage::Load { percent: u8::MAX }.into(),
         ControlMessage::Query { session: 0, query }.into(),
