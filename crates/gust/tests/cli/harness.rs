@@ -134,6 +134,16 @@ pub fn send_signal(pid: u32, signal: Signal) {
     let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
 }
 
+/// Ends a viewer with SIGTERM. Until it has exited, a `play` event can precede its bytes.
+pub fn terminate_viewer(child: &mut Child) {
+    if child.try_wait().unwrap().is_none() {
+        send_signal(child.id(), Signal::TERM);
+        wait_until("viewer exit", TIMEOUT, || {
+            child.try_wait().unwrap().is_some()
+        });
+    }
+}
+
 /// A process without log files of its own, killed on drop.
 pub struct ChildGuard(pub Child);
 
@@ -348,12 +358,15 @@ impl Cluster {
         )
     }
 
-    /// Starts `gust watch CHANNEL --output - ARGUMENTS`.
+    /// Starts `gust watch CHANNEL --output - ARGUMENTS`. It returns once the session has begun, since
+    /// a viewer is owed only what is published from then on.
     pub fn spawn_viewer(&self, name: &str, arguments: &[&str]) -> Process {
-        self.spawn_client(
+        let viewer = self.spawn_client(
             name,
             &[&["watch", &self.channel, "--output", "-"], arguments].concat(),
-        )
+        );
+        viewer.wait_for_events("state", 1);
+        viewer
     }
 
     /// Returns the index of the relay with this ID or address.
@@ -394,6 +407,13 @@ impl Cluster {
         self.relays[index].pid = process.child.id();
         self.relay_pidfds[index] = open_pidfd(process.child.id());
         self.restarted_relays.push(process);
+    }
+
+    /// Waits until a relay accepts connections, whether or not it is ready.
+    pub fn wait_until_listening(&self, index: usize) {
+        wait_until("relay start", TIMEOUT, || {
+            self.request_admin(index, "/healthz").is_ok()
+        });
     }
 
     pub fn wait_until_ready(&self, index: usize) {

@@ -15,7 +15,7 @@ use crate::harness::*;
 use crate::network::{
     list_ledger, reserve_port, run_line, spawn_line, start_relay, wait_for_rosters,
 };
-use crate::relay::reload_config;
+use crate::relay::{reload_config, wait_for_log};
 
 const AUTHORITY: &str = "--authority cluster-authority.key";
 const NETWORK: &str = "--network network.toml";
@@ -453,6 +453,7 @@ fn relays_that_cannot_open_their_control_store_say_so_until_they_can() {
         fs::create_dir(path).unwrap();
         cluster.restart_relay(index);
     }
+    (0..2).for_each(|index| cluster.wait_until_listening(index));
     assert_failure(cluster.run(REVOKE), 1, "could not write the record");
     fs::remove_dir(&paths[0]).unwrap();
     wait_until("a healthy store", TIMEOUT, || {
@@ -472,6 +473,7 @@ fn restart_relays(cluster: &mut Cluster, network: &Network) {
         .unwrap();
     (0..3).for_each(|index| cluster.kill_relay(index));
     (0..3).for_each(|index| cluster.restart_relay(index));
+    (0..3).for_each(|index| cluster.wait_until_listening(index));
 }
 
 /// Starts three relays that also list the authority `added/authority.key`.
@@ -812,6 +814,7 @@ fn a_revocation_among_blocking_relays_does_not_claim_to_cover_the_head() {
     ));
     let block = format!("block = [{:?}]", cluster.channel);
     (0..3).for_each(|index| reload_config(&cluster, index, "block = []", &block));
+    (0..3).for_each(|index| wait_for_log(&cluster, index, "reloaded the configuration"));
     (3..5).for_each(|index| cluster.kill_relay(index));
     assert_failure(cluster.run(REVOKE), 1, "may have missed newer keys");
     // Nobody serves a denied channel, so there is no head to check.

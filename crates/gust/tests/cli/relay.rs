@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 
 use tempfile::TempDir;
 
@@ -25,11 +25,8 @@ fn operator_initializes_checks_runs_and_stops_a_relay() {
         2,
         "--public-address",
     );
-    // No other test binds this loopback address, so the port stays free until the relay starts.
-    let address = TcpListener::bind("127.0.41.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let port = crate::network::reserve_port();
+    let address = port.local_addr().unwrap();
     let init = format!("relay init --listen {address} --admin-listen 127.0.0.1:0");
     let id = assert_success(run(&init));
     assert_failure(run(&init), 1, "cannot create relay.toml");
@@ -105,7 +102,7 @@ pub fn wait_for_problem(cluster: &Cluster, index: usize, label: &str, text: &str
 }
 
 #[track_caller]
-fn wait_for_log(cluster: &Cluster, index: usize, text: &str) {
+pub fn wait_for_log(cluster: &Cluster, index: usize, text: &str) {
     let path = cluster.path(&format!("relay-{index}/relay.log"));
     wait_until(text, TIMEOUT, || {
         fs::read_to_string(&path).unwrap().contains(text)

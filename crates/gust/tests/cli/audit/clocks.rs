@@ -67,8 +67,8 @@ fn with_a_wrong_clock_an_honest_feed_is_live_and_a_delayed_feed_never_is() {
     });
     let mut broadcast = Broadcast::start(&cluster, "publisher", IDENTITY, 25);
     broadcast.check_saved(&cluster, &cluster.channel);
-    for (offset_s, [mut honest, delayed]) in viewers {
-        drop(delayed);
+    for (offset_s, [mut honest, mut delayed]) in viewers {
+        terminate_viewer(&mut delayed.0);
         wait_until("viewer exit", TIMEOUT, || {
             honest.0.try_wait().unwrap().is_some()
         });

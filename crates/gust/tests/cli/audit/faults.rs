@@ -15,9 +15,7 @@ fn status_exits_when_the_only_running_relay_cannot_synchronize() {
     assert_eq!(broadcast.process.wait_for_exit(), Some(0));
     (0..3).for_each(|index| cluster.kill_relay(index));
     cluster.restart_relay(2);
-    wait_until("relay start", TIMEOUT, || {
-        cluster.request_admin(2, "/healthz").is_ok()
-    });
+    cluster.wait_until_listening(2);
     broadcast.check_saved(&cluster, &cluster.channel);
     let arguments = ["status", &cluster.channel, "--network", "network.toml"];
     let exit_code = Process::spawn(&cluster.path(""), "status", &arguments).wait_for_exit();
@@ -88,7 +86,7 @@ fn no_malicious_behaviour_deceives_a_pinned_viewer_or_stalls_an_honest_relay() {
                 .check_output(&broadcast.input)
                 .check_always_live();
         }
-        drop(viewer);
+        terminate_viewer(&mut viewer.child);
         ViewerRecord::read(&cluster, &name).check_safety(&[&broadcast]);
     }
 }

@@ -124,7 +124,7 @@ fn viewers_stall_only_on_the_remote_side_and_lose_nothing() {
 fn a_revocation_reaches_the_side_with_the_leaked_key_after_the_partition() {
     run_in_namespace(|cluster| {
         delegate_key(cluster, "leaked.key");
-        let viewers = start_remote_viewers(cluster);
+        let mut viewers = start_remote_viewers(cluster);
         let mut leaked = run_on_remote_side(|| {
             Broadcast::start(cluster, "leaked", "--session-key leaked.key", 60)
         });
@@ -139,7 +139,8 @@ fn a_revocation_reaches_the_side_with_the_leaked_key_after_the_partition() {
             wait_for_every_status(cluster, |status| get_number(status, "revocation_floor") > 0);
         });
         assert_eq!(leaked.process.wait_for_exit(), Some(1));
-        for (name, _) in &viewers {
+        for (name, viewer) in &mut viewers {
+            terminate_viewer(&mut viewer.child);
             let record = ViewerRecord::read(cluster, name);
             let events = record.check_safety(&[&leaked]).events.iter();
             let mut later_events = events.skip_while(|event| event["event"] != "revocation");
