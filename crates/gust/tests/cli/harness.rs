@@ -77,6 +77,16 @@ pub fn wait_until(description: &str, timeout: Duration, mut condition: impl FnMu
     report_duration(description, start.elapsed(), timeout);
 }
 
+/// Asserts a promised bound.
+#[track_caller]
+pub fn assert_duration(description: &str, duration: Duration, limit: Duration) {
+    assert!(
+        duration < limit,
+        "{description} took {duration:?}; the limit is {limit:?}"
+    );
+    report_duration(description, duration, limit);
+}
+
 /// Prints a duration that came near its limit, so that a passing run shows which margins are thin.
 #[track_caller]
 pub fn report_duration(description: &str, duration: Duration, limit: Duration) {

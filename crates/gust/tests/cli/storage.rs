@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 
 use crate::harness::{
-    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, generate_bytes,
-    run_fetch, run_verify, wait_until,
+    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_duration, assert_failure, assert_success,
+    generate_bytes, run_fetch, run_verify, wait_until,
 };
 
 fn get_sequence(event: &Value) -> u64 {
@@ -26,7 +26,7 @@ pub fn fetch_payload(
 ) -> Vec<u8> {
     let start = Instant::now();
     assert_success(run_fetch(cluster, channel, sequences, arguments));
-    assert!(start.elapsed() < Duration::from_secs(10));
+    assert_duration("a fetch", start.elapsed(), Duration::from_secs(10));
     assert_success(run_verify(cluster, channel, &[]));
     fs::read(cluster.path("payload")).unwrap()
 }

@@ -7,8 +7,8 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use crate::harness::{
-    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_success, generate_bytes, run_fetch,
-    run_verify, wait_until,
+    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_duration, assert_success, generate_bytes,
+    run_fetch, run_verify, wait_until,
 };
 use crate::storage::{destroy_relay, read_metric};
 
@@ -81,9 +81,8 @@ fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: 
             && viewer.read_stdout().len() >= expected.len()
     });
     assert!(viewer.read_stdout() == expected, "the rewind differs");
-    println!("fetch: {fetch_duration:?}, start of the rewind: {rewind_delay:?}");
-    assert!(fetch_duration < Duration::from_secs(10));
-    assert!(rewind_delay < Duration::from_secs(2));
+    assert_duration("a fetch", fetch_duration, Duration::from_secs(10));
+    assert_duration("a rewind's start", rewind_delay, Duration::from_secs(2));
     viewer
 }
 

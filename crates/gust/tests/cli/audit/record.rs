@@ -245,12 +245,14 @@ impl ViewerRecord {
     /// P5a: while the state is `live`, the newest output was signed at most 5 s ago.
     fn check_lag(&self, parts: &BTreeMap<Position, PublishedPart>) {
         let (name, mut state, mut published_ms) = (&self.name, "", 0);
+        let mut max_lag_ms = 0;
         for (index, event) in self.events.iter().enumerate() {
             let time_ms = get_number(event, "time_ms");
             let previous_state = state;
             state = event["state"].as_str().unwrap_or(state);
             if previous_state == "live" || state == "live" {
                 let lag_ms = time_ms.saturating_sub(published_ms);
+                max_lag_ms = max_lag_ms.max(lag_ms);
                 assert!(
                     lag_ms <= MAX_LIVE_LAG_MS,
                     "P5a: {name} is live at a lag of {lag_ms} ms: {}",
@@ -267,6 +269,10 @@ impl ViewerRecord {
                     "{name} understates a lag of {lag_ms} ms: {event}"
                 );
             }
+        }
+        if !self.list_states().contains(&"stalled") {
+            let [lag, limit] = [max_lag_ms, MAX_LIVE_LAG_MS].map(Duration::from_millis);
+            report_duration("the lag while live", lag, limit);
         }
     }
 
