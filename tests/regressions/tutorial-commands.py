@@ -38,7 +38,7 @@ def reserve_port(stack):
 
 
 def read_blocks(relay_port, site_port):
-    """Returns the page's `sh` blocks, with loopback addresses in place of its hosts and ports."""
+    """Returns the page's `sh` blocks, with loopback addresses in place of its hosts and ports, and smaller media."""
     text = TUTORIAL_PATH.read_text()
     substitutions = {
         "--public-address $host:4100": "--public-address $host:4100 --listen $host:4100 --admin-listen $host:0",
@@ -46,6 +46,9 @@ def read_blocks(relay_port, site_port):
         ":4100": f":{relay_port}",
         "https://watch.example.org/": "http://127.0.0.1:SITE_PORT/",
         "SITE_PORT": str(site_port),
+        # An encoder that is slower than real time is never live, so it gets little to do.
+        "size=640x360": "size=32x18",
+        "sample_rate=48000": "sample_rate=8000",
     }
     for original, replacement in (substitutions | SERVER_ADDRESSES).items():
         require(original in text, f"the page no longer contains {original}")
@@ -150,8 +153,8 @@ def main():
         try:
             follow_tutorial(Terminal(home, stack), reserve_port(stack), reserve_port(stack))
         except Exception:
-            for log_path in [*sorted(home.glob("*.log"))[-8:], *home.glob("*/*.log")]:
-                print(f"--- {log_path.relative_to(home)}\n{log_path.read_text()[-2000:]}")
+            for log_path in [*sorted(home.glob("*.log")), *home.glob("*/*.log")]:
+                print(f"--- {log_path.relative_to(home)}\n{log_path.read_text()[-1000:]}")
             raise
 
 

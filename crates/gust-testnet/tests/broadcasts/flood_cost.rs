@@ -250,7 +250,7 @@ fn the_flood_at_the_target_rate_stays_within_its_bandwidth_and_delays_no_revocat
 
 /// 90,000 records are those of 30,000 two-hour shows, kept for four hours after their end.
 #[test]
-#[ignore = "a measurement of about a minute; docs/broadcasts.md has its results"]
+#[ignore = "a measurement of about a minute; docs/performance.md has its results"]
 fn measure_the_flood_with_every_retained_record() {
     check_flood(90_000, 600 * SECOND);
 }
