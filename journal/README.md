@@ -131,6 +131,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Fuzzing](fuzzing.md)
 - [The duration of CI](ci-duration.md)
 - [The browser suite under load](browser-tests-under-load.md)
+- [Testing the tutorial](tutorial-test.md)
 
 ## Measurements
 

@@ -434,7 +434,7 @@ fn a_relay_pages_its_listings_keeps_them_over_a_restart_and_refuses_a_long_reque
     assert!(!network.get_client(probe).is_connected());
 }
 
-/// Prints the figures of `docs/directory.md`.
+/// Prints the figures of `docs/performance.md`.
 #[test]
 #[ignore = "a measurement"]
 fn measure_listing_delays() {
