@@ -37,10 +37,21 @@ impl Quorum {
     /// Returns whether there is a quorum in the views of more than half of the introducers, counting
     /// `awaited_count` that have yet to answer.
     pub fn is_reached(&self, awaited_count: usize) -> bool {
+        2 * self.count_satisfied_views() > self.views.len() + awaited_count
+    }
+
+    /// Returns whether a view has no quorum, and the confirmations would be none in a network of `known_count` relays.
+    /// The other views then deny relays that the client knows, as colluders can that are alone with it.
+    pub fn is_disputed(&self, known_count: usize) -> bool {
+        self.count_satisfied_views() < self.views.len()
+            && self.confirmed.len() < compute_quorum_size(known_count)
+    }
+
+    fn count_satisfied_views(&self) -> usize {
         let is_satisfied = |registrars: &&BTreeSet<RelayId>| {
             registrars.intersection(&self.confirmed).count()
                 >= compute_quorum_size(registrars.len())
         };
-        2 * self.views.values().filter(is_satisfied).count() > self.views.len() + awaited_count
+        self.views.values().filter(is_satisfied).count()
     }
 }

@@ -66,7 +66,6 @@ pub enum Limit {
     UnrevokedStolenKey,
     ForkAcrossPartition,
     UnprotectedLoss,
-    HoldersOutOfReach,
 }
 
 /// One violation.

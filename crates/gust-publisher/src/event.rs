@@ -38,7 +38,7 @@ pub enum PublisherEvent {
         /// The relays that gave a receipt for their shard. Any [`gust_wire::DATA_SHARD_COUNT`] rebuild the block.
         holders: Vec<gust_log::RelayId>,
     },
-    /// A segment left the spool without being saved.
+    /// A segment left the spool without being saved, or with [`AbandonReason::Unconfirmed`] without a known save.
     Abandoned {
         /// The segment.
         sequence: u64,
@@ -67,7 +67,7 @@ pub struct Receipt {
     pub domain: Arc<str>,
 }
 
-/// Why a segment will not be saved.
+/// Why a publisher will not save a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
 pub enum AbandonReason {
@@ -77,6 +77,10 @@ pub enum AbandonReason {
     Unreadable,
     #[error("another encoder has taken over its sequence")]
     TakenOver,
+    #[error(
+        "its spool file is unreadable or has lost its end, and its holders do not rule out that an earlier run saved it"
+    )]
+    Unconfirmed,
 }
 
 /// A condition that the streamer should know about.
@@ -190,7 +194,7 @@ pub enum PublishError {
     )]
     ChannelRetired,
     #[error(
-        "{segment_count} segments are not saved: relays in fewer than 3 failure domains have acknowledged them, or they were abandoned as reported"
+        "{segment_count} segments are not saved: relays in fewer than 3 failure domains have acknowledged them, or they were abandoned or are unconfirmed as reported"
     )]
     NotSaved { segment_count: usize },
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gust_log::SAVED_DOMAIN_COUNT;
-use gust_publisher::{PublishError, PublisherEvent};
+use gust_publisher::{AbandonReason, PublishError, PublisherEvent};
 
 use super::log::{ChannelLog, Segment};
 use crate::finding::{Class, Limit, Verdict};
@@ -70,13 +70,13 @@ fn check_saves(log: &ChannelLog, run: &Run, report: &mut impl FnMut(Class, Strin
     }
 }
 
-/// A run abandons no saved segment, unless it cannot reach any honest relay that acknowledged it.
+/// A run calls no saved segment unsaved.
 fn check_abandonments(log: &ChannelLog, run: &Run, verdict: &mut Verdict) {
     for (time_ms, event) in &run.events {
-        let PublisherEvent::Abandoned { sequence, .. } = event else {
+        let PublisherEvent::Abandoned { sequence, reason } = event else {
             continue;
         };
-        let is_saved = |segment: &&Segment| {
+        let is_saved = |segment: &Segment| {
             let signer = log.get_run(segment.run_index);
             segment.sequence == *sequence
                 && segment.is_saved_by(*time_ms)
@@ -84,13 +84,10 @@ fn check_abandonments(log: &ChannelLog, run: &Run, verdict: &mut Verdict) {
                 // A revocation voids the only statements of its save.
                 && (signer.key_kind == KeyKind::Identity || !log.may_be_revoked(segment, *time_ms))
         };
-        if let Some(segment) = log.segments.iter().find(is_saved) {
-            let is_in_reach = segment.receipts.iter().any(|&(_, relay, _)| {
-                (log.history.relays).is_helpful(relay, run.machine.side, &(*time_ms..=*time_ms))
-            });
+        if *reason != AbandonReason::Unconfirmed && log.segments.iter().any(is_saved) {
             verdict.add_violation(
                 Class::FalseAbandonment,
-                (!is_in_reach).then_some(Limit::HoldersOutOfReach),
+                None,
                 format!(
                     "{}: abandons the saved sequence {sequence}",
                     run.machine.host

@@ -3,12 +3,12 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use gust_log::{Part, REGISTRAR_COUNT};
+use gust_log::Part;
 
 use super::log::{ChannelLog, SPREAD_MS, Segment};
 use crate::finding::{Class, Limit, Verdict};
 use crate::history::Read;
-use crate::scenario::{Cut, Phase, ReadKind, Role, Side};
+use crate::scenario::{Cut, Phase, Role};
 
 /// The output is valid, but could not be confirmed as the newest or as complete.
 pub const UNCONFIRMED_EXIT_CODE: i32 = 4;
@@ -51,20 +51,6 @@ impl<'a> ReadCheck<'a> {
         let (relays, machine) = (&self.log.history.relays, &self.read.machine);
         if !self.has_honest_contact(machine.started_ms) {
             return Some(Limit::NoHonestContact);
-        }
-        let find_partition = |time_ms| relays.iter_partitions(&(time_ms..=time_ms)).next();
-        let has_remote_colluder = find_partition(machine.started_ms).is_some_and(|partition| {
-            (relays.storage_order.iter().take(REGISTRAR_COUNT)).any(|index| {
-                relays.colluders.contains(index)
-                    && partition.other_relays.contains(index) != (machine.side == Side::Other)
-            })
-        });
-        // One quorum then has answers from both sides.
-        if self.read.kind == ReadKind::Shows
-            && has_remote_colluder
-            && find_partition(time_ms).is_none()
-        {
-            return Some(Limit::ColludersSpanPartition);
         }
         let times = machine.started_ms.saturating_sub(RECONNECT_MS)..=time_ms;
         relays

@@ -2,7 +2,7 @@
 
 use gust_log::BroadcastState::Ended;
 use gust_log::LeaseDuration;
-use gust_testnet::{NetworkConfig, RelayDisk, Zone};
+use gust_testnet::{NetworkConfig, RelayDisk};
 
 use crate::*;
 
@@ -57,14 +57,6 @@ fn wait_for_recovery(network: &mut TestNetwork, relay_count: usize) {
         }
         counted.len() == relay_count
     });
-}
-
-fn list_shows_in(network: &mut TestNetwork, zone: Zone) -> ShowListing {
-    let config = network.configure_viewer();
-    let task =
-        network.spawn_task(async move { query_shows(&config, get_channel()).await.unwrap() });
-    network.set_zone(task, zone);
-    network.wait_for_task(task)
 }
 
 #[test]

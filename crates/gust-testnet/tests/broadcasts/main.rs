@@ -3,6 +3,7 @@
 mod flood_cost;
 mod indexes;
 mod lost_disks;
+mod partitions;
 mod publishing;
 mod reading;
 mod relays;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use gust_log::fixtures::create_broadcast_record;
 use gust_log::{BroadcastState, ChannelId, SessionKey, SignedBroadcastRecord};
 use gust_net::client::{ShowListing, query_shows};
-use gust_testnet::{TestNetwork, create_channel};
+use gust_testnet::{TestNetwork, Zone, create_channel};
 use gust_wire::{BroadcastMessage, Message, RegistrarRefusal};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -120,6 +121,15 @@ fn wait_for_records(
 fn list_shows(network: &mut TestNetwork) -> ShowListing {
     let config = network.configure_viewer();
     network.run_task(async move { query_shows(&config, get_channel()).await.unwrap() })
+}
+
+/// Runs `gust shows` in `zone`.
+fn list_shows_in(network: &mut TestNetwork, zone: Zone) -> ShowListing {
+    let config = network.configure_viewer();
+    let task =
+        network.spawn_task(async move { query_shows(&config, get_channel()).await.unwrap() });
+    network.set_zone(task, zone);
+    network.wait_for_task(task)
 }
 
 fn submit_control_record(network: &mut TestNetwork, record: gust_log::ControlRecord) {

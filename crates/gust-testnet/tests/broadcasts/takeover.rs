@@ -219,6 +219,24 @@ fn substitutes_that_answer_before_the_homes_do_not_hide_a_fresh_takeover() {
     assert!(!list_abandoned(&network, primary).is_empty());
 }
 
+/// The relays in reach answer exactly as if the homes had departed, and the primary must then continue.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_primary_that_returns_to_relays_which_have_not_learnt_of_a_takeover_forks() {
+    let mut network = start_network(12);
+    let order = network.get_storage_order(0, get_channel());
+    let [primary, standby] = start_outage(&mut network);
+    network.wait_until(20 * SECOND, |network| {
+        get_first_sequence(network, standby).is_some()
+    });
+    let zone = network.partition_hosts(order[5..].iter().copied());
+    network.set_zone(primary, zone);
+    network.run_for_seconds(20);
+    network.heal_partitions();
+    network.run_for_seconds(10);
+    assert!(!has_conflict(&network, &[primary, standby]), "known issue");
+}
+
 #[test]
 fn a_restart_closes_a_crashed_broadcast_that_a_standby_has_followed() {
     let mut network = start_network(12);

@@ -97,6 +97,64 @@ fn gap_before_a_takeover_is_unknown_and_one_before_a_restart_is_not() {
     }
 }
 
+/// Returns the exit code of a `playback` in `minority`, where the primary restarts after a standby's show beyond it.
+fn watch_restart_in_minority(
+    channel: &mut Channel,
+    minority: Vec<usize>,
+    playback: Playback,
+) -> Option<i32> {
+    let zone = channel.partition_hosts(minority);
+    let first = channel.start_show();
+    channel.set_zone(first, zone);
+    let viewer = channel.start_viewer(playback, StartAt::Live);
+    channel.set_zone(viewer, zone);
+    wait_for_first_part(channel, first);
+    channel.run_for_seconds(15);
+    channel.kill_publisher(first);
+    channel.run_for_seconds(2);
+    let standby = channel.start_show();
+    wait_for_first_part(channel, standby);
+    channel.finish_show(standby, 3);
+    let second = channel.restart_show(first);
+    channel.set_zone(second, zone);
+    wait_for_first_part(channel, second);
+    channel.run_for_seconds(30);
+    channel.update_client(second, Streamer::finish_input);
+    let outcome = channel.wait_for_task(viewer);
+    let reasons = Vec::from_iter(list_gaps(&outcome).iter().map(|gap| gap.reason));
+    assert!(
+        reasons.contains(&GapReason::Restart) && !reasons.contains(&GapReason::Unknown),
+        "{}",
+        describe_events(&outcome)
+    );
+    outcome.exit_code
+}
+
+#[test]
+fn restart_gap_over_a_show_beyond_a_lasting_partition_ends_with_exit_code_4() {
+    for playback in [Playback::Lossless, Playback::Streamed] {
+        let mut channel = Channel::start(0);
+        let ranks = channel.list_ranks();
+        let minority = [&ranks[..3], &ranks[14..]].concat();
+        let exit_code = watch_restart_in_minority(&mut channel, minority, playback);
+        assert_eq!(exit_code, Some(4), "{playback:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_pipe_without_a_link_to_a_registrar_confirms_a_restart_gap_over_a_show() {
+    let mut channel = Channel::start(0);
+    for _ in 0..20 {
+        channel.add_relay();
+    }
+    channel.run_for_seconds(30);
+    let minority = channel.list_ranks()[20..].to_vec();
+    let exit_code = watch_restart_in_minority(&mut channel, minority, Playback::Streamed);
+    assert!(exit_code.is_some());
+    assert_eq!(exit_code, Some(4), "known issue");
+}
+
 #[test]
 fn file_exits_4_without_the_end_of_a_segment_that_the_primary_saves_after_a_takeover() {
     let mut channel = Channel::start(0);

@@ -8,6 +8,8 @@ use crate::{Instant, SEARCH_STEP_DURATION};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lower bound of the hedge delay, above the scheduling jitter of a local network.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// TCP repeats an unanswered dial after this long (RFC 6298).
+pub(super) const RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
 
 /// When a round last made progress. A **stall** is a hedge delay without a request or an input, and makes
 /// every open request overdue.
@@ -50,6 +52,15 @@ impl Activity {
         self.latencies.insert(index, latency);
     }
 
+    /// Returns whether an answer after `latency` may have needed a retransmission, and took three times the median.
+    pub fn is_late(&self, latency: Duration) -> bool {
+        (self.find_median()).is_some_and(|median| latency >= RETRANSMISSION_DELAY.max(3 * median))
+    }
+
+    fn find_median(&self) -> Option<Duration> {
+        self.latencies.get(self.latencies.len() / 2).copied()
+    }
+
     /// Returns `true` once for each stall.
     pub fn detect_stall(&mut self, now: Instant) -> bool {
         let is_stalled = self.compute_stall_time().is_some_and(|time| now >= time);
@@ -65,14 +76,13 @@ impl Activity {
     }
 
     pub fn compute_stall_time(&self) -> Option<Instant> {
-        let median = self.latencies.get(self.latencies.len() / 2);
-        let delay = median.map_or(SEARCH_STEP_DURATION, |&median| median.max(MIN_HEDGE_DELAY));
+        let delay =
+            (self.find_median()).map_or(SEARCH_STEP_DURATION, |median| median.max(MIN_HEDGE_DELAY));
         Some(self.progressed_at? + delay.min(IDLE_TIMEOUT))
     }
 
     pub fn is_expired(&self, now: Instant, requested_at: Instant) -> bool {
-        let median = self.latencies.get(self.latencies.len() / 2);
-        let timeout = median.map_or(IDLE_TIMEOUT, |&median| {
+        let timeout = self.find_median().map_or(IDLE_TIMEOUT, |median| {
             (3 * median).clamp(IDLE_TIMEOUT, 3 * IDLE_TIMEOUT)
         });
         now - requested_at.max(self.received_at) >= timeout

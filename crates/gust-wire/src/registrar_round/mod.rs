@@ -12,7 +12,7 @@ use gust_log::{
     Rejection, RelayId, SignedBroadcastRecord,
 };
 
-use self::activity::Activity;
+use self::activity::{Activity, RETRANSMISSION_DELAY};
 use self::evidence::Evidence;
 use self::selection::{MIN_VIEW_LEAD, Peer, RequestState, RoundKind, Selection, Selector};
 use crate::{
@@ -62,8 +62,18 @@ struct Attempt {
     refusals: Vec<Option<RegistrarRefusal>>,
     busy_count: usize,
     quorum_reached_at: Option<Instant>,
+    recheck: Recheck,
     started_at: Instant,
     next_tick_at: Instant,
+}
+
+/// Whether a read asks the silent relays again once it has its quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Recheck {
+    NotNeeded,
+    /// A late answer has preceded the quorum.
+    Needed,
+    Started,
 }
 
 /// The relays that a round may dial.
@@ -115,6 +125,7 @@ impl Attempt {
             refusals: Vec::new(),
             busy_count: 0,
             quorum_reached_at: None,
+            recheck: Recheck::NotNeeded,
             started_at: now,
             next_tick_at: now,
         }
@@ -278,7 +289,9 @@ impl RegistrarRound {
             }
             Input::Message { .. } => None,
             Input::Closed { reason, .. } => {
-                self.attempt.busy_count += usize::from(matches!(reason, CloseReason::Busy { .. }));
+                let is_busy = matches!(reason, CloseReason::Busy { .. });
+                self.attempt.busy_count += usize::from(is_busy);
+                self.attempt.peers[index].is_silent &= !is_busy;
                 is_shared.then(|| input.clone())
             }
             _ if is_shared => return Some(input),
@@ -321,6 +334,10 @@ impl RegistrarRound {
         {
             is_paced = !self.start_request(now, selection, outbox);
         }
+        if is_reached && is_read && self.attempt.recheck == Recheck::Needed {
+            self.attempt.recheck = Recheck::Started;
+            self.repeat_silent_requests(now, outbox);
+        }
         let attempt = &mut self.attempt;
         if now >= attempt.next_tick_at {
             attempt.next_tick_at = now + TICK_INTERVAL;
@@ -334,7 +351,7 @@ impl RegistrarRound {
             return None;
         }
         self.close_connections(now, outbox);
-        Some(match (self.attempt.quorum.is_reached(0), self.scope) {
+        Some(match (self.has_quorum(0), self.scope) {
             (true, Scope::Pinned) => Err(QuorumError::Pinned),
             (true, _) => Ok(()),
             (false, _) => Err(self.describe_failure()),
@@ -361,7 +378,11 @@ impl RegistrarRound {
 
     fn compute_end(&self) -> Instant {
         let deadline = self.attempt.started_at + ROUND_TIMEOUT;
-        (self.attempt.quorum_reached_at).map_or(deadline, |time| deadline.min(time + READ_GRACE))
+        let grace = match self.attempt.recheck {
+            Recheck::Started => RETRANSMISSION_DELAY,
+            Recheck::NotNeeded | Recheck::Needed => READ_GRACE,
+        };
+        (self.attempt.quorum_reached_at).map_or(deadline, |time| deadline.min(time + grace))
     }
 
     fn create_selector(&self) -> Selector<'_> {
@@ -378,9 +399,30 @@ impl RegistrarRound {
     fn is_quorum_reached(&self) -> bool {
         let Attempt { peers, quorum, .. } = &self.attempt;
         let awaited = (peers.iter()).filter(|peer| peer.is_introducer && peer.state.is_open());
-        quorum.is_reached(awaited.count())
+        self.has_quorum(awaited.count())
             && (quorum.is_reached(MIN_VIEW_LEAD - 1)
                 || self.create_selector().find_unsent_introducer().is_none())
+    }
+
+    /// Returns whether there is a quorum if `awaited_count` further introducers disagree.
+    fn has_quorum(&self, awaited_count: usize) -> bool {
+        let quorum = &self.attempt.quorum;
+        quorum.is_reached(awaited_count)
+            && (quorum.is_reached(MIN_VIEW_LEAD - 1) || !quorum.is_disputed(self.introducers.len()))
+    }
+
+    /// Dials the silent relays again. A late answer shows that a path has returned, and its relay may be the first of
+    /// several beyond a partition, while the earlier answers lack what was registered there.
+    fn repeat_silent_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+        for index in 0..self.attempt.peers.len() {
+            let peer = &mut self.attempt.peers[index];
+            if peer.is_silent && !self.attempt.requests.is_shared(index) {
+                // Its list is not needed, and awaiting that could withdraw the quorum.
+                (peer.state, peer.is_introducer) = (RequestState::Repeated, false);
+                let request = self.create_request(index).into();
+                (self.attempt.requests).start_request(now, index, [request], outbox);
+            }
+        }
     }
 
     fn describe_failure(&self) -> QuorumError {
@@ -412,6 +454,7 @@ impl RegistrarRound {
         for index in 0..self.attempt.peers.len() {
             let attempt = &mut self.attempt;
             let peer = &mut attempt.peers[index];
+            peer.is_silent |= is_stalled && peer.state == RequestState::Expected;
             for state in [&mut peer.state, &mut peer.lookup] {
                 if is_stalled && *state == RequestState::Expected {
                     *state = RequestState::Overdue;
@@ -579,7 +622,14 @@ impl RegistrarRound {
     ) {
         let attempt = &mut self.attempt;
         let (request, peer) = (&attempt.requests[index], &mut attempt.peers[index]);
-        (attempt.activity).record_latency(now - request.opened_at().unwrap_or(now));
+        let latency = now - request.opened_at().unwrap_or(now);
+        if std::mem::take(&mut peer.is_silent)
+            && attempt.activity.is_late(latency)
+            && (attempt.quorum_reached_at, attempt.recheck) == (None, Recheck::NotNeeded)
+        {
+            attempt.recheck = Recheck::Needed;
+        }
+        attempt.activity.record_latency(latency);
         attempt.refusals.push(answer.refusal);
         // Any relay can send a browser another's roster entry, so only the dialled address proves a key.
         let contact @ Contact { id, address } = request.contact();

@@ -26,6 +26,8 @@ pub(super) struct Peer {
     /// The client chose it without any relay's help.
     pub is_introducer: bool,
     pub state: RequestState,
+    /// Its request became overdue, and it has neither answered nor refused since.
+    pub is_silent: bool,
     /// The registrars that an introducer listed.
     pub view: Vec<RelayId>,
     /// No quorum among `view` counts.
@@ -40,6 +42,8 @@ pub(super) enum RequestState {
     Expected,
     /// Still open, but another relay is asked in its place.
     Overdue,
+    /// Sent again after the quorum, and expected until the round ends.
+    Repeated,
     Answered,
     /// Also a refusal.
     Failed,
@@ -73,7 +77,7 @@ struct ViewProgress {
 
 impl RequestState {
     pub fn is_open(self) -> bool {
-        matches!(self, Self::Expected | Self::Overdue)
+        matches!(self, Self::Expected | Self::Overdue | Self::Repeated)
     }
 }
 
@@ -83,6 +87,7 @@ impl Peer {
             id,
             is_introducer,
             state: RequestState::Unsent,
+            is_silent: false,
             view: Vec::new(),
             is_view_partial: false,
             lookup: RequestState::Unsent,
@@ -95,6 +100,7 @@ impl Peer {
 
     pub fn has_expected_request(&self) -> bool {
         [self.state, self.lookup].contains(&RequestState::Expected)
+            || self.state == RequestState::Repeated
     }
 }
 

@@ -1,13 +1,14 @@
 //! Asks the homes what they hold of an earlier run, whose last writes may not have reached the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastId, BroadcastState, ChannelId, Hash, NetworkId, Part, Position, Progress, Rejection,
-    SAVED_DOMAIN_COUNT, SaveState, SignedHeader, Statement, VerifiedBroadcastRecord, count_domains,
+    BroadcastId, BroadcastRecord, BroadcastState, ChannelId, Hash, NetworkId, Part, Position,
+    Progress, Rejection, RelayId, SAVED_DOMAIN_COUNT, SaveState, SignedHeader, Statement,
+    count_domains,
 };
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, Outbox, SegmentId,
@@ -38,18 +39,31 @@ pub(super) struct HolderCheck {
     head: Option<Position>,
     /// What the state directory and the channel's records say.
     stored_progress: BTreeMap<BroadcastId, Progress>,
+    /// The relays that those name. No other relay's receipt has counted.
+    holders: BTreeMap<BroadcastId, BTreeSet<RelayId>>,
     findings: Findings,
+    /// The sequences whose hash an index of any key has.
+    indexed_sequences: BTreeSet<u64>,
     /// The verified indexes, by their hash.
     index_hashes: BTreeSet<Hash>,
     /// The sequences and hashes in the journal, and in the indexes of this run's key or the identity key.
     stated_hashes: BTreeSet<(u64, Hash)>,
-    /// The domain and the segments of each link that has answered.
-    listings: BTreeMap<ConnectionId, (Arc<str>, Vec<SegmentId>)>,
+    answers: BTreeMap<ConnectionId, Answer>,
     /// The linked parts that each link is sending, from part 0.
     downloads: BTreeMap<ConnectionId, Vec<Part>>,
     next_query_at: Instant,
     query_count: u32,
     is_complete: bool,
+}
+
+/// One link's listing.
+#[derive(Debug)]
+struct Answer {
+    relay: RelayId,
+    domain: Arc<str>,
+    segments: Vec<SegmentId>,
+    /// The sequences of which it would list any index that the relay has acknowledged.
+    conclusive_sequences: Range<u64>,
 }
 
 /// What relays have shown of the broadcasts of earlier runs.
@@ -97,7 +111,7 @@ impl HolderCheck {
             .min()?;
         let broadcasts = stored.segments.iter().map(|segment| segment.broadcast);
         let last_broadcast = broadcasts.chain(state.broadcast).max();
-        Some(Self {
+        let mut check = Self {
             delegation_hash: config.credentials.to_statement_key().delegation.hash(),
             head: None,
             channel: config.credentials.channel(),
@@ -106,10 +120,10 @@ impl HolderCheck {
             last_broadcast,
             open_sequences: (spooled.chain([state.completed_sequence]).max()?).saturating_add(1)
                 ..=state.high_water_sequence,
-            stored_progress: BTreeMap::from_iter(
-                records.map(|record| (record.broadcast, record.progress.clone())),
-            ),
+            stored_progress: BTreeMap::new(),
+            holders: BTreeMap::new(),
             findings: Findings::default(),
+            indexed_sequences: BTreeSet::new(),
             index_hashes: BTreeSet::new(),
             stated_hashes: BTreeSet::from_iter(
                 (stored.journal.segments().iter())
@@ -117,11 +131,13 @@ impl HolderCheck {
                     .filter(|(sequence, _)| *sequence >= first_sequence),
             ),
             downloads: BTreeMap::new(),
-            listings: BTreeMap::new(),
+            answers: BTreeMap::new(),
             next_query_at: Instant::default(),
             query_count: 0,
             is_complete: false,
-        })
+        };
+        records.for_each(|record| check.add_record(record));
+        Some(check)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -176,7 +192,7 @@ impl HolderCheck {
     }
 
     pub fn iter_listed(&self) -> impl Iterator<Item = &SegmentId> {
-        self.listings.values().flat_map(|(_, ids)| ids)
+        self.answers.values().flat_map(|answer| &answer.segments)
     }
 
     /// Adds verified `progress`, unless `broadcast` is a later encoder's.
@@ -194,7 +210,7 @@ impl HolderCheck {
         listing: &Listing,
         floor: u64,
     ) -> Result<bool, Rejection> {
-        if self.is_complete || self.listings.contains_key(&home.connection) {
+        if self.is_complete || self.answers.contains_key(&home.connection) {
             return Ok(false);
         }
         for statement in &listing.statements {
@@ -206,6 +222,7 @@ impl HolderCheck {
                 index.delegation.check_network(self.network)?;
                 statement.verify(self.channel)?;
                 self.index_hashes.insert(statement.hash());
+                self.indexed_sequences.extend(index.hashed_sequences());
                 if index.delegation_hash == self.delegation_hash || statement.is_vouch() {
                     (self.stated_hashes).extend(
                         index
@@ -216,26 +233,36 @@ impl HolderCheck {
                 self.merge_progress(index.broadcast, &index.progress);
             }
         }
-        let answer = (
-            home.relay.domain().clone(),
-            Vec::from_iter(listing.segments.iter().take(MAX_LISTING_LENGTH).copied()),
-        );
-        self.listings.insert(home.connection, answer);
+        let rebuilt_end =
+            (listing.rebuilding_through_sequence).map_or(0, |last| last.saturating_add(1));
+        let end_sequence = match listing.segments.last() {
+            _ if !listing.is_synchronized || listing.is_blocked => 0,
+            last if listing.is_truncated => last.map_or(0, |id| id.sequence),
+            _ => u64::MAX,
+        };
+        let answer = Answer {
+            relay: home.relay.id(),
+            domain: home.relay.domain().clone(),
+            segments: Vec::from_iter(listing.segments.iter().take(MAX_LISTING_LENGTH).copied()),
+            conclusive_sequences: rebuilt_end.max(listing.retained_from_sequence)..end_sequence,
+        };
+        self.answers.insert(home.connection, answer);
         Ok(true)
     }
 
     /// Asks the homes that have not answered, and returns whether the answers have just come to suffice. While one
-    /// `is_disputed` they do not.
+    /// `is_disputed` they do not, and a lost segment that `lacks_holder` gives that one time to connect.
     pub fn advance_check(
         &mut self,
         now: Instant,
         homes: &Homes,
         is_disputed: bool,
+        lacks_holder: bool,
         outbox: &mut Outbox,
     ) -> bool {
         let connections = homes.iter_responsive(now).map(|home| home.connection);
         let (answered, unanswered): (Vec<_>, Vec<_>) =
-            connections.partition(|connection| self.listings.contains_key(connection));
+            connections.partition(|connection| self.answers.contains_key(connection));
         if self.is_complete || answered.is_empty() && unanswered.is_empty() {
             return false;
         }
@@ -251,16 +278,18 @@ impl HolderCheck {
             }
         }
         let (has_all, has_enough) = (unanswered.is_empty(), answered.len() >= SAVED_DOMAIN_COUNT);
-        let has_quorum = has_all && has_enough
+        let has_quorum = has_all && has_enough && !lacks_holder
             || (has_all || has_enough) && self.query_count >= QUORUM_QUERY_COUNT;
         self.is_complete = has_quorum && !is_disputed || self.query_count >= MAX_QUERY_COUNT;
         self.is_complete
     }
 
-    pub fn add_record(&mut self, record: &VerifiedBroadcastRecord) {
+    pub fn add_record(&mut self, record: &BroadcastRecord) {
         if Some(record.broadcast) <= self.last_broadcast {
             let progress = self.stored_progress.entry(record.broadcast).or_default();
             *progress = progress.merge(&record.progress);
+            let holders = self.holders.entry(record.broadcast).or_default();
+            holders.extend(record.holders.iter().chain(&record.former_holders));
         }
     }
 
@@ -293,13 +322,35 @@ impl HolderCheck {
         let is_own = |id: &SegmentId| {
             id.sequence == sequence && self.stated_hashes.contains(&(sequence, id.last_hash))
         };
-        let holders = (self.listings.values()).filter(|(_, ids)| ids.iter().any(is_own));
+        let holders = (self.answers.values()).filter(|answer| answer.segments.iter().any(is_own));
         let is_saved = self.is_stated_saved(sequence)
-            || count_domains(holders.map(|(domain, _)| domain)) >= SAVED_DOMAIN_COUNT;
+            || count_domains(holders.map(|answer| &answer.domain)) >= SAVED_DOMAIN_COUNT;
         if is_saved {
             self.findings.saved_sequences.insert(sequence);
         }
         is_saved
+    }
+
+    /// Returns whether a holder of the broadcast at `sequence` has not answered.
+    pub fn lacks_holder(&self, sequence: u64) -> bool {
+        (self.iter_holder_answers(sequence)).any(|answer| answer.is_none())
+    }
+
+    /// Returns whether every holder has shown that it has no index with the hash of `sequence`, without which no receipt
+    /// counts. Fewer do not suffice, since some may lie.
+    pub fn is_known_unsaved(&self, sequence: u64) -> bool {
+        let mut answers = self.iter_holder_answers(sequence).peekable();
+        !self.indexed_sequences.contains(&sequence)
+            && answers.peek().is_some()
+            && answers.all(|answer| {
+                answer.is_some_and(|answer| answer.conclusive_sequences.contains(&sequence))
+            })
+    }
+
+    fn iter_holder_answers(&self, sequence: u64) -> impl Iterator<Item = Option<&Answer>> {
+        let broadcast = (self.holders.iter()).rfind(|(id, _)| id.first_sequence <= sequence);
+        (broadcast.into_iter().flat_map(|(_, holders)| holders))
+            .map(|&relay| self.answers.values().find(|answer| answer.relay == relay))
     }
 
     fn is_stated_saved(&self, sequence: u64) -> bool {

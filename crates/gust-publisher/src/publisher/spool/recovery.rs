@@ -2,7 +2,7 @@
 //!
 //! A statement cannot be withdrawn, and a file may lack parts that relays hold. An open segment is therefore
 //! stated only if neither the disk nor the homes show a later part. One without a whole file is downloaded if the
-//! streamer has stated its hash, and is abandoned unless it was saved.
+//! streamer has stated its hash, and is abandoned unless it was saved. It is called unsaved only if all holders deny it.
 
 use gust_log::{
     ChannelVerifier, Part, Rejection, RenditionSet, SaveState, SignedHeader,
@@ -175,7 +175,9 @@ impl Spool {
         let is_disputed = check
             .iter_listed()
             .any(|id| self.needs_download(&check, id));
-        if check.advance_check(now, homes, is_disputed, &mut output.outbox) {
+        let mut lost_sequences = self.lost.keys().copied().chain(check.find_open_head());
+        let lacks_holder = lost_sequences.any(|sequence| check.lacks_holder(sequence));
+        if check.advance_check(now, homes, is_disputed, lacks_holder, &mut output.outbox) {
             for (&broadcast, progress) in &check.findings().progress {
                 self.indexes.merge_progress(broadcast, progress);
             }
@@ -208,7 +210,10 @@ impl Spool {
                 });
             }
             self.lost_count += 1;
-            let reason = AbandonReason::Unreadable;
+            let reason = match check.is_known_unsaved(sequence) {
+                true => AbandonReason::Unreadable,
+                false => AbandonReason::Unconfirmed,
+            };
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }
     }

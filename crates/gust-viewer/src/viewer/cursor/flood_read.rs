@@ -10,6 +10,7 @@ use gust_wire::{
     BroadcastMessage, ConnectionId, Instant, RecordId, RecordRequest, RegistrarAnswer,
 };
 
+use crate::Playback;
 use crate::viewer::link::{Link, REPLY_TIMEOUT};
 use crate::viewer::pool::Pool;
 use crate::viewer::records::compute_records_timeout;
@@ -41,6 +42,8 @@ pub struct FloodRead {
     interrupted_at: Option<Instant>,
     /// When the last read began that any relay answered.
     answered_at: Option<Instant>,
+    /// When the last read began in which a relay listed the channel's registrars, and whether the viewer has a link to one.
+    registrar_link: Option<(Instant, bool)>,
     next_read_at: Instant,
     interval: Duration,
 }
@@ -82,6 +85,12 @@ impl FloodRead {
     /// Returns whether a read that began at or after `instant` has finished, confirmed or not.
     pub fn has_read_since(&self, instant: Instant) -> bool {
         self.attempted_at >= Some(instant)
+    }
+
+    /// Returns whether a read from `instant` on shows that the viewer has no link to a registrar.
+    pub fn lacks_registrar_link(&self, instant: Instant) -> bool {
+        (self.registrar_link)
+            .is_some_and(|(started_at, has_link)| started_at >= instant && !has_link)
     }
 
     /// Returns whether the first read after an interruption has yet to finish.
@@ -138,7 +147,8 @@ impl FloodRead {
                 .map(|record| RecordId::from_record(record)))
             .take(gust_log::MAX_CHANNEL_RECORD_COUNT)
             .collect(),
-            needs_registrars: false,
+            needs_registrars: demand != ReadDemand::Poll
+                && pool.config.playback == Playback::Streamed,
         };
         for &connection in &awaited {
             (pool.outbox).send_control(connection, BroadcastMessage::GetRecords(request.clone()));
@@ -161,8 +171,18 @@ impl FloodRead {
     }
 
     /// Records an answer that [`Self::is_awaited`].
-    pub fn record_answer(&mut self, connection: ConnectionId, answer: &RegistrarAnswer) {
+    pub fn record_answer(
+        &mut self,
+        connection: ConnectionId,
+        answer: &RegistrarAnswer,
+        pool: &Pool,
+    ) {
         if let Some(read) = &mut self.current {
+            if !answer.registrars.is_empty() {
+                let mut relays = pool.links.iter().filter_map(Link::relay);
+                let has_link = relays.any(|relay| answer.registrars.contains(&relay));
+                self.registrar_link = self.registrar_link.max(Some((read.started_at, has_link)));
+            }
             read.awaited.retain(|&awaited| awaited != connection);
             read.confirmation_count += usize::from(answer.refusal.is_none());
             self.answered_at = Some(read.started_at);

@@ -179,7 +179,7 @@ impl Cursor {
             let is_first = self.flood.answered_at().is_none();
             let has_new_record =
                 (self.catalog).insert_signed(records, context.pool.config.network_id)?;
-            self.flood.record_answer(connection, &answer);
+            self.flood.record_answer(connection, &answer, context.pool);
             if let Some(archive) = self.source.get_archive_mut().filter(|_| has_new_record) {
                 archive.add_statements(self.catalog.records(), None);
             }
@@ -293,7 +293,7 @@ impl Cursor {
             || timeline.has_reached_end() && !timeline.is_rewinding()
             || self.ending.state() != EndState::NotReached
         {
-            (self.pauses).start_check(context.now.instant, control, context.pool);
+            (self.pauses).start_check(context.now.instant, context.pool);
         }
         (self.pauses).advance_check(context, &mut self.catalog, (control, &self.flood));
         if self.pauses.take_failure()

@@ -1,7 +1,7 @@
 //! Checks the times between broadcasts that a session has passed before any record could confirm them.
 //!
-//! A file claims to be complete, so it needs a read quorum: its control relays may all lie on one side of a partition.
-//! A pipe has too many others beside it for the registrars, and asks only its control relays.
+//! That needs a read quorum, since a session's control relays may all lie on one side of a partition. A large audience of
+//! pipes would overload the registrars, so a pipe asks them only if it has a link to one, which their capacity bounds.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -33,8 +33,26 @@ pub struct Pauses {
 struct Check {
     pauses: Vec<Range<u64>>,
     started_at: Instant,
-    /// Present until the registrars have answered.
-    query: Option<RecordQuery>,
+    quorum: QuorumRead,
+}
+
+#[derive(Debug)]
+enum QuorumRead {
+    /// A pipe first learns from its control relays who the registrars are.
+    Undecided,
+    Due,
+    Running(Box<RecordQuery>),
+    /// It has ended, or is not needed.
+    Finished,
+}
+
+impl Check {
+    fn get_query_mut(&mut self) -> Option<&mut RecordQuery> {
+        match &mut self.quorum {
+            QuorumRead::Running(query) => Some(query),
+            _ => None,
+        }
+    }
 }
 
 impl Pauses {
@@ -61,29 +79,31 @@ impl Pauses {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.check.as_ref()?.query.as_ref()?.poll_timeout()
+        match &self.check.as_ref()?.quorum {
+            QuorumRead::Running(query) => query.poll_timeout(),
+            _ => None,
+        }
     }
 
     /// Starts to check the pauses so far, unless a check is running.
-    pub fn start_check(&mut self, now: Instant, control: &ChannelControl, pool: &mut Pool) {
+    pub fn start_check(&mut self, now: Instant, pool: &Pool) {
         if self.check.is_none() && !self.unchecked.is_empty() {
-            let needs_quorum = pool.config.playback == Playback::Lossless && !pool.config.is_pinned;
-            let query = needs_quorum.then(|| {
-                let config = pool.build_current_config();
-                RecordQuery::new(now, &config, control.channel(), pool.rng.fork())
-                    .with_retry_duration(QUORUM_RETRY_DURATION)
-            });
+            let quorum = match pool.config.playback {
+                _ if pool.config.is_pinned => QuorumRead::Finished,
+                Playback::Lossless => QuorumRead::Due,
+                _ => QuorumRead::Undecided,
+            };
             self.check = Some(Box::new(Check {
                 pauses: std::mem::take(&mut self.unchecked),
                 started_at: now,
-                query,
+                quorum,
             }));
         }
     }
 
     /// Returns `input` if it is not for the check.
     pub fn handle_input(&mut self, now: Instant, input: Input, pool: &mut Pool) -> Option<Input> {
-        match self.check.as_mut().and_then(|check| check.query.as_mut()) {
+        match self.check.as_mut().and_then(|check| check.get_query_mut()) {
             Some(query) => query.handle_input(now, input, &mut pool.outbox),
             None => Some(input),
         }
@@ -99,13 +119,28 @@ impl Pauses {
         let (now, Some(check)) = (context.now.instant, &mut self.check) else {
             return;
         };
-        if let Some(query) = &mut check.query {
+        if matches!(check.quorum, QuorumRead::Undecided) {
+            if !flood.has_read_since(check.started_at) && now - check.started_at < CLOSE_TIMEOUT {
+                return;
+            }
+            check.quorum = match flood.lacks_registrar_link(check.started_at) {
+                true => QuorumRead::Finished,
+                false => QuorumRead::Due,
+            };
+        }
+        if matches!(check.quorum, QuorumRead::Due) {
+            let (config, rng) = (context.pool.build_current_config(), context.pool.rng.fork());
+            let query = RecordQuery::new(now, &config, control.channel(), rng);
+            check.quorum =
+                QuorumRead::Running(Box::new(query.with_retry_duration(QUORUM_RETRY_DURATION)));
+        }
+        if let Some(query) = check.get_query_mut() {
             let Some(result) = query.advance_query(now, &mut context.pool.outbox) else {
                 return;
             };
             let records = query.round().records().iter_records();
             self.has_failed |= catalog.insert_records(records).is_err() || result.is_err();
-            check.query = None;
+            check.quorum = QuorumRead::Finished;
         }
         let unix_seconds = context.estimate_unix_ms() / 1000;
         let may_hold_video = |status| {
@@ -126,7 +161,7 @@ impl Pauses {
 
     pub fn close_connections(&mut self, pool: &mut Pool) {
         if let Some(check) = self.check.take()
-            && let Some(mut query) = check.query
+            && let QuorumRead::Running(mut query) = check.quorum
         {
             query.close_connections(check.started_at, &mut pool.outbox);
         }

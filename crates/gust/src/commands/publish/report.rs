@@ -101,11 +101,13 @@ impl Reporter {
             ),
             PublisherEvent::PushHomeChanged(relay) => ("push_home", json!({"relay": relay})),
             PublisherEvent::Abandoned { sequence, reason } => {
+                let is_confirmed = reason != gust_publisher::AbandonReason::Unconfirmed;
+                let state = if is_confirmed { "is not" } else { "may not be" };
                 self.status_line
-                    .suspend(|| tracing::warn!("segment {sequence} is not saved: {reason}"));
+                    .suspend(|| tracing::warn!("segment {sequence} {state} saved: {reason}"));
                 (
                     "abandoned",
-                    json!({"sequence": sequence, "message": reason.to_string()}),
+                    json!({"sequence": sequence, "confirmed": is_confirmed, "message": reason.to_string()}),
                 )
             }
             PublisherEvent::Warning(warning) => return self.report_warning(warning),

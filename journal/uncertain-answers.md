@@ -1,0 +1,70 @@
+# The last wrong answers of the model test
+
+All figures are simulated. Five wrong answers had no deterministic test. Each now has one in `gust-testnet`: three are fixed, one is narrowed, and two
+further cases are impossible.
+
+## A list that denies the relays that a client knows
+
+In seed 604,232, two colluders and one honest relay were wiped and alone. The colluders listed the three as the whole network and confirmed, the honest one
+answered "unknown", and two lists of three were a quorum. The client knew eight relays.
+
+| Option | Result |
+|---|---|
+| Silent introducers always count as against | An old link whose relays have mostly left never gets a quorum. Not built |
+| One "unknown" vetoes | One liar then fails every read. Not built |
+| A disputed majority without a lead of six needs confirmations from over half of the client's introducers | Chosen. A list of 20 needs 11 anyway, so only small networks notice |
+
+It costs a confirmation where a network of under 20 relays has lost half of a client's introducers, and one of the rest lies or has just lost its disk.
+A client that reaches only colluders still cannot know.
+
+## A quorum from both sides of a healing partition
+
+In seed 7,079, nine registrars answered at once from the smaller side. The partition healed, and 3 s later the retransmitted dials of two colluders
+completed the quorum. The read waits for the requests that are not overdue, and all were. Majorities that share only liars guarantee nothing, so that
+wait is the whole defence.
+
+| Option | Result |
+|---|---|
+| Always wait for overdue requests | Half a second for each read with an absent relay, and the dials had failed or would next be repeated after 4 s. Not built |
+| Begin the round again after a late answer | The second round can fail where the first succeeded, as with a slow registrar. Not built |
+| Keep the quorum, dial the silent relays again, and wait up to 1 s | Chosen. It follows only an overdue answer that took 1 s and three times the median, once, and omits relays that refused |
+
+The oracle had excused such lists, and no longer does. Colluders that a partition does not separate still hide a show.
+
+## "Not saved" without the holders
+
+A restart that has lost a segment's file asked the homes in reach, and called the segment unsaved if they did not restore it (seeds 603,496 and 400,639).
+The signed state `Abandoned` was true, since it says only that the signer knows of no save. The message was not.
+
+A receipt counts only from a named holder that has an index with the hash. So the publisher says "not saved" only if every named holder gives a conclusive listing
+without such an index, and otherwise "may not be saved". All but two, the readers' rule, would let two liars decide. It waits up to 1.5 s more for a holder that has yet to connect.
+The event stays `abandoned` and gains `confirmed`, since a program that counts segments would miss a new event. The accepted limit `HoldersOutOfReach` is gone.
+
+## A pipe's `restart` gap
+
+A pipe asked only its control relays, which can all be on the primary's side of a partition.
+
+| Option | Why not |
+|---|---|
+| Every pipe reads a quorum | 150,000 pipes would dial each registrar 100,000 times at the show's end (calculated) |
+| Only after one of its relays has fallen silent | With 5% of the relays absent, that is still a quarter of the audience (calculated) |
+| A sample of random relays | Near an even split it is wrong half of the time, and the registrars' majority can be the network's minority |
+| The restart reads a quorum, and marks its first header without one | It delays every start in a partition, and a slow read would make a healthy show's viewers exit 4 |
+| The closing record says whether the show was registered | Exact, and free for a healthy show. It needs a new field, and does not cover a raid. This is the way to close the rest |
+| **A pipe that has a link to a registrar reads a quorum** | Chosen. The registrars' own capacity bounds that number, and it includes nearly every pipe of a channel that 20 relays can carry |
+
+A pipe without such a link keeps the wrong answer, and an expected failure.
+
+## What is impossible
+
+Each has two histories in which one node receives the same messages, and the design requires opposite results.
+
+| Case | The other history | Why that one decides |
+|---|---|---|
+| A default fetch misses a show that only a minority has saved | Those relays have departed, and there is no such show | A fetch must exit 0 with a fifth of the relays absent. The alternative is that a minority saves nothing. The publisher warns |
+| A cut-off primary returns to relays that have not learnt of a takeover | The homes have departed, and there is no standby | The stream must continue on substitutes. Any finite wait only moves the bound, and a quorum would stop a minority from streaming. The fork is detected |
+
+## Blocked ranks
+
+`gust publish` exits 1 if the channel's first 64 ranks block it. A record could name later holders, but live viewers and carriers find the stream by rank,
+so nobody could watch it. That has no small fix.
