@@ -11,7 +11,9 @@ use srt_protocol::connection::Connection;
 use srt_protocol::options::{KeySize, PacketCount, SocketOptions};
 use srt_protocol::packet::{
     ControlTypes, CoreRejectReason, HandshakeVsInfo, Packet, RejectReason, ServerRejectReason,
+    SrtControlPacket,
 };
+use srt_protocol::protocol::handshake::Handshake;
 use srt_protocol::protocol::pending_connection::listen::Listen;
 use srt_protocol::protocol::pending_connection::{
     AccessControlResponse, ConnectionReject, ConnectionResult,
@@ -46,25 +48,8 @@ pub(crate) async fn serve_srt(
     passphrase: Option<SrtPassphrase>,
     admission: Admission,
 ) {
-    let mut options = SocketOptions::default();
-    // The encoder keeps a packet for the latency that this side asks for.
-    options.receiver.latency = MIN_RECOVERY_TIMEOUT;
-    let waker = Arc::new(Notify::new());
-    let server = SrtServer {
-        settings: ConnInitSettings {
-            key_settings: passphrase.map(|passphrase| KeySettings {
-                key_size: KeySize::Unspecified,
-                passphrase: passphrase.0,
-            }),
-            recv_buffer_size: PacketCount(BUFFER_PACKET_COUNT.into()),
-            ..options.into()
-        },
-        admission: admission.clone(),
-        waker: waker.clone(),
-        handshakes: VecDeque::new(),
-        sessions: Vec::new(),
-        replies: Vec::new(),
-    };
+    let server = SrtServer::new(passphrase, admission.clone());
+    let waker = server.waker.clone();
     serve_datagrams(socket, &Mutex::new(server), waker, admission).await;
 }
 
@@ -111,6 +96,24 @@ impl DatagramServer for SrtServer {
 }
 
 impl SrtServer {
+    fn new(passphrase: Option<SrtPassphrase>, admission: Admission) -> Self {
+        Self {
+            settings: ConnInitSettings {
+                key_settings: passphrase.map(|passphrase| KeySettings {
+                    key_size: KeySize::Unspecified,
+                    passphrase: passphrase.0,
+                }),
+                recv_buffer_size: PacketCount(BUFFER_PACKET_COUNT.into()),
+                ..SocketOptions::default().into()
+            },
+            admission,
+            waker: Arc::default(),
+            handshakes: VecDeque::new(),
+            sessions: Vec::new(),
+            replies: Vec::new(),
+        }
+    }
+
     fn advance_handshake(&mut self, source: SocketAddr, packet: Packet, now: Instant) {
         let Some(ControlTypes::Handshake(handshake)) =
             packet.control().map(|control| &control.control_type)
@@ -144,7 +147,8 @@ impl SrtServer {
                 );
                 reply
             }
-            ConnectionResult::Connected(reply, connection) => {
+            ConnectionResult::Connected(mut reply, mut connection) => {
+                negotiate_latency(&mut connection, reply.as_mut().map(|(packet, _)| packet));
                 self.replies.extend(reply.map(encode_packet));
                 return self.start_session(source, connection, now);
             }
@@ -197,6 +201,32 @@ impl SrtServer {
     }
 }
 
+/// Sets the longer of [`MIN_RECOVERY_TIMEOUT`] and the encoder's latency in `connection`, in its `reply`, and in the
+/// copy that answers a repeated request. The encoder keeps a packet only for the latency of that reply.
+///
+/// The library replies with its own settings instead of the negotiated value, and swaps the two directions.
+fn negotiate_latency(connection: &mut Connection, reply: Option<&mut Packet>) {
+    let settings = &mut connection.settings;
+    let latency = MIN_RECOVERY_TIMEOUT
+        .max(settings.recv_tsbpd_latency)
+        .max(settings.send_tsbpd_latency);
+    settings.recv_tsbpd_latency = latency;
+    let set_latency = |control_type: &mut ControlTypes| {
+        if let ControlTypes::Handshake(handshake) = control_type
+            && let HandshakeVsInfo::V5(info) = &mut handshake.info
+            && let Some(SrtControlPacket::HandshakeResponse(response)) = &mut info.ext_hs
+        {
+            (response.send_latency, response.recv_latency) = (latency, latency);
+        }
+    };
+    if let Some(Packet::Control(control)) = reply {
+        set_latency(&mut control.control_type);
+    }
+    if let Handshake::Listener(control_type) = &mut connection.handshake {
+        set_latency(control_type);
+    }
+}
+
 /// Returns the key and the mode of `KEY`, `live/KEY`, or `#!::r=KEY,m=publish` of SRT's access control syntax.
 fn parse_stream_id(stream_id: &str) -> (&str, Option<&str>) {
     let find_value = |name: &str| {
@@ -216,4 +246,48 @@ fn encode_packet((packet, destination): (Packet, SocketAddr)) -> Datagram {
     let mut bytes = Vec::new();
     packet.serialize(&mut bytes);
     (destination, bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// The word of a handshake that has the receiver's delay in its upper half, and the sender's in its lower.
+    const DELAY_INDEX: usize = 19;
+    const COOKIE_INDEX: usize = 11;
+
+    fn exchange_words(server: &mut SrtServer, words: &[u32]) -> Vec<u32> {
+        let request = Vec::from_iter(words.iter().flat_map(|word| word.to_be_bytes()));
+        let (mut output, now) = (Vec::new(), Instant::now());
+        server.handle_datagram(([127, 0, 0, 1], 9).into(), &request, now);
+        server.poll_sessions(&mut output, now);
+        let mut replies = output.iter().map(|(_, bytes)| bytes.as_chunks().0);
+        let reply = replies.find(|words| words[0] == [0x80, 0, 0, 0]).unwrap();
+        reply.iter().map(|&word| u32::from_be_bytes(word)).collect()
+    }
+
+    #[test]
+    fn each_handshake_response_tells_the_encoder_how_long_to_keep_a_packet() {
+        for (requested, expected_ms) in [(120 << 16, 3000), (120 << 16 | 8000, 8000)] {
+            let ((encoders, _receiver), events) = (mpsc::channel(1), mpsc::channel(1).0);
+            let admission = Admission {
+                stream_key: "key".into(),
+                encoders,
+                events: events.downgrade(),
+            };
+            let mut server = SrtServer::new(None, admission);
+            let induction = [1 << 31, 0, 0, 0, 4, 2, 100, 1500, 8192, 1, 7, 0, 0, 0, 0, 0];
+            let mut conclusion = induction.to_vec();
+            conclusion[COOKIE_INDEX] = exchange_words(&mut server, &induction)[COOKIE_INDEX];
+            (conclusion[4], conclusion[5], conclusion[9]) = (5, 5, u32::MAX);
+            let stream_id = u32::from_le_bytes(*b"key\0");
+            conclusion.extend([0x1_0003, 0x1_0500, 0x3f, requested, 0x5_0001, stream_id]);
+            for _ in 0..2 {
+                let delays = exchange_words(&mut server, &conclusion)[DELAY_INDEX];
+                assert_eq!(delays >> 16, expected_ms);
+            }
+        }
+    }
 }
