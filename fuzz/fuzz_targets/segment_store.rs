@@ -154,8 +154,9 @@ fn create_seeds() -> [Vec<u8>; 6] {
     drop(store);
     let [clock, index, segments] =
         FILE_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap());
-    let [statements, shards] =
-        SIDE_FILE_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap());
+    // Shards are evictable, and so start another file number.
+    let [statements, shards] = [SIDE_FILE_NAMES[0], "segments/0000000001.shards"]
+        .map(|name| fs::read(directory.path().join(name)).unwrap());
     [
         (0_u8, &clock, &index[..]),
         (1, &clock, &index),
