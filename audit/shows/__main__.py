@@ -1,22 +1,19 @@
 """Command line: python3 -m audit.shows record|check. `record` needs root."""
 
 import argparse
-import os
 import random
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import cycle
 from pathlib import Path
 
 from audit.shows.channel import Channel
 from audit.shows.check import report_run
-from audit.shows.faults import BEHAVIOURS, RelayFaults
-from audit.shows.network import Network
+from audit.shows.directory import record_directory
+from audit.shows.faults import RelayFaults
+from audit.shows.network import Network, enter_namespaces
 
-# Every process of the run ends with its PID namespace.
-ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 SETTLE_TIME_S = 15
 
 
@@ -34,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--channel-count", type=int, default=8)
     record.add_argument("--lease", default="30m")
     record.add_argument("--honest", action="store_true", help="run no malicious fifth")
+    record.add_argument("--volunteers", action="store_true", help="a fifth without storage, and one with a quota")
     record.add_argument("--faults", nargs="*", help="of relays; all by default")
     record.add_argument("--stories", nargs="+", help="of publishers; all by default")
     return parser.parse_args()
@@ -41,11 +39,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def record_run(arguments: argparse.Namespace) -> None:
     network = Network(arguments.output_directory.resolve(), arguments.binary_directory.resolve())
-    network.create_relays(arguments.relay_count, arguments.lease)
-    for relay, behaviours in zip(network.relays[4::5], cycle(BEHAVIOURS)):
-        relay.behaviours = "" if arguments.honest else behaviours
-    for relay in network.relays:
-        network.start_relay(relay)
+    network.start_relays(arguments.relay_count, arguments.lease, arguments.honest, arguments.volunteers)
     client_hosts = [network.create_host() for _ in range(4)]
     time.sleep(5)
     channels = [
@@ -60,6 +54,7 @@ def record_run(arguments: argparse.Namespace) -> None:
     network.write_record("start", is_honest=arguments.honest)
     for channel in channels:
         threading.Thread(target=channel.run_probes, args=[end_time], daemon=True).start()
+    threading.Thread(target=record_directory, args=[network, client_hosts[0]], daemon=True).start()
     with ThreadPoolExecutor(len(channels)) as executor:
         results = executor.map(lambda channel: channel.run_stories(story_names, end_time), channels)
         faults.run_faults(fault_names, end_time - 20)
@@ -73,7 +68,6 @@ def record_run(arguments: argparse.Namespace) -> None:
 
 arguments = parse_arguments()
 if arguments.command == "record":
-    if os.getpid() != 1:
-        os.execvp("unshare", [*ISOLATION_COMMAND, *sys.orig_argv])
+    enter_namespaces()
     record_run(arguments)
 sys.exit(report_run(arguments.output_directory))

@@ -13,11 +13,10 @@ from dataclasses import dataclass, field
 from itertools import count
 from typing import Any
 
-from audit.shows.network import Network, Process
-from audit.shows.words import generate_words, list_extents
+from audit.shows.network import COMMAND_TIMEOUT_S, Network, Process
+from audit.shows.words import generate_words
 
 WRITE_SIZE, WRITE_INTERVAL_S = 1600, 0.1
-COMMAND_TIMEOUT_S = 90
 SERIALS = count()
 
 
@@ -33,9 +32,11 @@ class Channel:
         self.network, self.name, self.client_hosts = network, name, client_hosts
         self.generator = random.Random(f"{seed} {name}")
         self.probe_generator = random.Random(f"{seed} {name} probes")
+        self.listing_generator = random.Random(f"{seed} {name} listings")
         self.host, self.standby_host = network.create_host(), network.create_host()
         self.identity, self.state = f"{name}.identity", f"{name}.state"
         self.channel_id = network.run_offline(f"key generate --output {self.identity}")
+        self.write_record("channel", channel_id=self.channel_id)
         self.is_exported = self.generator.random() < 0.4
         # Relays then get a TCP reset while the publisher is cut off, instead of silence.
         self.is_reset = self.generator.random() < 0.7
@@ -46,6 +47,7 @@ class Channel:
         self.show_ids: list[str] = []
         self.stories: dict[str, Callable[[], None]] = {
             "finish": lambda: self.finish_run(self.start_show()),
+            "long": self.publish_long_show,
             "terminate": self.terminate_show,
             "kill": lambda: self.kill_run(self.start_show()),
             "kill_at_end": self.kill_at_end,
@@ -93,14 +95,16 @@ class Channel:
 
     def run_key_command(self, verb: str, *options: str) -> None:
         words = ["key", verb, "--identity", self.identity, *options]
-        self.write_record(verb, **self.run_command(self.host, f"{self.name}.keys", *words))
+        self.write_record(verb, **self.network.run_command(self.host, f"{self.name}.keys", *words))
 
     def start_run(self, host: str, state: str, key_options: list[str] | None = None) -> Run:
         index, key_options = next(SERIALS), key_options or self.key_options
         name = f"{self.name}.run{index}"
         words = ["publish", "--input", "-", "--state-directory", state, *key_options]
-        is_exported = "--session-key" in key_options
-        self.write_record("run", name=name, run=index, state=state, is_exported=is_exported)
+        is_listed = self.listing_generator.random() < 0.6
+        words += ["--title", f"run {index}", *(["--listed"] if is_listed else [])]
+        flags = {"is_exported": "--session-key" in key_options, "is_listed": is_listed}
+        self.write_record("run", name=name, run=index, state=state, **flags)
         process = self.network.spawn_process(
             host, name, *words, "--events", f"{name}.events", stdin=subprocess.PIPE
         )
@@ -148,6 +152,11 @@ class Channel:
     def kill_run(self, run: Run) -> None:
         run.process.kill()
         run.process.wait()
+
+    def publish_long_show(self) -> None:
+        run = self.start_show()
+        time.sleep(40)
+        self.finish_run(run)
 
     def terminate_show(self) -> None:
         run = self.start_show()
@@ -271,23 +280,6 @@ class Channel:
         self.generator.choice([self.finish_run, self.kill_run])(run)
         self.state += "r"
 
-    def run_command(
-        self, host: str, name: str, *words: object, timeout_s: float = COMMAND_TIMEOUT_S
-    ) -> dict[str, Any]:
-        """Returns the fields of a record. `exit_code` is None after a timeout."""
-        start_time, pipe = time.time(), subprocess.PIPE
-        process = self.network.spawn_process(host, name, *words, stdout=pipe, stderr=pipe)
-        exit_code = None
-        try:
-            stdout, stderr = process.communicate(timeout=timeout_s)
-            exit_code = process.returncode
-        except subprocess.TimeoutExpired:
-            process.kill()
-            stdout, stderr = process.communicate()
-        output = {"extents": list_extents(stdout)} if "-" in words else {"stdout": stdout.decode()}
-        result = {"name": name, "start_time": start_time, "exit_code": exit_code}
-        return result | output | {"message": stderr.decode(errors="replace")}
-
     def run_probes(self, end_time: float) -> None:
         kinds = ["status", "status", "shows", "fetch_last", "fetch_show", "fetch_range", "rewind"]
         while time.time() < end_time:
@@ -323,14 +315,14 @@ class Channel:
             "file": ["watch", *viewer],
         }[kind]
         timeout_s = COMMAND_TIMEOUT_S * (2 if verb == "watch" and not is_final else 1)
-        result = self.run_command(host, name, verb, self.channel_id, *options, timeout_s=timeout_s)
+        result = self.network.run_command(host, name, verb, self.channel_id, *options, timeout_s=timeout_s)
         result |= {"time": time.time(), "span": [first, last], "show": show_id}
         if kind == "shows" and result["stdout"]:
             self.show_ids = [show["id"] for show in json.loads(result["stdout"])]
         path = self.network.directory / f"{name}.gust"
         if path.exists():
             words = ["verify", path, "--channel", self.channel_id]
-            result["verify"] = self.run_command(host, name, *words, "--output", "-")
-            result["complete"] = self.run_command(host, name, *words, "--complete")
+            result["verify"] = self.network.run_command(host, name, *words, "--output", "-")
+            result["complete"] = self.network.run_command(host, name, *words, "--complete")
             path.unlink()
         self.write_record(kind, is_final=is_final, is_lossless=is_lossless, **result)

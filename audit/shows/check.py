@@ -6,6 +6,7 @@ from math import inf
 from pathlib import Path
 
 from audit.findings import Findings, Severity
+from audit.shows.directory import check_directory
 from audit.shows.history import History, Record, Run, Segment
 from audit.shows.words import INVALID_RUN, Extent
 
@@ -27,10 +28,14 @@ class Checker:
 
     def check_run(self, run: Run) -> None:
         name = f"{run.channel}.run{run.index}"
-        domains = {r["relay_id"]: r["domain"] for r in self.history.list_records("relay")}
+        relays = {r["relay_id"]: r for r in self.history.list_records("relay")}
         for save in run.list_events("saved"):
-            domain_count = len({domains[receipt["relay"]] for receipt in save["receipts"]})
+            domain_count = len({relays[receipt["relay"]]["domain"] for receipt in save["receipts"]})
             self.findings.require(domain_count >= 3, SAFETY, "receipts", (name, save))
+            has_storage = all(
+                relays[receipt["relay"]]["limit"] != "storage = false" for receipt in save["receipts"]
+            )
+            self.findings.require(has_storage, SAFETY, "receipts need storage", (name, save))
         if run.exit_code == 0:
             is_saved = all(s.save_time < inf for s in run.segments.values() if s.end > s.start)
             self.findings.require(is_saved, SAFETY, "exit 0 means saved", name)
@@ -255,6 +260,7 @@ class Checker:
             findings.check_counts[f"({probe['kind']})"] += 1
             checks[probe["kind"]](probe)
             self.check_success(probe)
+        check_directory(history, findings)
 
 
 def report_run(directory: Path) -> int:

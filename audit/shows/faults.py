@@ -9,12 +9,6 @@ from collections.abc import Callable
 from audit.shows.network import Network, Relay
 
 REPAIR_TIME_S = 30
-BEHAVIOURS = (
-    "hide_segments,ignore_control,ack_and_drop",
-    "withhold,stale_head,drop_control",
-    "alter,forge,replay,forge_control",
-    "delay,lure,hide_segments",
-)
 
 
 class RelayFaults:

@@ -41,6 +41,7 @@ class Run:
     is_exported: bool
     start_time: float
     events: list[Record]
+    is_listed: bool = False
     input_end_time: float = inf
     input_length: int | None = None
     exit_time: float = inf
@@ -89,6 +90,7 @@ class History:
         keys = ("run", "channel", "state", "is_exported", "time")
         index, channel, state, is_exported, start_time = (record[key] for key in keys)
         run = self.runs[index] = Run(index, channel, state, is_exported, start_time, events)
+        run.is_listed = record["is_listed"]
         self.runs_by_channel[channel].append(run)
         offset = 0
         for event in run.list_events("published"):

@@ -1,0 +1,1 @@
+"""Trials that each aim the worst faults at one promise."""

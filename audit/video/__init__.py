@@ -1,0 +1,1 @@
+"""Audit of encoded video: from each ingest protocol to files, pipes, HLS and a browser."""
