@@ -105,11 +105,11 @@ class Checker:
             running = [
                 run.index
                 for run in runs
-                if any(
-                    event["time"] < probe["start_time"] for event in run.list_events("registered")
-                )
+                if run.is_registered(probe["start_time"])
                 and any(
-                    s.publish_time > probe["time"] and s.end > s.start for s in run.list_saved()
+                    s.publish_time > probe["time"]
+                    and self.history.find_show(s) in self.history.list_shows(run, probe["start_time"])
+                    for s in run.list_saved()
                 )
                 and not self.history.may_be_revoked(run, probe)
             ]
@@ -158,7 +158,12 @@ class Checker:
                 is_denied = bool(DENIAL.search(text)) and (is_saved or "registered" not in text)
                 if "revoked key" in text and is_saved:
                     is_denied = not self.history.may_be_revoked(segment.run, probe)
-                self.require(not is_denied, SAFETY, "reason is true", probe, segment, text)
+                is_denied |= "unreachable" in text and probe["is_final"]
+                # Nothing can state what a killed publisher signed before its first receipt.
+                is_unknown = not is_saved and not segment.run.is_registered(start_time)
+                is_unknown &= segment.run.exit_time < probe["time"]
+                severity = Severity.ACCEPTED if is_unknown else SAFETY
+                self.require(not is_denied, severity, "reason is true", probe, segment, text)
                 is_playable = is_saved and not self.history.may_be_revoked(segment.run, probe)
                 if is_playable and probe["is_final"]:
                     self.require(False, SAFETY, "saved is fetched", probe, segment, text)

@@ -45,8 +45,8 @@ def check_entry(history: History, findings: Findings, probe: Record, entry: Reco
     if not is_listed:
         return
     run = next(run for run in signers if run.is_listed)
-    is_titled = entry["title"] in (None, *(f"run {other.index}" for other in runs))
-    findings.require(is_titled, Severity.SAFETY, "entry has its channel's title", detail)
+    is_titled = entry["title"] in (None, *(f"run {other.index}" for other in runs if other.is_listed))
+    findings.require(is_titled, Severity.SAFETY, "entry has a listed title", detail)
     if probe["exit_code"] != 0 or not history.is_calm(probe["start_time"], probe["time"]):
         return
     due_time = probe["start_time"] - (SURVEY_INTERVAL_S if probe["kind"] == "directory" else 0)
@@ -56,6 +56,8 @@ def check_entry(history: History, findings: Findings, probe: Record, entry: Reco
     )
     findings.require(is_fresh, Severity.SAFETY, "entry is fresh", detail)
     has_ended = run.exit_code == 0 and run.exit_time < probe["start_time"] - APPEARANCE_TIME_S
+    # An overtaken show has no end marker, and leaves as after a crash.
+    has_ended &= len(history.list_shows(run, run.exit_time)) == 1
     findings.require(not has_ended, Severity.TIMELINESS, "ended show is delisted", detail)
     is_revoked = history.is_revoked_thief(run.index, probe | {"start_time": due_time})
     findings.require(not is_revoked, Severity.SAFETY, "revoked show is delisted", detail)
@@ -64,7 +66,7 @@ def check_entry(history: History, findings: Findings, probe: Record, entry: Reco
 def is_live_throughout(run: Run, start_time: float, end_time: float) -> bool:
     """Returns whether `run` was registered, and saved each second of the interval promptly."""
     prompt = {s.sequence for s in run.list_saved() if s.save_time < s.publish_time + 3}
-    return any(event["time"] < start_time for event in run.list_events("registered")) and all(
+    return run.is_registered(start_time) and all(
         sequence in prompt for sequence in range(int(start_time), int(end_time) + 2)
     )
 

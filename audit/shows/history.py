@@ -54,6 +54,9 @@ class Run:
     def list_saved(self, time: float = inf) -> list[Segment]:
         return [s for s in self.segments.values() if s.save_time < time and s.end > s.start]
 
+    def is_registered(self, time: float) -> bool:
+        return any(event["time"] < time for event in self.list_events("registered"))
+
     def has_show(self, show_id: str) -> bool:
         return int(show_id.partition("-")[0]) in self.segments
 
@@ -117,6 +120,10 @@ class History:
         first = min(segment.run.segments)
         return segment.run.index, sum(first < start <= segment.sequence for start in starts)
 
+    def list_shows(self, run: Run, time: float) -> set[tuple[int, int]]:
+        """Returns the shows of which `run` had saved a segment before `time`."""
+        return set(map(self.find_show, run.list_saved(time)))
+
     def is_calm(self, start_time: float, end_time: float) -> bool:
         """Returns whether no more than a fifth of the relays were gone or malicious."""
         is_honest = self.list_records("start")[0]["is_honest"]
@@ -138,9 +145,7 @@ class History:
 
     def is_unregistered(self, run: Run, probe: Record) -> bool:
         """A show that began in a partition without a registration is unknown beyond it."""
-        return not any(
-            e["time"] < probe["start_time"] for e in run.list_events("registered")
-        ) and any(
+        return not run.is_registered(probe["start_time"]) and any(
             fault["name"] == "partition"
             and fault["start_time"] - 2 < min(s.publish_time for s in run.segments.values())
             and probe["start_time"] < fault["time"] + RECOVERY_TIME_S

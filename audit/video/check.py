@@ -3,6 +3,7 @@
 import json
 import re
 from collections import defaultdict
+from datetime import datetime
 from pathlib import Path
 
 from audit.findings import Findings, Severity
@@ -20,7 +21,7 @@ SAFETY, TIMELINESS = Severity.SAFETY, Severity.TIMELINESS
 LAG_LIMIT_S = 5.1
 RECOVERY_LIMIT_S = 5 + 2  # and up to two keyframe intervals
 OUTAGES = ("kill_all", "pause_all", "partition")
-LOSS_WARNING = re.compile("lost|dropped|abandoned")
+LOSS_WARNING = re.compile(r"(\S+Z) +WARN .*(?:video was lost|dropped)")
 NATIVE_VIEWER_COUNT = 3
 
 
@@ -66,11 +67,9 @@ class ChannelChecker:
 
     def check_recording(self, frames: list[int]) -> None:
         """A picture may be missing only around a failure of the encoder, or with a warning."""
-        warnings = [
-            event
-            for run in self.list_records("run")
-            for event in self.load_events(run["name"], "warning", "abandoned")
-            if LOSS_WARNING.search(event["message"])
+        logs = [(self.directory / f"{r['name']}.log").read_text() for r in self.list_records("run")]
+        warning_times = [
+            datetime.fromisoformat(text).timestamp() for text in LOSS_WARNING.findall("".join(logs))
         ]
         self.findings.samples["pictures in the recording, %"].append(
             100 * len(frames) / len(self.source_hashes)
@@ -78,9 +77,14 @@ class ChannelChecker:
         for missing in list_missing(frames, 0, len(self.source_hashes)):
             start, end = map(self.get_capture_time, (missing.start, missing.stop))
             has_failed = any(e["exit_code"] and start < e["time"] < end + 1 for e in self.encoders)
-            has_warning = any(start - 1 < event["time"] < end + 12 for event in warnings)
+            # A publisher warns once for each connection of the encoder.
+            connection_time = max(e["start_time"] for e in self.encoders if e["start_time"] <= start)
+            has_warning = any(connection_time < time < end + 12 for time in warning_times)
             detail = (self.name, missing, f"at {start:.1f}")
             self.findings.require(has_failed or has_warning, SAFETY, "loss is reported", detail)
+            # RTMP and SRT outlast the outages of this run, or else their encoder fails.
+            is_lossy = self.name.startswith("whip")
+            self.findings.require(has_failed or is_lossy, SAFETY, "input is whole", detail)
 
     def check_viewer(self, kind: str, frames: list[int], recorded: list[int]) -> None:
         """Each stretch of saved pictures that a viewer lacks needs a gap."""
