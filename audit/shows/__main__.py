@@ -31,7 +31,9 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--channel-count", type=int, default=8)
     record.add_argument("--lease", default="30m")
     record.add_argument("--honest", action="store_true", help="run no malicious fifth")
-    record.add_argument("--volunteers", action="store_true", help="a fifth without storage, and one with a quota")
+    record.add_argument(
+        "--volunteers", action="store_true", help="a fifth without storage, and one with a quota"
+    )
     record.add_argument("--faults", nargs="*", help="of relays; all by default")
     record.add_argument("--stories", nargs="+", help="of publishers; all by default")
     return parser.parse_args()
@@ -39,7 +41,9 @@ def parse_arguments() -> argparse.Namespace:
 
 def record_run(arguments: argparse.Namespace) -> None:
     network = Network(arguments.output_directory.resolve(), arguments.binary_directory.resolve())
-    network.start_relays(arguments.relay_count, arguments.lease, arguments.honest, arguments.volunteers)
+    network.start_relays(
+        arguments.relay_count, arguments.lease, arguments.honest, arguments.volunteers
+    )
     client_hosts = [network.create_host() for _ in range(4)]
     time.sleep(5)
     channels = [

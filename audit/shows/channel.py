@@ -315,7 +315,9 @@ class Channel:
             "file": ["watch", *viewer],
         }[kind]
         timeout_s = COMMAND_TIMEOUT_S * (2 if verb == "watch" and not is_final else 1)
-        result = self.network.run_command(host, name, verb, self.channel_id, *options, timeout_s=timeout_s)
+        result = self.network.run_command(
+            host, name, verb, self.channel_id, *options, timeout_s=timeout_s
+        )
         result |= {"time": time.time(), "span": [first, last], "show": show_id}
         if kind == "shows" and result["stdout"]:
             self.show_ids = [show["id"] for show in json.loads(result["stdout"])]

@@ -33,7 +33,8 @@ class Checker:
             domain_count = len({relays[receipt["relay"]]["domain"] for receipt in save["receipts"]})
             self.findings.require(domain_count >= 3, SAFETY, "receipts", (name, save))
             has_storage = all(
-                relays[receipt["relay"]]["limit"] != "storage = false" for receipt in save["receipts"]
+                relays[receipt["relay"]]["limit"] != "storage = false"
+                for receipt in save["receipts"]
             )
             self.findings.require(has_storage, SAFETY, "receipts need storage", (name, save))
         if run.exit_code == 0:
@@ -108,7 +109,8 @@ class Checker:
                 if run.is_registered(probe["start_time"])
                 and any(
                     s.publish_time > probe["time"]
-                    and self.history.find_show(s) in self.history.list_shows(run, probe["start_time"])
+                    and self.history.find_show(s)
+                    in self.history.list_shows(run, probe["start_time"])
                     for s in run.list_saved()
                 )
                 and not self.history.may_be_revoked(run, probe)

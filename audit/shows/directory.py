@@ -45,7 +45,10 @@ def check_entry(history: History, findings: Findings, probe: Record, entry: Reco
     if not is_listed:
         return
     run = next(run for run in signers if run.is_listed)
-    is_titled = entry["title"] in (None, *(f"run {other.index}" for other in runs if other.is_listed))
+    is_titled = entry["title"] in (
+        None,
+        *(f"run {other.index}" for other in runs if other.is_listed),
+    )
     findings.require(is_titled, Severity.SAFETY, "entry has a listed title", detail)
     if probe["exit_code"] != 0 or not history.is_calm(probe["start_time"], probe["time"]):
         return

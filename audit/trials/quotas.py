@@ -1,4 +1,4 @@
-"""A traffic quota against the bytes on the relay's interface, and what an exhausted relay serves."""
+"""A traffic quota against the bytes on the interface, and what an exhausted relay serves."""
 
 import random
 import re
@@ -20,7 +20,7 @@ def run_on_host(host: str, *command: str) -> str:
 
 
 def read_usage(relay: Relay) -> tuple[float, int]:
-    """Returns the charged bytes, up to a constant, and the bytes of IP packets in both directions."""
+    """Returns the charged bytes, up to a constant, and those of IP packets in both directions."""
     metrics = run_on_host(relay.host, "curl", "-s", f"http://127.0.0.1:{RELAY_PORT + 1}/metrics")
     credit = float(re.findall(r"(?m)^gust_traffic_credit_bytes (\S+)", metrics)[0])
     line = run_on_host(relay.host, "grep", "eth0", "/proc/net/dev")
@@ -56,7 +56,7 @@ def run_quotas(network: Network, generator: random.Random, findings: Findings) -
     before = list(map(read_usage, network.relays))
     time.sleep(60)
     after = list(map(read_usage, network.relays))
-    for relay, start, end in zip(network.relays, before, after):
+    for relay, start, end in zip(network.relays, before, after, strict=True):
         charged_bytes, ip_bytes = end[0] - start[0], end[1] - start[1]
         # The credit is updated in whole seconds.
         is_covered = ip_bytes <= charged_bytes + 2 * REFILL_BYTES_PER_S

@@ -17,7 +17,9 @@ FAULTS = ["kill_fifth", "pause_fifth", "isolate_fifth", "kill_all", "pause_all",
 def block_addresses(host: str, addresses: list[str], verdict: str) -> None:
     """Replaces the firewall of `host`."""
     rule = f"ip daddr {{ {','.join(addresses)} }} {verdict};" if addresses else ""
-    table = f"table inet blocked {{ chain output {{ type filter hook output priority 0; {rule} }}; }}"
+    table = (
+        f"table inet blocked {{ chain output {{ type filter hook output priority 0; {rule} }}; }}"
+    )
     subprocess.run(["ip", "netns", "exec", host, "nft", f"flush ruleset; {table}"], check=True)
 
 

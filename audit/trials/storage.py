@@ -64,7 +64,7 @@ def run_absent_fifth(network: Network, generator: random.Random, findings: Findi
 
 
 def run_loss_at_exit(network: Network, generator: random.Random, findings: Findings) -> None:
-    """The instant a publisher exits, a fifth of the relays plus two lose their disks, holders first."""
+    """At a publisher's exit, a fifth of the relays plus two lose their disks, holders first."""
     host, client_host = network.create_host(), network.create_host()
     for index in range(6):
         show = Show(network, host, create_channel(network, is_exported=index % 2 == 1), 8000)
@@ -98,7 +98,9 @@ def run_loss_at_exit(network: Network, generator: random.Random, findings: Findi
             network.signal_relay(relay, signal.SIGCONT)
         listing = show.run_client(client_host, "shows", "--json")
         is_listed = [(s["id"], s["state"]) for s in listing["json"] or []] == [(show_id, "closed")]
-        findings.require(is_listed or listing["exit_code"], SAFETY, "list is true", (fault, listing))
+        findings.require(
+            is_listed or listing["exit_code"], SAFETY, "list is true", (fault, listing)
+        )
         fetch = show.fetch_video(client_host)
         findings.require(fetch["is_exact"] or not is_spread, SAFETY, "exact", (fault, fetch))
         findings.require(fetch["exit_code"] == 0, TIMELINESS, "fetch succeeds", (fault, fetch))

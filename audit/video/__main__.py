@@ -55,10 +55,16 @@ def record_run(arguments: argparse.Namespace) -> None:
     network.run_command(viewer_hosts[0], "export", "player", "export", "--output", "site")
     shutil.copy(Path(__file__).with_name("page.html"), network.directory / "site")
     channels = [
-        Channel(network, name, route, arguments.seed, arguments.whip_ffmpeg if route == "whip" else FFMPEG)
-        for name, route in zip(names, arguments.routes)
+        Channel(
+            network,
+            name,
+            route,
+            arguments.seed,
+            arguments.whip_ffmpeg if route == "whip" else FFMPEG,
+        )
+        for name, route in zip(names, arguments.routes, strict=True)
     ]
-    for index, (channel, host) in enumerate(zip(channels, viewer_hosts)):
+    for index, (channel, host) in enumerate(zip(channels, viewer_hosts, strict=True)):
         channel.start_viewers(host)
         if index < arguments.browser_count:
             channel.start_browser(host)
@@ -71,7 +77,7 @@ def record_run(arguments: argparse.Namespace) -> None:
     with ThreadPoolExecutor(len(channels)) as executor:
         results = [
             executor.submit(channel.run_show, arguments.duration, stories, host)
-            for channel, host in zip(channels, viewer_hosts)
+            for channel, host in zip(channels, viewer_hosts, strict=True)
         ]
         faults.run_faults(fault_names, time.time() + arguments.duration - 50)
         for result in results:

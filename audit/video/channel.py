@@ -79,7 +79,9 @@ class Channel:
                 self.encoder_host, f"{self.name}.encoder", *words, binary=self.ffmpeg
             )
             exit_code = encoder.wait()
-            self.write_record("encoder", start_time=start_time, offset_s=offset_s, exit_code=exit_code)
+            self.write_record(
+                "encoder", start_time=start_time, offset_s=offset_s, exit_code=exit_code
+            )
             if exit_code == 0:
                 return
             offset_s = int(time.time() - clip_start_time) + 2
@@ -106,7 +108,7 @@ class Channel:
     def start_browser(self, host: str) -> None:
         """The relays have no WebSocket listener, so the player must use WebTransport."""
         link = self.wait_for_log(f"{self.name}.run0", r"gust://\S+")
-        words = "-m http.server --bind 127.0.0.1 --directory site 8080".split()
+        words = ["-m", "http.server", "--bind", "127.0.0.1", "--directory", "site", "8080"]
         self.network.spawn_process(host, f"{self.name}.site", *words, binary=sys.executable)
         time.sleep(1)
         url = f"http://127.0.0.1:8080/page.html#{urllib.parse.quote(link, safe='')}"

@@ -4,6 +4,7 @@ import json
 import re
 from collections import defaultdict
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 
 from audit.findings import Findings, Severity
@@ -57,7 +58,7 @@ class ChannelChecker:
         frames = identify_frames(self.directory / f"{self.name}.{suffix}", self.source_hashes)
         self.findings.check_counts["(pictures)"] += len(frames)
         self.findings.require(bool(frames), TIMELINESS, "output has video", (self.name, kind))
-        pairs = list(zip([UNKNOWN_FRAME, *frames], frames))
+        pairs = list(pairwise([UNKNOWN_FRAME, *frames]))
         damaged = [(a, frames.count(UNKNOWN_FRAME)) for a, b in pairs if b == UNKNOWN_FRAME != a]
         detail = (self.name, kind, damaged)
         self.findings.require(UNKNOWN_FRAME not in frames, SAFETY, "pictures", detail)
@@ -78,7 +79,9 @@ class ChannelChecker:
             start, end = map(self.get_capture_time, (missing.start, missing.stop))
             has_failed = any(e["exit_code"] and start < e["time"] < end + 1 for e in self.encoders)
             # A publisher warns once for each connection of the encoder.
-            connection_time = max(e["start_time"] for e in self.encoders if e["start_time"] <= start)
+            connection_time = max(
+                e["start_time"] for e in self.encoders if e["start_time"] <= start
+            )
             has_warning = any(connection_time < time < end + 12 for time in warning_times)
             detail = (self.name, missing, f"at {start:.1f}")
             self.findings.require(has_failed or has_warning, SAFETY, "loss is reported", detail)
@@ -158,7 +161,9 @@ def report_run(directory: Path) -> int:
     findings = Findings()
     records = {record["kind"]: record for record in load_lines(directory / "history.jsonl")}
     findings.require("end" in records, Severity.VOID, "complete history", "")
-    findings.require("relay_exit" not in records, TIMELINESS, "relay_exit", records.get("relay_exit"))
+    findings.require(
+        "relay_exit" not in records, TIMELINESS, "relay_exit", records.get("relay_exit")
+    )
     for index, name in enumerate(records["start"]["channels"]):
         ChannelChecker(directory, name, findings).check_channel(index)
     print(findings.format_report())

@@ -1,6 +1,7 @@
 """Source clips whose frames are all different, and the identification of decoded frames."""
 
 import subprocess
+from itertools import pairwise
 from pathlib import Path
 
 FRAME_RATE = 30
@@ -43,4 +44,4 @@ def identify_frames(path: Path, source_hashes: list[str]) -> list[int]:
 def list_missing(frames: list[int], first: int, end: int) -> list[range]:
     """Returns the maximal ranges from `first` to before `end` that `frames` lacks."""
     present = [first - 1, *sorted({index for index in frames if first <= index < end}), end]
-    return [range(a + 1, b) for a, b in zip(present, present[1:]) if b > a + 1]
+    return [range(a + 1, b) for a, b in pairwise(present) if b > a + 1]
