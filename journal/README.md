@@ -31,6 +31,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [One playback cursor](playback-cursor.md)
 - [Video that a viewer never saw](unseen-video.md)
 - ["Unknown" is a value of a relay's head](unknown-head.md)
+- [The last wrong answers of the model test](uncertain-answers.md)
 
 ## Membership and first contact
 
