@@ -29,13 +29,15 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
     }
     let is_clip = is_mp4(&file);
     let channel = read_claimed_channel(open_file(&file)?)?;
-    let (mut contents, Events { gaps, captions }) = read_events(open_file(&file)?, channel)?;
+    let (mut contents, mut events) = read_events(open_file(&file)?, channel)?;
     for record in record_store::load_control(channel).to_records() {
         contents.control.apply_record(&record)?;
     }
     if let Some(length) = contents.find_trusted_length().filter(|_| !is_clip) {
+        // The part that is cut off may hold the vouch for the previous segment, so its statements stay.
         file.truncate(length as usize);
-        return verify_file(file);
+        contents.segments.pop();
+        (_, events) = read_events(open_file(&file)?, channel)?;
     }
     contents.check_trust()?;
     let movie = if is_clip {
@@ -58,8 +60,8 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
             .map_or(0, |sequences| *sequences.start()),
         is_clip,
         is_whole_show: contents.find_whole_show().is_some(),
-        gaps,
-        captions,
+        gaps: events.gaps,
+        captions: events.captions,
         media_error,
         movie: movie.into(),
         sections,
