@@ -117,7 +117,7 @@ describeSuite("continuity", () => {
     );
     const { link, publisher, rtmpUrl } = await cluster.startPublisher("--session-key session.key");
     cluster.startEncoder(await cluster.encodeClip({ seconds: 6 }), rtmpUrl);
-    await publisher.waitForLog(/encoder disconnected/);
+    await publisher.waitForDisconnects();
     await publisher.stop("SIGINT");
     await cluster.runCommand(REVOKE_COMMAND);
     await cluster.runCommand(

@@ -20,8 +20,8 @@ describeSuite("directory", () => {
       .waitForLog(/http:\S+(?=\s)/);
     await page.setViewportSize({ width: 360, height: 740 });
     await page.goto(url);
-    await page.locator(".grid .name", { hasText: "Gunnvor" }).waitFor({ timeout: 60_000 });
-    await page.locator(".grid img").waitFor({ timeout: 60_000 });
+    await page.locator(".grid .name", { hasText: "Gunnvor" }).waitFor();
+    await page.locator(".grid img").waitFor();
     assert.equal(await page.textContent(".grid .title"), TITLE);
 
     await page.click(".grid a");

@@ -33,8 +33,13 @@ describeSuite("embedding", () => {
       `<gust-player muted src="${link}" style="width:320px;height:180px"></gust-player>`,
     );
     const isMuted = await player.page.evaluate(() => document.querySelector("gust-player")!.muted);
+    assert.ok(isMuted);
+    // The layout follows the element's size from the first paint on, which may follow the load event.
+    await player.page.evaluate(() =>
+      new Promise(requestAnimationFrame).then(() => new Promise(requestAnimationFrame)),
+    );
     const { height } = (await player.page.locator("#stage").boundingBox())!;
-    assert.deepEqual([isMuted, height >= 120], [true, true], `the picture is ${height} px high`);
+    assert.ok(height >= 120, `the picture is ${height} px high`);
     await player.waitForFrames();
     await assertControlsFit(player.page);
   });

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
 import {
   describeSuite,
@@ -65,8 +64,8 @@ describeSuite("encoders", () => {
     ["a stream with intra refresh", 5, "-tune zerolatency -bf 0 -intra-refresh 1"],
   ] as const)
     testInBothBrowsers(`joins ${name}`, async ({ cluster, player, openLink }) => {
-      const { link } = await cluster.startBroadcast({ options });
-      await sleep(delaySeconds * 1000);
+      const { link, publisher } = await cluster.startBroadcast({ options });
+      await publisher.waitForMedia(delaySeconds);
       await openLink(link);
       await player.waitForFrames({ count: 3 * FRAME_RATE });
       assert.deepEqual(player.warnings, []);

@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { PlayerState } from "../src/status";
 import { FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testPlayer, testWithBothDecoders } from "./support/fixture";
-import { DelayProxy } from "./support/proxy";
+import { DelayProxy, interposeProxies } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
 /** The promised bounds on the lag of live video, and on the spread of a control record. */
@@ -14,26 +14,25 @@ describeSuite("faults", () => {
   testPlayer(
     "plays on when its first relay alters payloads",
     async ({ cluster, player, openLink }) => {
-      const [malicious, honest] = [cluster.relays[0]!, cluster.relays[1]!];
-      const isReady = () =>
+      const [malicious, honest] = [cluster.relays[0]!, cluster.relays.slice(1)];
+      await cluster.restartRelay(malicious, "gust-lab relay --behaviours alter");
+      await waitUntil("malicious relay start", () =>
         fetch(`http://${malicious.admin_address}/readyz`).then(
           ({ ok }) => ok,
           () => false,
-        );
-      process.kill(malicious.pid, "SIGKILL");
-      await waitUntil("relay exit", async () => !(await isReady()));
-      cluster.spawnProcess(`gust-lab relay --config ${malicious.config} --behaviours alter`);
-      await waitUntil("malicious relay start", isReady);
-      const { link } = await cluster.startBroadcast();
-      // The delay lets the malicious relay win the race.
-      const proxy = new DelayProxy(honest.browser_url);
-      proxy.getDelayMs = () => 300;
-      await sleep(2000);
-      await openLink(
-        `${link.split("&relay=")[0]}&relay=${malicious.browser_url}&relay=${await proxy.listen()}`,
+        ),
       );
+      const { link, publisher } = await cluster.startBroadcast();
+      // Every honest relay waits behind a proxy, so that the malicious one wins the race.
+      const proxies = await interposeProxies(player.page, honest);
+      const releases = proxies.map((proxy) => proxy.holdData());
+      await publisher.waitForMedia(2);
+      await openLink(
+        `${link.split("&relay=")[0]}&relay=${malicious.browser_url}&relay=${honest[0]!.browser_url}`,
+      );
+      await waitUntil("a rejected part", async () => (await player.readStatus()).rejectedCount);
+      releases.forEach((release) => release());
       await player.waitForFrames({ count: 4 * FRAME_RATE });
-      assert.ok((await player.readStatus()).rejectedCount);
       await player.assertFramesInOrder();
     },
   );
@@ -111,12 +110,16 @@ describeSuite("faults", () => {
     // B-frames at 5 frames a second are presented long after their decode time.
     const options = "-an -vf select='not(mod(n,6))' -vsync vfr -bf 3 -g 10 -x264-params b-adapt=0";
     const secondClip = await cluster.encodeClip({ clipId: 2, seconds: 40, options });
-    const { link, rtmpUrl, encoder } = await cluster.startBroadcast({ seconds: 40, options });
+    const { link, rtmpUrl, encoder, publisher } = await cluster.startBroadcast({
+      seconds: 40,
+      options,
+    });
     await openLink(link);
     await player.waitForFrames();
     await encoder.stop("SIGKILL");
+    await publisher.waitForDisconnects();
     const stopMs = Date.now();
-    await sleep(MAX_LIVE_LAG_MS + 1500);
+    await Promise.all([sleep(MAX_LIVE_LAG_MS + 1500), player.waitForState("stalled")]);
     cluster.startEncoder(secondClip, rtmpUrl);
     await player.waitForFrames({ clipId: 2 });
     const { frames, states } = await player.readRecording();
@@ -137,10 +140,10 @@ describeSuite("faults", () => {
     await openLink(link, `--only-relay ${await proxy.listen()}`);
     await player.waitForReason("encoder_stopped", "No video");
     const startMs = Date.now();
-    const encoder = cluster.startEncoder(clip, rtmpUrl);
+    cluster.startEncoder(clip, rtmpUrl);
     await player.waitForFrames({ startMs: 0 });
     proxy.setOffline(true);
-    await encoder.exited;
+    await publisher.waitForDisconnects();
     await publisher.stop("SIGINT");
     const showSeconds = (Date.now() - startMs) / 1000;
     // By then, no header is fresh enough for the viewer to skip to its keyframe.
@@ -165,14 +168,19 @@ describeSuite("faults", () => {
       const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
       await openLink((await cluster.startBroadcast()).link, `--only-relay ${await proxy.listen()}`);
       await player.waitForFrames();
-      // The path blocks for 800 ms of every 2 s.
-      proxy.getDelayMs = () => Math.max(800 - (Date.now() % 2000), 0);
-      await waitUntil("8 s without an underrun", async () => {
-        const lastUnderrunMs = await player.page.evaluate(() =>
-          window.recording.underrunTimes.at(-1),
-        );
-        return lastUnderrunMs && Date.now() - lastUnderrunMs > 8000;
-      });
+      const readUnderrunMs = () =>
+        player.page.evaluate(() => window.recording.underrunTimes.at(-1) ?? 0);
+      // The first block lasts until it causes an underrun, however large the buffer already is.
+      const [holdMs, release] = [Date.now(), proxy.holdData()];
+      await waitUntil("an underrun", async () => (await readUnderrunMs()) > holdMs);
+      release();
+      // The path blocks for the last 800 ms of every 2 s.
+      const startMs = Date.now();
+      proxy.getDelayMs = () => Math.max(800 - ((Date.now() - startMs + 800) % 2000), 0);
+      await waitUntil(
+        "8 s without an underrun",
+        async () => Date.now() - Math.max(await readUnderrunMs(), startMs) > 8000,
+      );
       assert.ok((await player.readStatus()).targetBufferSeconds! > 0.5);
       await player.waitForFrames();
     },
@@ -235,6 +243,8 @@ describeSuite("faults", () => {
       );
       await player.waitForState("error", MAX_LIVE_LAG_MS);
       await player.assertNoPicture();
+      // The injected fault raises errors for as long as the page exists.
+      await player.page.goto("about:blank");
       player.errors.length = 0;
     },
   );

@@ -3,21 +3,23 @@ import { readFile, writeFile } from "node:fs/promises";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import type { Publisher } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { broadcastClips } from "./support/show";
 import { waitUntil } from "./support/wait";
 
-const MAX_EMPTY_PART_LENGTH = 2500;
+const [PART_TAG, STATEMENT_TAG, RECORD_TAG] = [0, 3, 5];
 
 describeSuite("files", () => {
   testPlayer("reports an outage of the encoder, and what is not checked", async (fixture) => {
     const { cluster, player } = fixture;
     await player.page.setViewportSize({ width: 360, height: 740 });
     const secondClip = await cluster.encodeClip({ clipId: 2, seconds: 3 });
-    const { link, encoder, publisher, rtmpUrl } = await cluster.startBroadcast({ seconds: 3 });
-    await encoder.exited;
+    const { link, publisher, rtmpUrl } = await cluster.startBroadcast({ seconds: 3 });
+    await publisher.waitForDisconnects();
     await sleep(8000);
-    await cluster.startEncoder(secondClip, rtmpUrl).exited;
+    cluster.startEncoder(secondClip, rtmpUrl);
+    await publisher.waitForDisconnects(2);
     await publisher.stop("SIGINT");
     await fetchShow(fixture, link);
     await cluster.runCommand(`gust export show.gust --channel ${link} --output show.mp4`);
@@ -43,6 +45,7 @@ describeSuite("files", () => {
     const { link, publisher, rtmpUrl } = await cluster.startPublisher();
     const encoder = fileURLToPath(new URL("support/stopping_encoder.py", import.meta.url));
     await cluster.runCommand(`python3 -B ${encoder} ${rtmpUrl}`);
+    await publisher.waitForDisconnects();
     await publisher.stop("SIGINT");
     await fetchShow(fixture, link);
     await cluster.runCommand(`gust export show.gust --channel ${link} --output show.mp4`);
@@ -109,10 +112,11 @@ describeSuite("files", () => {
     const runScript = (script: string) =>
       player.page.evaluate(`{ const player = document.querySelector("gust-player"); ${script}; }`);
     await runScript("player.muted = true; player.play()");
-    await player.waitForFrames({ clipId: 2, state: "file" });
+    await player.waitForFrames({ clipId: 2, state: "file", startMs: 0 });
     await waitUntil("the end", async () => (await player.readStatus()).isPaused);
+    const startMs = Date.now();
     await runScript("player.play()");
-    await player.waitForFrames({ clipId: 1, state: "file" });
+    await player.waitForFrames({ clipId: 1, state: "file", startMs });
   });
 
   testPlayer("keeps a file when the element is moved", async (fixture) => {
@@ -121,7 +125,7 @@ describeSuite("files", () => {
     await openFile(fixture, "show.gust");
     await player.waitForState("file");
     await player.page.evaluate(() => document.body.append(document.querySelector("gust-player")!));
-    await player.waitForState("file", 10_000);
+    await player.waitForState("file");
   });
 
   testPlayer("tells a whole show from a part and from a shortened one", async (fixture) => {
@@ -140,7 +144,7 @@ describeSuite("files", () => {
       ["part.gust", /no signed end/],
     ] as const) {
       await openFile(fixture, name);
-      await player.page.locator("#disclaimer").getByText(pattern).waitFor({ timeout: 10_000 });
+      await player.page.locator("#disclaimer").getByText(pattern).waitFor();
     }
     const [whole, part] = await Promise.all(
       ["whole.gust", "part.gust"].map((name) => readFile(path.join(cluster.directory, name))),
@@ -184,7 +188,8 @@ describeSuite("files", () => {
       "gust key delegate --identity identity.key --valid-for 1h --output session.key",
     );
     const { link, rtmpUrl, publisher } = await cluster.startPublisher("--session-key session.key");
-    await cluster.startEncoder(await cluster.encodeClip({ seconds: 3 }), rtmpUrl).exited;
+    cluster.startEncoder(await cluster.encodeClip({ seconds: 3 }), rtmpUrl);
+    await publisher.waitForDisconnects();
     await publisher.stop("SIGINT");
     await fetchShow(fixture, link);
     await fixture.openLink(link);
@@ -201,15 +206,18 @@ describeSuite("files", () => {
     async (fixture) => {
       const { cluster, player } = fixture;
       await cluster.generateIdentity();
-      const clip = await cluster.encodeClip({ seconds: 6 });
+      const clip = await cluster.encodeClip();
       const { link, publisher, rtmpUrl } = await cluster.startPublisher(
         "--identity identity.key --record show.gust",
       );
-      await cluster.startEncoder(clip, rtmpUrl).exited;
-      await publisher.waitForLog(/encoder disconnected/);
-      await publisher.stop("SIGKILL");
+      cluster.startEncoder(clip, rtmpUrl);
+      await publisher.waitForMedia(6);
       const file = path.join(cluster.directory, "show.gust");
-      await writeFile(file, truncateInLastSegment(await readFile(file)));
+      const content = await waitUntil("five recorded segments with video", async () =>
+        truncateInUnvouchedSegment(await readFile(file), publisher),
+      );
+      await publisher.stop("SIGKILL");
+      await writeFile(file, content);
       await fixture.openLink(link);
       await revokeKeys(fixture);
       await player.waitForState("revoked");
@@ -234,27 +242,48 @@ function listEntries(recording: Buffer) {
   const entries = [];
   for (let offset = 9; offset + 4 < recording.length;) {
     const [start, length, tag] = [offset, recording.readUInt32LE(offset), recording[offset + 4]!];
-    entries.push({ tag, isPart: tag === 0, length, start, end: (offset += 4 + length) });
+    entries.push({ tag, start, end: (offset += 4 + length) });
   }
   return entries;
 }
 
 /** Returns the parts of `part`, followed by the records and the claim that end `whole`. */
 function appendShowEnd(part: Buffer, whole: Buffer): Buffer {
-  const RECORD_TAG = 5;
   const record = listEntries(whole).find(({ tag }) => tag === RECORD_TAG)!;
   const end = listEntries(part).at(-1)!;
   return Buffer.concat([part.subarray(0, end.start), whole.subarray(record.start)]);
 }
 
-/** Cuts `recording` inside its last segment with video, which then has no vouch. */
-function truncateInLastSegment(recording: Buffer): Buffer {
-  // Seals and vouches separate the segments.
-  const innerPart = listEntries(recording).findLast(
-    ({ isPart, length }, index, all) =>
-      isPart && length > MAX_EMPTY_PART_LENGTH && all[index - 1]?.isPart && all[index + 1]?.isPart,
+/**
+ * Cuts `recording` inside its fifth segment with video, or returns undefined if it is too short. The vouches for the
+ * earlier segments follow the cut, since a publisher writes each at any time after its segment.
+ */
+async function truncateInUnvouchedSegment(
+  recording: Buffer,
+  publisher: Publisher,
+): Promise<Buffer | undefined> {
+  // The recording has its parts and its vouches in the order of their events.
+  const partEvents = await publisher.readEvents("published");
+  const vouchEvents = await publisher.readEvents("vouch");
+  const minSequence = partEvents.find(({ length }) => length > 0)!.sequence + 4;
+  const lastIndex = partEvents.findIndex(
+    ({ sequence, length }, index) =>
+      sequence >= minSequence && length > 0 && partEvents[index + 1]?.sequence === sequence,
   );
-  return recording.subarray(0, innerPart!.end);
+  const vouchIndex = vouchEvents.findIndex(
+    (event) => event.last_sequence + 1 === partEvents[lastIndex]?.sequence,
+  );
+  const entries = listEntries(recording).filter(({ end }) => end <= recording.length);
+  const [parts, vouches] = [PART_TAG, STATEMENT_TAG].map((tag) =>
+    entries.filter((entry) => entry.tag === tag),
+  );
+  if (!parts![lastIndex] || !vouches![vouchIndex]) return undefined;
+  return Buffer.concat([
+    recording.subarray(0, entries[0]!.start),
+    ...[...parts!.slice(0, lastIndex + 1), ...vouches!.slice(0, vouchIndex + 1)].map(
+      ({ start, end }) => recording.subarray(start, end),
+    ),
+  ]);
 }
 
 /** Saves an ended show as `show.gust`, and leaves the page idle. */

@@ -28,6 +28,7 @@ describeSuite("geometry", () => {
       const { exited } = cluster.startEncoder(clips[index]!, rtmpUrl);
       await Promise.all([exited, waitForAspectRatio(fixture, ratio)]);
     }
+    await publisher.waitForDisconnects(SHAPES.length);
     await publisher.stop("SIGINT");
     await player.page.evaluate(() => (location.hash = ""));
     await player.waitForState("idle");

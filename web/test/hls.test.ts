@@ -64,7 +64,8 @@ async function startRaidedRewind({ cluster }: Fixture) {
   const clip = await cluster.encodeClip({ seconds: 6 });
   cluster.startEncoder(targetClip, (await cluster.startPublisher("--identity target.key")).rtmpUrl);
   const { link, rtmpUrl, publisher } = await cluster.startPublisher("--session-key session.key");
-  await cluster.startEncoder(clip, rtmpUrl).exited;
+  cluster.startEncoder(clip, rtmpUrl);
+  await publisher.waitForDisconnects();
   const gateway = cluster.spawnProcess(`gust watch ${link} --hls --from -10m`);
   const url = await gateway.waitForLog(/http\S+m3u8/);
   await waitUntil("a segment", async () => (await (await fetch(url)).text()).includes("0.m4s"));

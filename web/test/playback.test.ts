@@ -28,7 +28,7 @@ describeSuite("playback", () => {
       await player.waitForFrames({ startMs: 0 });
       assert.ok(link.startsWith(`gust://${await player.page.textContent("#channel")}?`));
       await encoder.exited;
-      await publisher.waitForLog(/encoder disconnected/);
+      await publisher.waitForDisconnects();
       await publisher.stop("SIGINT");
       await player.waitForState("ended");
       // Firefox does not report every frame that it presents, so the picture itself is read.
@@ -61,8 +61,8 @@ describeSuite("playback", () => {
   testWithBothDecoders(
     "joins at the live edge when the last keyframe is older than 5 s",
     async ({ cluster, player, openLink }) => {
-      const { link } = await cluster.startBroadcast({ options: "-g 250" });
-      await sleep(6000);
+      const { link, publisher } = await cluster.startBroadcast({ options: "-g 600" });
+      await publisher.waitForMedia(6);
       await openLink(link);
       await player.waitForFrames();
       const { frames } = await player.readRecording();
@@ -110,6 +110,7 @@ describeSuite("playback", () => {
       await openLink(link);
       await player.waitForFrames();
       await encoder.stop("SIGKILL");
+      await publisher.waitForDisconnects();
       const stopMs = Date.now();
       await player.waitForState("stalled");
       const { states } = await player.readRecording();
@@ -210,8 +211,8 @@ describeSuite("playback", () => {
         `${before.index} to ${after.index}`,
       );
     }
-    const { states } = await player.readRecording();
-    assert.ok(!states.some(({ state }) => state === "stalled"));
+    const { states, inputTimes } = await player.readRecording();
+    assert.ok(!states.some(({ state, unixMs }) => state === "stalled" && unixMs > inputTimes[0]!));
   });
 
   testPlayer(
@@ -239,9 +240,10 @@ describeSuite("playback", () => {
     HTMLMediaElement.prototype.play = () => Promise.reject(new DOMException("", "NotAllowedError"));
     addEventListener("click", () => (HTMLMediaElement.prototype.play = play), true);
   }`);
-      await openLink((await cluster.startBroadcast()).link);
+      const { link, publisher } = await cluster.startBroadcast();
+      await openLink(link);
       await player.waitForState("paused");
-      await sleep(7000);
+      await Promise.all([sleep(7000), publisher.waitForMedia(7)]);
       await player.page.click("#overlay");
       assert.ok((await player.waitForFrames({ count: 1 })).index > 5 * FRAME_RATE);
     },

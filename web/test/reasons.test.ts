@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
 import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
@@ -64,8 +63,8 @@ describeSuite("reasons for no video", () => {
     async (fixture) => {
       const { cluster, player, openLink } = fixture;
       const secondClip = await cluster.encodeClip({ clipId: 2 });
-      const { link, rtmpUrl } = await cluster.startBroadcast({ options: "-g 9999" });
-      await sleep(32_000);
+      const { link, rtmpUrl, publisher } = await cluster.startBroadcast({ options: "-g 9999" });
+      await publisher.waitForMedia(35);
       await openLink(link);
       await player.waitForReason("awaiting_keyframe", "Waiting for a picture");
       cluster.startEncoder(secondClip, rtmpUrl);

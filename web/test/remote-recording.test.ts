@@ -26,7 +26,7 @@ describeSuite("remote recordings", () => {
       }),
     ]);
     await cluster.startEncoder(clipFile, rtmpUrl).exited;
-    await publisher.waitForLog(/encoder disconnected/);
+    await publisher.waitForDisconnects();
     await publisher.stop("SIGINT");
     const show = readFileSync(path.join(cluster.directory, "show.gust"));
     const forged = Buffer.from(show);

@@ -26,13 +26,13 @@ describeSuite("replay", () => {
       "gust publish --network network.toml --identity identity.key --state-directory first --synthetic",
     );
     await first.waitForLog(/Live from/);
-    const { link, publisher, rtmpUrl } = await cluster.startPublisher();
+    const { link, publisher, rtmpUrl } = await cluster.spawnPublisher();
     cluster.startEncoder(clip, rtmpUrl);
     await publisher.waitForLog(/encoder connected/);
     await sleep(2000);
     await first.stop("SIGINT");
     await publisher.waitForLog(/Live from/);
-    await publisher.waitForLog(/encoder disconnected/);
+    await publisher.waitForDisconnects();
     await publisher.stop("SIGINT");
     await fixture.openLink(link);
     await fixture.player.page.getByRole("button", { name: "Replay" }).click();
@@ -62,7 +62,7 @@ describeSuite("replay", () => {
       const { cluster, player, openLink } = fixture;
       const secondClip = await cluster.encodeClip({ clipId: 2 });
       const broadcast = await cluster.startBroadcast({ seconds: SHOW_SECONDS, options: "-g 250" });
-      await broadcast.encoder.exited;
+      await broadcast.publisher.waitForDisconnects();
       if (fault === "publisher") await broadcast.publisher.stop("SIGINT");
       await sleep(15_000);
       const outageSeconds = Date.now() / 1000 - 5;
@@ -111,6 +111,7 @@ describeSuite("replay", () => {
     await cluster.runCommand(`gust fetch ${link} --from ${first} --to ${last} --output show.gust`);
     await cluster.runCommand(`gust export show.gust --channel ${link} --output show.mp4`);
     await player.page.evaluate(() => (location.hash = ""));
+    await player.waitForState("idle");
     for (const name of ["show.gust", "show.mp4"]) {
       const file = path.join(cluster.directory, name);
       const startMs = Date.now();
@@ -133,7 +134,7 @@ describeSuite("replay", () => {
 
 async function broadcastShow({ cluster }: Fixture): Promise<Broadcast> {
   const broadcast = await cluster.startBroadcast({ seconds: SHOW_SECONDS });
-  await broadcast.publisher.waitForLog(/encoder disconnected/);
+  await broadcast.publisher.waitForDisconnects();
   await broadcast.publisher.stop("SIGINT");
   return broadcast;
 }

@@ -48,12 +48,13 @@ describeSuite("shows", () => {
   testPlayer("rewinds across a crash of the publisher", async (fixture) => {
     const { cluster, player, openLink } = fixture;
     await cluster.encodeClip({ clipId: 2 });
-    const { link, publisher, encoder } = await cluster.startBroadcast({ seconds: 6 });
-    await encoder.exited;
+    const { link, publisher } = await cluster.startBroadcast({ seconds: 6 });
+    await publisher.waitUntilSaved();
     await publisher.stop("SIGKILL");
     await startShow(cluster, "--identity identity.key");
     await openLink(link);
     await player.waitForFrames({ clipId: 2, count: 3 * FRAME_RATE });
+    await player.waitForTimelineStart(publisher);
     await player.page.keyboard.press("Home");
     await player.waitForFrames({ clipId: 1, state: "rewind" });
   });
@@ -61,7 +62,7 @@ describeSuite("shows", () => {
   testPlayer("names the revoked video that a rewind to the start passes", async (fixture) => {
     const { cluster, player, openLink } = fixture;
     const { link, publisher } = await startExportedShow(fixture);
-    await sleep(6000);
+    await publisher.waitForMedia(6);
     await cluster.runCommand(REVOKE_COMMAND);
     await publisher.exited;
     // With this directory, the identity key would state the revoked segments as its own.
@@ -69,6 +70,7 @@ describeSuite("shows", () => {
     await startShow(cluster, "--identity identity.key");
     await openLink(link);
     await player.waitForFrames({ clipId: 2, count: 3 * FRAME_RATE });
+    await player.waitForTimelineStart(publisher);
     await player.page.keyboard.press("Home");
     await player.waitForFrames({ clipId: 2, state: "rewind" });
     await player.waitForNotice(/^Gap: \d+ s because a key was revoked/);
@@ -87,9 +89,8 @@ describeSuite("shows", () => {
 
   testPlayer("stays offline at the end of a killed publisher's replay", async (fixture) => {
     const { cluster, player } = fixture;
-    const { link, publisher, encoder } = await cluster.startBroadcast({ seconds: 6 });
-    await encoder.exited;
-    await sleep(2000);
+    const { link, publisher } = await cluster.startBroadcast({ seconds: 6 });
+    await publisher.waitUntilSaved();
     await publisher.stop("SIGKILL");
     await startReplay(fixture, link);
     await player.waitForIndex(5 * FRAME_RATE);
@@ -133,8 +134,8 @@ describeSuite("shows", () => {
     const { cluster, player, openLink } = fixture;
     const runShow = async (clipFile?: string) => {
       const broadcast = await cluster.startPublisher();
-      await broadcast.publisher.waitForLog(/Live from/);
-      await (clipFile ? cluster.startEncoder(clipFile, broadcast.rtmpUrl).exited : sleep(3000));
+      if (clipFile) cluster.startEncoder(clipFile, broadcast.rtmpUrl);
+      await (clipFile ? broadcast.publisher.waitForDisconnects() : sleep(3000));
       await broadcast.publisher.stop("SIGINT");
       return broadcast.link;
     };
@@ -155,7 +156,6 @@ describeSuite("shows", () => {
 async function startShow(cluster: Cluster, options: string): Promise<Broadcast> {
   const clipFile = await cluster.encodeClip({ clipId: 2 });
   const broadcast = await cluster.startPublisher(options);
-  await broadcast.publisher.waitForLog(/Live from/);
   cluster.startEncoder(clipFile, broadcast.rtmpUrl);
   return broadcast;
 }
@@ -169,6 +169,6 @@ async function startExportedShow({ cluster }: Fixture): Promise<Broadcast> {
   const [clipFile] = await Promise.all([cluster.encodeClip(), cluster.encodeClip({ clipId: 2 })]);
   const broadcast = await cluster.startPublisher("--session-key session.key");
   cluster.startEncoder(clipFile, broadcast.rtmpUrl);
-  await broadcast.publisher.waitForLog(/encoder connected/);
+  await broadcast.publisher.waitForMedia(0);
   return broadcast;
 }

@@ -3,6 +3,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { copyFile, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
@@ -22,8 +23,10 @@ export const BARCODE = { bitCount: 16, indexBitCount: 12 };
 
 /** Longer than any test, and within the range of the barcode. */
 const DEFAULT_CLIP_SECONDS = 135;
-/** Encoded clips by ffmpeg command. */
-const clipCache = new Map<string, Promise<Buffer>>();
+/** The paths of encoded clips by ffmpeg command. */
+const clipCache = new Map<string, Promise<string>>();
+const clipDirectory = mkdtempSync(path.join(tmpdir(), "gust-clips-"));
+process.on("exit", () => rmSync(clipDirectory, { recursive: true, force: true }));
 
 export interface RelayEntry {
   pid: number;
@@ -47,7 +50,16 @@ export interface ClipOptions {
 export interface Broadcast {
   link: string;
   rtmpUrl: string;
-  publisher: BackgroundProcess;
+  publisher: Publisher;
+}
+
+/** A line of `gust publish --events`. Each kind of `event` has only some of the fields. */
+export interface PublisherEvent {
+  event: string;
+  time_ms: number;
+  sequence: number;
+  length: number;
+  last_sequence: number;
 }
 
 export class BackgroundProcess {
@@ -76,10 +88,58 @@ export class BackgroundProcess {
   }
 }
 
+export class Publisher extends BackgroundProcess {
+  static #count = 0;
+  readonly #eventsFile: string;
+
+  constructor(options: string, cwd: string) {
+    const eventsFile = `publisher-${Publisher.#count++}.jsonl`;
+    super(`gust publish --network network.toml --events ${eventsFile} ${options}`.trim(), cwd);
+    this.#eventsFile = path.join(cwd, eventsFile);
+  }
+
+  async readEvents(name: string): Promise<PublisherEvent[]> {
+    const lines = (await readFile(this.#eventsFile, "utf8")).split("\n").slice(0, -1);
+    return lines
+      .map((line) => JSON.parse(line) as PublisherEvent)
+      .filter(({ event }) => event === name);
+  }
+
+  /** Returns the events of the published parts that have a payload. */
+  async readMediaEvents(): Promise<PublisherEvent[]> {
+    return (await this.readEvents("published")).filter(({ length }) => length > 0);
+  }
+
+  /** Waits until the first and the last published media are `seconds` apart. */
+  async waitForMedia(seconds: number): Promise<void> {
+    await waitUntil(`${seconds} s of published media`, async () => {
+      const events = await this.readMediaEvents();
+      return events[0] && events.at(-1)!.time_ms - events[0].time_ms >= seconds * 1000;
+    });
+  }
+
+  /** Waits until the publisher has read all input of `count` encoders. */
+  async waitForDisconnects(count = 1): Promise<void> {
+    await this.waitForLog(new RegExp(`(encoder disconnected[^]*){${count}}`));
+  }
+
+  /** Waits until the encoder has left, and the relays have the show's record and all its media. */
+  async waitUntilSaved(): Promise<void> {
+    await this.waitForDisconnects();
+    await this.waitForLog(/Registered/);
+    await waitUntil("a saved segment after the last media", async () => {
+      const lastSaved = (await this.readEvents("saved")).at(-1);
+      return lastSaved && lastSaved.sequence > (await this.readMediaEvents()).at(-1)!.sequence;
+    });
+  }
+}
+
 export class Cluster {
   readonly directory = mkdtempSync(path.join(tmpdir(), "gust-web-"));
   relays: RelayEntry[] = [];
   readonly #processes: BackgroundProcess[] = [];
+  /** The PID of each may belong to another process by now. */
+  readonly #killedRelays = new Set<RelayEntry>();
 
   /** `options` are further ones of `gust cluster up`. */
   async start(options = ""): Promise<void> {
@@ -108,7 +168,8 @@ export class Cluster {
       supervisor?.stop("SIGTERM"),
       ...clients.map((client) => client.stop("SIGKILL")),
     ]);
-    rmSync(this.directory, { recursive: true, force: true });
+    // Synchronous file operations would delay the proxies of every other test.
+    await rm(this.directory, { recursive: true, force: true });
   }
 
   /** Starts `command`, which is split at white space. */
@@ -125,10 +186,11 @@ export class Cluster {
     return (await promisify(execFile)(program!, argumentList, options)).stdout.trim();
   }
 
-  /** Replaces a relay's process with one that runs its configuration file as it is now. */
-  async restartRelay(relay: RelayEntry): Promise<void> {
+  /** Replaces a relay's process with `command`, which runs its configuration file as it is now. */
+  async restartRelay(relay: RelayEntry, command = "gust relay run"): Promise<void> {
     await this.killRelay(relay);
-    relay.pid = this.spawnProcess(`gust relay run --config ${relay.config}`).child.pid!;
+    relay.pid = this.spawnProcess(`${command} --config ${relay.config}`).child.pid!;
+    this.#killedRelays.delete(relay);
   }
 
   /** Adds `settings` to the table `[table]` of every relay's configuration, and restarts the relay. */
@@ -142,23 +204,32 @@ export class Cluster {
     }
   }
 
-  async killRelay({ pid, admin_address }: RelayEntry): Promise<void> {
-    const isDown = () =>
-      fetch(`http://${admin_address}/healthz`).then(
-        () => false,
-        () => true,
-      );
-    if (!(await isDown())) process.kill(pid, "SIGKILL");
-    await waitUntil("relay exit", isDown);
+  /** Kills a relay, and waits until it is reaped, and so has released its ports and its store's lock. */
+  async killRelay(relay: RelayEntry): Promise<void> {
+    if (this.#killedRelays.has(relay)) return;
+    this.#killedRelays.add(relay);
+    process.kill(relay.pid, "SIGKILL");
+    await waitUntil("relay exit", () => !existsSync(`/proc/${relay.pid}`));
   }
 
   async generateIdentity(file = "identity.key"): Promise<string> {
     return this.runCommand(`gust key generate --output ${file}`);
   }
 
-  async startPublisher(options = "--identity identity.key"): Promise<Broadcast> {
-    const publisher = this.spawnProcess(`gust publish --network network.toml --state-directory state
-      --rtmp 127.0.0.1:0 --stream-key test ${options}`);
+  /** Starts a publisher and waits until it is live, so that no input waits for its start. */
+  async startPublisher(options?: string): Promise<Broadcast> {
+    const broadcast = await this.spawnPublisher(options);
+    await broadcast.publisher.waitForLog(/Live from/);
+    return broadcast;
+  }
+
+  /** Starts a publisher and waits until it accepts an encoder. */
+  async spawnPublisher(options = "--identity identity.key"): Promise<Broadcast> {
+    const publisher = new Publisher(
+      `--state-directory state --rtmp 127.0.0.1:0 --stream-key test ${options}`,
+      this.directory,
+    );
+    this.#processes.push(publisher);
     const rtmpUrl = `${await publisher.waitForLog(/rtmp:\S+\/live/)}/test`;
     return { publisher, rtmpUrl, link: await publisher.waitForLog(/gust:\/\/\S+(?=\s)/) };
   }
@@ -173,17 +244,19 @@ export class Cluster {
   }: ClipOptions = {}): Promise<string> {
     const [width, height] = size;
     const bit = `mod(floor((N+${clipId << BARCODE.indexBitCount})/pow(2,X)),2)`;
-    const command = `ffmpeg -v error -f lavfi -i ${[
+    // The thread count is fixed, since the output of x264 depends on it.
+    const command = `nice ffmpeg -v error -f lavfi -i ${[
       `nullsrc=s=${BARCODE.bitCount}x2:r=${FRAME_RATE}:d=${seconds},format=gray,geq='255*${bit}',`,
       `scale=${width}:16:flags=neighbor[barcode];`,
       `testsrc2=s=${width}x${height}:r=${FRAME_RATE}:d=${seconds}[picture];[picture][barcode]overlay`,
     ].join("")} -f lavfi -i sine=r=48000:d=${seconds} -t ${seconds} -pix_fmt yuv420p -c:v libx264
-      -preset veryfast -bf 2 -g 60 -sc_threshold 0 -c:a aac -aac_coder fast ${options} ${file}`;
-    const filePath = path.join(this.directory, file);
-    const content =
-      clipCache.get(command) ?? this.runCommand(command).then(() => readFileSync(filePath));
-    clipCache.set(command, content);
-    writeFileSync(filePath, await content);
+      -threads 2 -preset veryfast -bf 2 -g 60 -sc_threshold 0 -c:a aac -aac_coder fast ${options}`;
+    if (!clipCache.has(command)) {
+      const cachedPath = path.join(clipDirectory, `${clipCache.size}-${file}`);
+      const encoding = this.runCommand(`${command} ${cachedPath}`).then(() => cachedPath);
+      clipCache.set(command, encoding);
+    }
+    await copyFile(await clipCache.get(command)!, path.join(this.directory, file));
     return file;
   }
 
@@ -193,12 +266,12 @@ export class Cluster {
     );
   }
 
-  /** Creates `identity.key` and streams a clip on its channel. */
+  /** Creates `identity.key` and streams a clip on its channel. Returns once media is published. */
   async startBroadcast(clip?: ClipOptions): Promise<Broadcast & { encoder: BackgroundProcess }> {
     await this.generateIdentity();
     const [broadcast, clipFile] = await Promise.all([this.startPublisher(), this.encodeClip(clip)]);
     const encoder = this.startEncoder(clipFile, broadcast.rtmpUrl);
-    await broadcast.publisher.waitForLog(/encoder connected/);
+    await broadcast.publisher.waitForMedia(0);
     return { ...broadcast, encoder };
   }
 

@@ -19,8 +19,8 @@ interface PageOptions extends BrowserContextOptions {
 
 /** scripts/release-checks runs every test without WebCodecs too. */
 export const IS_MSE_FORCED = process.env.PLAYER_DECODING === "mse";
-/** Cores that keep one test's browser, encoder and relays on time. */
-const CORES_PER_TEST = 2.5;
+/** Over three times what one test's browser, encoder and relays use on average. */
+const CORES_PER_TEST = 2;
 const TEST_TIMEOUT_MS = 300_000;
 
 const definitions: { name: string; runTest: (context: TestContext) => Promise<void> }[] = [];

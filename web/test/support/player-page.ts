@@ -8,9 +8,9 @@ import {
   type Page,
 } from "playwright-core";
 import type { PlayerState, PlayerStatus, Reason } from "../../src/status";
-import { BARCODE, FRAME_RATE } from "./cluster";
+import { BARCODE, FRAME_RATE, type Publisher } from "./cluster";
 import { type Frame, installRecorder } from "./recorder";
-import { waitUntil } from "./wait";
+import { DEFAULT_TIMEOUT_MS, waitUntil } from "./wait";
 
 /** Frames that a busy browser may drop in a row without interrupting playback. */
 const MAX_INDEX_STEP = FRAME_RATE / 2;
@@ -58,6 +58,7 @@ export class PlayerPage {
 
   static async create(browser: Browser, options?: BrowserContextOptions): Promise<PlayerPage> {
     const page = await browser.newPage({ ignoreHTTPSErrors: true, ...options });
+    page.setDefaultTimeout(DEFAULT_TIMEOUT_MS);
     await page.addInitScript(installRecorder, BARCODE);
     return new PlayerPage(page);
   }
@@ -71,8 +72,10 @@ export class PlayerPage {
     await this.page.addInitScript("delete window.VideoDecoder");
   }
 
-  readRecording(): Promise<Window["recording"]> {
-    return this.page.evaluate(() => window.recording);
+  async readRecording(): Promise<Window["recording"]> {
+    // Playwright's own serialization is slow enough to disturb the page and this process.
+    const text = await this.page.evaluate(() => JSON.stringify(window.recording));
+    return JSON.parse(text) as Window["recording"];
   }
 
   readStatus(): Promise<PlayerStatus> {
@@ -133,6 +136,15 @@ export class PlayerPage {
             return playedCount >= count;
           });
       }, query),
+    );
+  }
+
+  /** Waits until the timeline starts at the run of `publisher`, whose record may follow the first picture. */
+  async waitForTimelineStart(publisher: Publisher): Promise<void> {
+    const first = Number(await publisher.waitForLog(/(?<=Live from sequence )\d+/));
+    await waitUntil(
+      `a timeline from sequence ${first}`,
+      async () => (await this.readStatus()).timeline?.first === first,
     );
   }
 

@@ -1,6 +1,8 @@
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import type { RelayEntry } from "./cluster";
 
 /** A bottleneck that several proxies can share. Its connections take turns, a packet at a time. */
 export class SharedLink {
@@ -9,10 +11,10 @@ export class SharedLink {
 
   async transmit(data: Buffer, socket: Socket): Promise<void> {
     const packetSize = Math.max(this.bitsPerSecond / 8 / 200, 1500);
-    for (let offset = 0; offset < data.length; offset += packetSize) {
+    // The packets keep this schedule, so that the rate holds although timers fire late.
+    this.#idleAtMs = Math.max(this.#idleAtMs, performance.now() - 10);
+    for (let offset = 0; offset < data.length && !socket.destroyed; offset += packetSize) {
       const packet = data.subarray(offset, offset + packetSize);
-      // The allowance keeps the rate although timers fire late.
-      this.#idleAtMs = Math.max(this.#idleAtMs, performance.now() - 10);
       this.#idleAtMs += (packet.length * 8000) / this.bitsPerSecond;
       if (this.#idleAtMs > performance.now()) await sleep(this.#idleAtMs - performance.now());
       socket.write(packet);
@@ -29,6 +31,7 @@ export class DelayProxy {
   readonly #clients = new Set<Socket>();
   #silentClients = new Set<Socket>();
   #isOffline = false;
+  #hold = Promise.resolve();
 
   constructor(
     targetUrl: string,
@@ -47,7 +50,7 @@ export class DelayProxy {
       client.on("data", (data: Buffer) => this.handleClientData?.(data)).pipe(server);
       server.on("data", (data) => {
         if (this.#silentClients.has(client)) return;
-        delivery = Promise.all([delivery, sleep(this.getDelayMs())]).then(() =>
+        delivery = Promise.all([delivery, this.#hold, sleep(this.getDelayMs())]).then(() =>
           link.transmit(data, client),
         );
         // A slow link pushes back on the server.
@@ -60,6 +63,13 @@ export class DelayProxy {
         server.on(event, () => this.#silentClients.has(client) || client.destroy());
       }
     }).unref();
+  }
+
+  /** Holds back what the server sends, until the returned function is called. */
+  holdData(): () => void {
+    let release: () => void;
+    this.#hold = new Promise((resolve) => (release = resolve));
+    return () => release();
   }
 
   /** While offline, the proxy closes every connection. */
@@ -81,4 +91,17 @@ export class DelayProxy {
     url.port = String((this.#server.address() as AddressInfo).port);
     return url.href;
   }
+}
+
+/** Routes the WebSocket connections of later documents in `page` to `relays` through proxies. */
+export async function interposeProxies(page: Page, relays: RelayEntry[]): Promise<DelayProxy[]> {
+  const proxies = relays.map(({ browser_url }) => new DelayProxy(browser_url));
+  const urlByPort: Record<string, string> = {};
+  for (const [index, { browser_url }] of relays.entries())
+    urlByPort[new URL(browser_url).port] = await proxies[index]!.listen();
+  await page.addInitScript(`window.WebSocket = new Proxy(WebSocket, {
+    construct: (target, [url, protocol]) =>
+      new target(${JSON.stringify(urlByPort)}[new URL(url).port] ?? url, protocol),
+  })`);
+  return proxies;
 }

@@ -14,7 +14,7 @@ export async function broadcastClips(
   const files = await Promise.all(clips.map((clip) => cluster.encodeClip(clip)));
   const broadcast = await cluster.startPublisher(`--identity identity.key ${publisherOptions}`);
   for (const file of files) await cluster.startEncoder(file, broadcast.rtmpUrl).exited;
-  await broadcast.publisher.waitForLog(new RegExp(`(encoder disconnected[^]*){${files.length}}`));
+  await broadcast.publisher.waitForDisconnects(files.length);
   await broadcast.publisher.stop("SIGINT");
   return broadcast;
 }

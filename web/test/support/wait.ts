@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 
-/** Bounds waits that no promise bounds, generously enough for a busy two-core machine. */
-const DEFAULT_TIMEOUT_MS = 60_000;
+/** Bounds waits that no promise bounds. It exceeds the viewer's longest interval between two probes, 64 s. */
+export const DEFAULT_TIMEOUT_MS = 100_000;
 
 /** Polls until `getValue` returns a truthy value. */
 export async function waitUntil<Value>(
