@@ -41,9 +41,15 @@ impl Show {
     /// Kills the publisher in mid-segment, once three segments are saved.
     fn kill(mut self) -> Self {
         self.publisher.wait_for_events("saved", 3);
-        wait_until("a second part", TIMEOUT, || {
-            self.publisher.read_events("published").pop().unwrap()["part"] == 1
-        });
+        wait_until(
+            "an early part that follows a saved segment",
+            TIMEOUT,
+            || {
+                let last = self.publisher.read_events("published").pop().unwrap();
+                (Some(1)..Some(5)).contains(&last["part"].as_u64())
+                    && last["sequence"] == self.get_sequences("saved").end() + 1
+            },
+        );
         send_signal(self.publisher.child.id(), Signal::KILL);
         self.publisher.wait_for_exit();
         self

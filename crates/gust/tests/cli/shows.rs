@@ -63,7 +63,9 @@ fn shows_are_listed_through_a_kill_a_restart_and_a_loss_of_the_quorum() {
     (0..5).for_each(|index| cluster.kill_relay(index));
     (0..3).for_each(|index| cluster.restart_relay(index));
     wait_until("a quorum from the disks", TIMEOUT, || {
-        list_shows(&cluster) == (Some(0), shows.clone())
+        let (exit_code, listed) = list_shows(&cluster);
+        assert!(exit_code != Some(0) || listed == shows, "{listed}");
+        exit_code == Some(0)
     });
     cluster.kill_relay(2);
     assert_eq!(list_shows(&cluster), (Some(4), shows));
