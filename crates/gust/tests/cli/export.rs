@@ -6,6 +6,7 @@ use std::process::{Command, Output};
 use serde_json::Value;
 
 use crate::harness::*;
+use crate::recordings::read_parts;
 use crate::video::{decode_frames, run_ffmpeg, wait_for_setting};
 
 /// Broadcasts one clip for each entry of `options`, from consecutive encoders, into `recording`.
@@ -245,23 +246,73 @@ fn clip_of_a_killed_publisher_verifies_after_a_revocation() {
         "-re -f lavfi -i testsrc2=s=320x180:r=30:d=6 -pix_fmt yuv420p -c:v libx264 -tune zerolatency -f flv {server}/key"
     );
     assert_success(run_ffmpeg(&cluster.path("."), &arguments));
-    publisher.wait_for_events("saved", 4);
+    let vouched_sequence = publisher.wait_for_events("saved", 4)["sequence"]
+        .as_u64()
+        .unwrap();
+    let next_sequence = publisher.wait_for_events("published", 1)["sequence"]
+        .as_u64()
+        .unwrap()
+        + 1;
+    wait_until("a recorded part that follows the vouch", TIMEOUT, || {
+        (read_parts(cluster).iter()).any(|(part, _)| part.header.position.sequence >= next_sequence)
+    });
     publisher.child.kill().unwrap();
     publisher.wait_for_exit();
-    let parts = crate::recordings::read_parts(cluster);
-    let (_, length) = parts
-        .iter()
-        .rfind(|(part, _)| !part.header.flags.is_last)
+    let parts = read_parts(cluster);
+    let (_, length) = (parts.iter())
+        .find(|(part, _)| part.header.position.sequence > vouched_sequence)
         .unwrap();
+    // A vouch precedes the next segment's first part, or after a slow save follows it.
     let bytes = fs::read(cluster.path("recording")).unwrap();
-    fs::write(cluster.path("recording"), &bytes[..*length]).unwrap();
-    let export = run_with_channel(cluster, "export recording --output clip.mp4");
+    let start = gust_viewer::fetch::RECORDING_MAGIC.len() + 1;
+    let [kept_parts, statements] = [
+        select_entries(&bytes[start..*length], PART_TAG),
+        select_entries(&bytes[start..], STATEMENT_TAG),
+    ];
+    let early = [
+        &bytes[..*length],
+        &select_entries(&bytes[*length..], STATEMENT_TAG),
+    ]
+    .concat();
+    let late = [&bytes[..start], &kept_parts, &statements].concat();
+    let cases = [
+        ("early", &early, ""),
+        ("late", &late, ""),
+        ("cut", &late, " --from 0"),
+    ];
+    let exports = cases.map(|(name, recording, options)| {
+        fs::write(cluster.path("recording"), recording).unwrap();
+        let command = format!("export recording --output {name}.mp4{options}");
+        (name, run_with_channel(cluster, &command))
+    });
     assert_success(cluster.run(REVOKE));
-    assert_success(run_with_channel(
-        cluster,
-        "verify clip.mp4 --network network.toml",
-    ));
-    assert_failure(export, 0, "is left out");
+    for (name, export) in exports {
+        let command = format!("verify {name}.mp4 --network network.toml");
+        assert_success(run_with_channel(cluster, &command));
+        // Relays keep the vouches for only two hours, so the clip needs its own.
+        let mut file = fs::File::open(cluster.path(&format!("{name}.mp4"))).unwrap();
+        let clip = gust_media::clip::verify_clip(&mut file, cluster.channel.parse().unwrap());
+        let mut contents = clip.unwrap().contents;
+        contents.floor = contents.segments.last().unwrap().serial + 1;
+        assert_eq!(contents.check_trust(), Ok(()), "{name}");
+        let expected = match name {
+            "cut" => format!("to {vouched_sequence}\n"),
+            _ => "is left out".into(),
+        };
+        assert_failure(export, 0, &expected);
+    }
+}
+
+const PART_TAG: u8 = 0;
+const STATEMENT_TAG: u8 = 3;
+
+/// Returns the whole entries of a recording's `bytes` that have `tag`.
+fn select_entries(mut bytes: &[u8], tag: u8) -> Vec<u8> {
+    let entries = std::iter::from_fn(|| {
+        let length = u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+        bytes.split_off(..4 + length)
+    });
+    Vec::from_iter(entries.filter(|entry| entry[4] == tag)).concat()
 }
 
 #[test]

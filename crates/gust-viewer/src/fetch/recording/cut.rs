@@ -25,10 +25,14 @@ pub fn cut_recording(
             starts.push((position.sequence, keyframe.unwrap_or(position).sequence));
         }
     }
-    let (mut end_offset, contents) = (reader.offset, reader.contents);
-    // The cut is a finished file, in which that segment could no longer be left out.
-    if let Some(length) = (contents.find_vouched_length()).or(contents.find_trusted_length()) {
-        (end_offset, _) = (length, starts.pop());
+    let (end_offset, contents) = (reader.offset, reader.contents);
+    // The cut is a finished file, in which that segment could no longer be left out. The vouch for the
+    // previous segment may lie among its parts.
+    if (contents.find_vouched_length())
+        .or(contents.find_trusted_length())
+        .is_some()
+    {
+        starts.pop();
     }
     let Some((first, last)) = starts.first().zip(starts.last()) else {
         return Ok(None);

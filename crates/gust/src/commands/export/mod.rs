@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use clap::Args;
 use gust_log::ChannelId;
 use gust_media::clip::{self, ClipError};
-use gust_viewer::fetch::RecordingError;
+use gust_viewer::fetch::{RecordingError, cut_recording};
 
 use crate::credentials::read_identity_file;
 use crate::exit::{UsageError, VerificationError};
@@ -70,13 +70,12 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         recording = copy;
     }
     let recording = (args.range).cut_recording(recording, channel, create_scratch)?;
-    let recording_size = recording.metadata()?.len();
-    let manifest_box = credentials::reserve_manifest(recording_size);
-    let write_clip = |length: u64| -> anyhow::Result<_> {
-        (&recording).rewind()?;
+    let manifest_box = credentials::reserve_manifest(recording.metadata()?.len());
+    let write_clip = |mut recording: &File| -> anyhow::Result<_> {
+        recording.rewind()?;
         output.as_file().set_len(0)?;
         output.as_file().rewind()?;
-        let input = BufReader::with_capacity(BUFFER_SIZE, (&recording).take(length));
+        let input = BufReader::with_capacity(BUFFER_SIZE, recording);
         let mut writer = BufWriter::with_capacity(BUFFER_SIZE, output.as_file());
         let clip = clip::write_clip(
             input,
@@ -92,18 +91,25 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         clip.check_decodable().map_err(ClipError::Media)?;
         Ok(clip)
     };
-    let mut clip = write_clip(recording_size)?;
+    let mut clip = write_clip(&recording)?;
     // A clip is verified as a whole, so one segment without a vouch would invalidate all of it.
-    if let Some((length, last)) = clip
-        .contents
-        .find_vouched_length()
-        .zip(clip.contents.segments.last())
+    if clip.contents.find_vouched_length().is_some()
+        && let Some(last) = clip.contents.segments.last()
     {
         eprintln!(
             "note: the partial sequence {} is left out: the streamer has not vouched for it",
             last.sequence
         );
-        clip = write_clip(length)?;
+        let cut = create_scratch()?;
+        (&recording).rewind()?;
+        cut_recording(
+            BufReader::new(&recording),
+            BufWriter::new(&cut),
+            channel,
+            |whole| whole,
+        )
+        .context("cannot cut the recording")?;
+        clip = write_clip(&cut)?;
     }
     let contents = &clip.contents;
     contents
