@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use gust_ingest::{IngestEvent, Listener, SrtPassphrase};
+use gust_media::transmux::MediaChunk;
 use tokio::net::UdpSocket;
 use tokio::task::JoinHandle;
 
@@ -36,6 +37,37 @@ fn publish_clip(
         format!("-readrate 4 -i - -c copy {options} -f mpegts srt://{address}?{query}"),
         clip.clone(),
     )
+}
+
+/// Sends `clip` in a loop, and returns the chunks of its first `duration`. Only a later packet shows a loss,
+/// so a stream that ended could not recover its last packets, and libsrt would then send no shutdown.
+async fn receive_looped_clip(
+    server: &mut Server,
+    address: SocketAddr,
+    clip: &[u8],
+    query: &str,
+    duration: Duration,
+) -> Vec<MediaChunk> {
+    let file = save_file(clip);
+    let _encoder = tokio::process::Command::new("ffmpeg")
+        .args("-v error -readrate 4 -stream_loop -1 -f flv -i".split(' '))
+        .arg(file.path())
+        .args("-c copy -f mpegts".split(' '))
+        .arg(format!("srt://{address}?{query}"))
+        .stdin(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut chunks = Vec::<MediaChunk>::new();
+    while chunks.is_empty() || chunks[chunks.len() - 1].media_time < chunks[0].media_time + duration
+    {
+        match server.receive_event().await {
+            IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
+            IngestEvent::Connected(_) | IngestEvent::Warning(_) => {}
+            event => panic!("{event:?}"),
+        }
+    }
+    chunks
 }
 
 async fn assert_received(server: &mut Server, clip: &[u8]) {
@@ -143,22 +175,19 @@ async fn a_stream_that_cannot_be_carried_is_closed_with_the_cause() {
 async fn a_tenth_of_the_packets_are_lost_each_way_but_no_frame() {
     let mut server = start_server(Some(PASSPHRASE)).await;
     let mut rng = fastrand::Rng::with_seed(1);
-    // A shutdown is sent once, and its loss would only end the stream later.
-    let is_dropped =
-        move |datagram: &[u8], _| !datagram.starts_with(&[0x80, 5]) && rng.u8(..10) == 0;
+    let is_dropped = move |_: &[u8], _| rng.u8(..10) == 0;
     let proxy = spawn_proxy(server.address, Duration::from_millis(25), is_dropped).await;
     let clip = encode_clip("-t 11 -b:v 500k");
-    publish_clip(
+    let query = format!("{QUERY}&passphrase={PASSPHRASE}&connect_timeout=20000");
+    let chunks = receive_looped_clip(
+        &mut server,
         proxy,
         &clip,
-        "",
-        &format!("{QUERY}&passphrase={PASSPHRASE}&connect_timeout=20000"),
-    );
-    // Only a later packet shows a loss, so the end of a stream cannot be recovered.
-    let (actual, expected) = (
-        decode_chunks(&server.receive_stream().await.unwrap()),
-        decode_frames(&clip),
-    );
+        &query,
+        Duration::from_millis(10_500),
+    )
+    .await;
+    let (actual, expected) = (decode_chunks(&chunks), decode_frames(&clip));
     assert!(
         actual.video[..300] == expected.video[..300]
             && actual.audio[..430] == expected.audio[..430]
@@ -304,14 +333,8 @@ async fn a_recovered_packet_does_not_count_against_the_buffer() {
     // Over 32,768 packets follow the loss within the latency.
     let clip =
         encode_clip("-t 32 -an -b:v 1700k -maxrate 1700k -bufsize 500k -x264-params nal-hrd=cbr");
-    publish_clip(
-        proxy,
-        &clip,
-        "",
-        &format!("{QUERY}&pkt_size=188&latency=60000000"),
-    );
-    assert!(
-        decode_chunks(&server.receive_stream().await.unwrap()).video[..900]
-            == decode_frames(&clip).video[..900]
-    );
+    let query = format!("{QUERY}&pkt_size=188&latency=60000000");
+    let chunks =
+        receive_looped_clip(&mut server, proxy, &clip, &query, Duration::from_secs(31)).await;
+    assert!(decode_chunks(&chunks).video[..900] == decode_frames(&clip).video[..900]);
 }
