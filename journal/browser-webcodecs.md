@@ -25,9 +25,22 @@ The goals were 45 ms, and 91 ms with sound. The second is missed by 1 ms on a qu
 | Chromium's audio output, 42, and the worklet's margin, 16, less the 32 by which the sound may follow | 26 |
 | Jitter and headroom, by subtraction | 18 |
 
-A second attempt bounds the headroom by two round trips and a frame (with 5 ms for the frame, periodic stalls still stopped the sound), since a busy machine's spikes do not double as retransmissions do, and lets the sound follow by 36 ms. It has not
-been measured on a quiet host. On a busy one it gained little, because the viewer's round trip is sampled during the join, when the page is busy: 43 ms on loopback.
+A second attempt bounds the headroom by two round trips and a frame (with 5 ms for the frame, periodic stalls still stopped the sound), since a busy machine's spikes do not double as retransmissions do, and lets the sound follow by 36 ms. On a quiet host
+it gains about 5 ms (below). On a busy one it gained little, because the viewer's round trip is sampled during the join, when the page is busy: 43 ms on loopback.
 What remains is a smaller audio buffer (`latencyHint`), and accepting short dropouts in exchange for delay.
+
+Three runs of the second attempt (12aff010) on an idle 32-core AMD EPYC, alternating with 7dcc4dc6 at its default of 200 ms parts:
+
+| | Without sound | With sound |
+|---|---|---|
+| Gust, 200 ms parts | 182, 184, 185 | 259, 257, 262 |
+| Gust, 50 ms parts | 17, 15, 16 | 88, 89, 85 |
+| Gust on MSE, 200 ms parts | 443, 407, 334 | 426, 407, 451 |
+| Gust on MSE, 50 ms parts | 249, 259, 260 | 262, 295, 299 |
+| moq-relay, in the runs with 50 ms | 66, 66, 66 | 67, 68, 73 |
+| MediaMTX, in the same runs | 28, 27, 43 | 77, 67, 76 |
+
+That is under the 91 ms that Media over QUIC took when the goal was set, but 12 to 21 ms behind it in the same run. The wait for the next picture, 34 ms, is the largest part that is Gust's own.
 
 With `--lossy`, 60 s a run, two runs each at the same time on a busy host. The old player is 8f5a90da with 200 ms parts:
 

@@ -68,3 +68,18 @@ of 180 schedules. The partition's seed 1 also failed on one commit, at 99.885% l
 Such a failure is the product's known miss, which the sweeps count: 18 of 400 lossy seeds, and 8 of 200 with random faults.
 
 The first run that passed whole took 420 s from a clean clone, with 1,975 tests and other work on the same 32 cores. The build took 101 s, and the browser tests 318 s after it.
+
+## Real-time tests get an idle machine
+
+With all stages side by side, a run took 530 s and about every second one failed, each time in another test. Several were real races, and are fixed. Others
+only lacked CPU: the lab's load generator was late by 123 to 463 ms where its limit is 100, and the fault tests missed their deadlines. `SCHED_IDLE` did not
+prevent that. It does not reach the hypervisor, the memory bus or the disk, and the kernel's autogroups put each browser, which has its own session, beside all other stages together.
+
+| Option | Verdict |
+|---|---|
+| Retry a failed test | Rejected. It would have hidden the product's bugs that such failures exposed |
+| Move the fault tests to the release checks | Rejected. Changes would land without them |
+| Build, CPU-bound tests and linters first, and then the real-time stages | Chosen. The media tests, which only run ffmpeg on files, moved to the first phase |
+
+One failure looked like load and was none. SRT's test with 10% loss failed whenever the stream's last packet was among the lost: no later packet shows that loss,
+and libsrt then exits after its linger time without a shutdown. Dropping that packet on purpose reproduced it. The test now loops its clip.
