@@ -190,13 +190,16 @@ impl Process {
     }
 
     /// Writes `bytes` to standard input at `bytes_per_second` on a thread, then closes it.
+    /// It makes up for delays, as a capture does. The publisher would otherwise count them as input age.
     pub fn feed_stdin(&mut self, bytes: &[u8], bytes_per_second: usize) {
         let (mut stdin, bytes) = (self.take_stdin(), bytes.to_vec());
         std::thread::spawn(move || {
+            let mut due_at = Instant::now();
             bytes
                 .chunks(bytes_per_second.div_ceil(20))
                 .try_for_each(|chunk| {
-                    std::thread::sleep(Duration::from_millis(50));
+                    due_at += Duration::from_millis(50);
+                    std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
                     stdin.write_all(chunk)
                 })
         });
@@ -212,16 +215,20 @@ impl Process {
 
     /// Returns the events named `name` that have been written so far.
     pub fn read_events(&self, name: &str) -> Vec<Value> {
-        let mut events = self.read_all_events();
-        events.retain(|event| event["event"] == name);
-        events
+        // Tests poll this, and parsing every line would take CPU from the processes that they time.
+        self.parse_events(&format!("\"event\":\"{name}\""))
     }
 
     pub fn read_all_events(&self) -> Vec<Value> {
+        self.parse_events("")
+    }
+
+    /// Parses the complete lines that contain `pattern`.
+    fn parse_events(&self, pattern: &str) -> Vec<Value> {
         let text = fs::read_to_string(self.path_stem.with_extension("jsonl")).unwrap_or_default();
         let lines = text
             .split_inclusive('\n')
-            .filter(|line| line.ends_with('\n'));
+            .filter(|line| line.ends_with('\n') && line.contains(pattern));
         lines
             .map(|line| serde_json::from_str::<Value>(line).unwrap())
             .collect()
@@ -236,14 +243,15 @@ impl Process {
         self.read_events(name).pop().unwrap()
     }
 
+    /// Returns whether the viewer's newest state is `state`.
+    pub fn has_state(&self, state: &str) -> bool {
+        (self.read_events("state").last()).is_some_and(|event| event["state"] == state)
+    }
+
     /// Waits until the viewer's newest state is `state`.
     #[track_caller]
     pub fn wait_for_state(&self, state: &str, timeout: Duration) {
-        wait_until(&format!("state {state}"), timeout, || {
-            self.read_events("state")
-                .last()
-                .is_some_and(|event| event["state"] == state)
-        });
+        wait_until(&format!("state {state}"), timeout, || self.has_state(state));
     }
 
     #[track_caller]

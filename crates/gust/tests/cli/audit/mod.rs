@@ -86,10 +86,11 @@ fn wait_for_every_status(cluster: &Cluster, condition: fn(&Value) -> bool) {
 
 #[track_caller]
 fn wait_for_every_state(viewers: &[(String, Process)], state: &str, timeout: Duration) {
-    let start = std::time::Instant::now();
-    for (_, viewer) in viewers {
-        viewer.wait_for_state(state, timeout.saturating_sub(start.elapsed()));
-    }
+    let mut remaining = Vec::from_iter(viewers);
+    wait_until(&format!("state {state} of every viewer"), timeout, || {
+        remaining.retain(|(_, viewer)| !viewer.has_state(state));
+        remaining.is_empty()
+    });
 }
 
 fn spawn_lab(cluster: &Cluster, arguments: &[&str]) -> ChildGuard {

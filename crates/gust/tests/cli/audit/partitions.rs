@@ -247,7 +247,8 @@ fn repeated_partitions_lose_no_part_of_the_segments_that_they_interrupt() {
             let viewer = run_on_remote_side(|| start_viewer(cluster, &name, ""));
             (name, viewer)
         }));
-        let mut broadcast = Broadcast::start(cluster, "publisher", IDENTITY, 70);
+        // The broadcast outlasts the partitions even if each recovery takes `LIVE_TIMEOUT`.
+        let mut broadcast = Broadcast::start(cluster, "publisher", IDENTITY, 80);
         wait_for_every_state(&viewers, "live", TIMEOUT);
         for duration_ms in [7000, 8300, 9600, 16_000] {
             sleep_seconds(4);

@@ -271,12 +271,15 @@ fn the_cluster_keys_recording_and_link_of_0_4_0_still_work() {
         "viewer",
         &format!("watch {link} --output - --events viewer.jsonl"),
     );
-    let _publisher = spawn_line(
+    let mut publisher = spawn_line(
         "publisher",
         "publish --network network.toml --identity identity.key --synthetic",
     );
     viewer.wait_for_state("live", TIMEOUT);
-    drop((viewer, _publisher, relays));
+    // The status of a registered show without a signed end would be unconfirmed.
+    send_signal(publisher.child.id(), Signal::INT);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    drop((viewer, relays));
 
     fs::remove_file(directory.join("network.toml")).unwrap();
     let mut cluster = spawn_line("cluster", "cluster up --relays 3 --domains 3 --directory .");
