@@ -55,6 +55,15 @@ A pipe asked only its control relays, which can all be on the primary's side of 
 
 A pipe without such a link keeps the wrong answer, and an expected failure.
 
+## Found by the audit, on real processes
+
+**A newer key repeated saves that it could not vouch for.** A restored state directory merged the holders' close, whose last segments its journal lacked. Once
+their key was revoked, the newer key's record called them saved, and every fetch of the show exited 1 as "unreachable". The record now ends before them and stays open, so
+a fetch delivers the rest and exits 4. A reader could call such segments revoked instead, but would then skip video whose vouch is still on its way, and trust a thief's record for the reason.
+
+**A killed show's directory entry took the next run's title,** also an unlisted one's. A profile belongs to the channel, and names no show. It now counts once a head of the listed
+broadcast is at most 5 s older than it. Ending the entry at any later header would make each revocation look like the end and the start of a show.
+
 ## What is impossible
 
 Each has two histories in which one node receives the same messages, and the design requires opposite results.

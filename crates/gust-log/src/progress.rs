@@ -103,6 +103,22 @@ impl Progress {
         limited
     }
 
+    /// Returns a weaker statement about at most the first `max_segment_count` segments.
+    #[must_use]
+    pub fn limit_segments(&self, max_segment_count: u64) -> Self {
+        let mut limited = Self::default();
+        for (offsets, state) in self.iter_runs() {
+            limited.push_run(
+                offsets
+                    .end
+                    .min(max_segment_count)
+                    .saturating_sub(offsets.start),
+                state,
+            );
+        }
+        limited
+    }
+
     fn push_run(&mut self, count: u64, state: SaveState) {
         match self.0.last_mut() {
             _ if count == 0 => {}

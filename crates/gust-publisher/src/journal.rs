@@ -102,12 +102,15 @@ impl Journal {
                 sequence < next_sequence
             }));
             if next_sequence > min_sequence
-                && !segments.is_empty()
-                && segments.into_iter().all(&is_selected)
+                && let Some(last) = segments.last()
+                && segments.iter().copied().all(&is_selected)
             {
                 let mut record = record.clone();
                 (record.progress)
                     .raise_state(next_sequence - 1 - first_sequence, SaveState::Pending);
+                if !last.has_identity {
+                    cut_unvouched(&mut record, last.last.position.sequence + 1);
+                }
                 record.progress = record.progress.limit_runs(MAX_RECORD_RUN_COUNT);
                 records.push(record);
             }
@@ -145,6 +148,13 @@ impl Journal {
             .collect()
     }
 
+    /// Returns the sequence from which `key` cannot vouch, if the journal ends with a segment of an older exported key.
+    pub(crate) fn find_vouch_end(&self, key: &SessionKey) -> Option<u64> {
+        let last = self.segments.last()?;
+        (!last.has_identity && last.key_serial < key.delegation.serial)
+            .then(|| last.last.position.sequence + 1)
+    }
+
     pub(crate) fn has_record(&self, broadcast: BroadcastId) -> bool {
         self.records.contains_key(&broadcast)
     }
@@ -168,6 +178,20 @@ impl Journal {
     fn find_index(&self, sequence: u64) -> Result<usize, usize> {
         self.segments
             .binary_search_by_key(&sequence, |segment| segment.last.position.sequence)
+    }
+}
+
+/// Makes `record` open and end before `end_sequence` if it has a saved segment from there on.
+///
+/// A restored journal lacks the last segments that holders report. After their key's revocation, a newer key's record
+/// would otherwise make readers search in vain for saved segments that have no vouch.
+pub(crate) fn cut_unvouched(record: &mut BroadcastRecord, end_sequence: u64) {
+    let segment_count = end_sequence.saturating_sub(record.broadcast.first_sequence);
+    let is_cut = (record.progress.iter_runs())
+        .any(|(offsets, state)| state == SaveState::Saved && offsets.end > segment_count);
+    if is_cut {
+        record.progress = record.progress.limit_segments(segment_count);
+        record.state = BroadcastState::Open;
     }
 }
 

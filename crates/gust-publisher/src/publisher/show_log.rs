@@ -14,6 +14,7 @@ use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
 use super::holder_records::HolderRecords;
 use super::output::Output;
 use super::spool::Findings;
+use crate::journal::cut_unvouched;
 use crate::{DiskRequest, JournalEntry, PublisherEvent, SpooledSegment, StoredState};
 
 /// A change waits this long for those that follow it, such as the other homes after the first, or the last receipts after the end.
@@ -33,6 +34,8 @@ pub(super) struct ShowLog {
     entries: VecDeque<Entry>,
     /// The highest key serial of an earlier run.
     recovered_serial: u64,
+    /// See [`crate::Journal::find_vouch_end`].
+    vouch_end: Option<u64>,
     /// The first sequence of an encoder that took over from an earlier run, or this one.
     successor_sequence: Option<u64>,
     /// A segment has been abandoned since [`Self::take_unsettled`].
@@ -152,6 +155,7 @@ impl ShowLog {
             .chain(contents.into_iter().map(recover_entry))
             .collect();
         Self {
+            vouch_end: stored.journal.find_vouch_end(&key),
             key,
             network,
             title: title.into(),
@@ -332,6 +336,11 @@ impl ShowLog {
                 _ => {}
             }
             entry.resolve_missing(findings);
+            if let Some(end_sequence) = self.vouch_end {
+                // This run journals the segments that it uploads.
+                let awaited_end = entry.awaited.last().map_or(0, |sequence| sequence + 1);
+                cut_unvouched(&mut entry.content, end_sequence.max(awaited_end));
+            }
             entry.schedule_version(now);
             true
         });

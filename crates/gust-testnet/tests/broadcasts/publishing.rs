@@ -409,6 +409,46 @@ fn a_vouch_or_a_restart_with_the_identity_key_restores_a_revoked_show() {
 }
 
 #[test]
+fn a_newer_key_calls_nothing_saved_that_its_restored_journal_lacks() {
+    // The restored state directory runs with each of these keys, and the first key is revoked before the last run.
+    for serials in [[5, 6], [6, 6]] {
+        let mut network = start_network(10);
+        let start_run = |network: &mut TestNetwork, serial, spool| {
+            let sequences = START_SECONDS..=START_SECONDS + 600;
+            let key = create_session_key(&create_channel(0).0, serial, sequences);
+            start_publisher(network, Credentials::Session(key), spool)
+        };
+        let first = start_run(&mut network, 5, Spool::default());
+        network.run_for(Duration::from_millis(8500));
+        let mut spool = copy_spool(&network, first);
+        let open_sequence = get_last_sequence(&network, first).unwrap();
+        network.wait_until(2 * SECOND, |network| {
+            get_last_sequence(network, first) > Some(open_sequence)
+        });
+        network.wait_until_saved(first);
+        for (index, serial) in serials.into_iter().enumerate() {
+            if index == 1 {
+                revoke_keys(&mut network, 6);
+            }
+            let run = start_run(&mut network, serial, spool);
+            network.run_for_seconds(10);
+            let _ = crate::takeover::finish_publisher(&mut network, run);
+            spool = copy_spool(&network, run);
+        }
+        let mut expected = network.get_client(first).list_parts();
+        let bound = gust_viewer::fetch::Bound::Show(expected[0].header.broadcast);
+        expected.retain(|part| part.header.position.sequence < open_sequence);
+        let fetch = gust_testnet::run_fetch(network.configure_viewer(), get_channel(), bound, None);
+        let outcome = network.run_task(fetch);
+        let messages = outcome.messages.join("\n");
+        assert!(
+            outcome.list_parts() == expected && outcome.exit_code == 4,
+            "{serials:?}: {messages}"
+        );
+    }
+}
+
+#[test]
 fn a_long_broadcast_renews_its_record_after_an_hour() {
     gust_log::fixtures::elide_signing_on_this_thread();
     let mut network = start_network(3);

@@ -202,6 +202,28 @@ fn a_killed_publisher_disappears_within_a_minute_and_its_next_unlisted_show_is_n
 }
 
 #[test]
+fn the_entry_of_a_killed_show_does_not_get_the_profile_of_the_unlisted_one_that_follows() {
+    let mut network = start_network(RELAY_COUNT, 0);
+    let directory = Directory::start(&mut network);
+    let publisher = start_listed(&mut network, 0);
+    network.run_for_seconds(15);
+    network.kill_process(publisher);
+    let config = gust_publisher::PublisherConfig {
+        profile: ChannelProfile::new("Nobody", "Rehearsal").unwrap(),
+        listing: None,
+        ..configure_listed(&network, Credentials::Identity(create_channel(0).0))
+    };
+    let unlisted = network.start_publisher_with(config, Spool::default());
+    network.wait_until(60 * SECOND, |_| {
+        let live = directory.find(0);
+        let text = live.as_ref().map(|live| (live.name(), live.title()));
+        assert!(text.is_none_or(|text| text == (Some("Gunnvor"), Some("Speedrun"))));
+        live.is_none()
+    });
+    assert!(network.get_client(unlisted).list_saved_sequences().len() > 20);
+}
+
+#[test]
 fn colluders_cannot_keep_an_ended_show_in_a_list() {
     let mut network = start_network(RELAY_COUNT, 0);
     let directory = Directory::start(&mut network);

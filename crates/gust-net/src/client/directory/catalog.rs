@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use gust_log::{
-    BroadcastId, BroadcastState, CLOCK_TOLERANCE_SECONDS, ChannelControl, ChannelId, ControlRecord,
-    LISTING_LIFETIME, ListedChannel, NetworkId, Rejection, SignedHeader, VerifiedBroadcastRecord,
+    BroadcastId, BroadcastState, CLOCK_TOLERANCE_SECONDS, ChannelAttribute, ChannelControl,
+    ChannelId, ControlRecord, Delegated, LISTING_LIFETIME, ListedChannel, NetworkId, Rejection,
+    SessionRecord, SignedHeader, VerifiedBroadcastRecord,
 };
 use gust_wire::{ChannelReport, Contact};
 
@@ -16,6 +17,8 @@ use super::survey::{Roster, SurveyResult, SurveyTarget};
 const MAX_HEAD_AGE_MS: u64 = 50_000;
 /// A head that is less than this ahead of the verified one is not worth its signature checks.
 const MIN_HEAD_ADVANCE_MS: u64 = 5_000;
+/// A live show's head is at most this many sequences older than a profile that is set during it.
+const MAX_PROFILE_LEAD: u64 = 5;
 /// A closed show is remembered until no head of it can count.
 const CLOSED_LIFETIME_MS: u64 = 2 * MAX_HEAD_AGE_MS;
 /// Three times the target, and about 350 MB. Further channels are ignored until others end.
@@ -33,6 +36,9 @@ pub(super) struct Catalog {
 struct Entry {
     records: Vec<VerifiedBroadcastRecord>,
     control: ChannelControl,
+    /// A verified profile that is newer than that of `control`. It may be an unlisted show's, so it counts only once a
+    /// listed one is seen to run at its time.
+    pending_profile: Option<Delegated<ChannelAttribute>>,
     digests: VecDeque<u64>,
     head: Option<Head>,
     ended_broadcast: Option<BroadcastId>,
@@ -96,7 +102,8 @@ impl Catalog {
         }
         let entry = self.channels.entry(channel).or_insert_with(|| Entry {
             records: Vec::with_capacity(1),
-            control: control.clone(),
+            control: ChannelControl::new(channel).with_network(self.network),
+            pending_profile: None,
             digests: VecDeque::new(),
             head: None,
             ended_broadcast: None,
@@ -105,14 +112,14 @@ impl Catalog {
             is_wide: false,
             reported: None,
         });
-        entry.control = control;
+        let has_new_profile = entry.merge_control(&control)?;
         entry.digests.truncate(MAX_VERSION_COUNT - 1);
         entry.digests.push_front(digest);
         let broadcast = record.broadcast;
         entry.insert_record(record);
         let is_current =
             (entry.find_live_record(now_ms)).is_some_and(|it| it.broadcast >= broadcast);
-        if !is_current && entry.find_open_record(broadcast).is_some() {
+        if (has_new_profile || !is_current) && entry.find_open_record(broadcast).is_some() {
             self.urgent.insert(channel);
         }
         Ok(())
@@ -185,6 +192,19 @@ impl Catalog {
 }
 
 impl Entry {
+    /// Takes the records of `control`, and returns whether its profile has become the pending one.
+    fn merge_control(&mut self, control: &ChannelControl) -> Result<bool, Rejection> {
+        for record in control.to_records() {
+            self.control.apply_record(&record)?;
+        }
+        let known = (self.pending_profile.as_ref()).or(self.control.profile_record());
+        let profile = (control.profile_record())
+            .filter(|profile| known.is_none_or(|known| profile.version() > known.version()));
+        let is_new = profile.is_some();
+        self.pending_profile = profile.cloned().or(self.pending_profile.take());
+        Ok(is_new)
+    }
+
     fn insert_record(&mut self, record: VerifiedBroadcastRecord) {
         match (self.records.iter_mut()).find(|other| other.has_same_register(&record)) {
             Some(other) if record.supersedes(other) => *other = record,
@@ -210,14 +230,25 @@ impl Entry {
         let is_advance = self.find_head().is_none_or(|known| {
             head.broadcast > known.broadcast || head.time_ms >= known.time_ms + MIN_HEAD_ADVANCE_MS
         });
-        if (is_end || header.length > 0 && is_advance)
+        let confirms_profile = self.pending_profile.as_ref().is_some_and(|profile| {
+            profile.sequence() <= header.position.sequence.saturating_add(MAX_PROFILE_LEAD)
+        });
+        if (is_end || header.length > 0 && (is_advance || confirms_profile))
             && !self.control.is_revoked(head.serial)
             && self.find_open_record(head.broadcast).is_some()
             && self.control.create_verifier().verify_header(header).is_ok()
         {
             match is_end {
                 true => self.ended_broadcast = self.ended_broadcast.max(Some(head.broadcast)),
-                false => self.head = Some(head),
+                false if is_advance => self.head = Some(head),
+                false => {}
+            }
+            if let Some(profile) = self
+                .pending_profile
+                .take_if(|_| confirms_profile && !is_end)
+            {
+                // It was verified with its listing.
+                let _ = (self.control).apply_profile(&ControlRecord::ChannelAttribute(profile));
             }
         }
     }

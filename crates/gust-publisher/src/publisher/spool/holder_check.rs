@@ -35,6 +35,8 @@ pub(super) struct HolderCheck {
     open_sequences: RangeInclusive<u64>,
     /// The delegation of this run's statements.
     delegation_hash: Hash,
+    /// See [`crate::Journal::find_vouch_end`].
+    vouch_end: Option<u64>,
     /// The highest verified head of the last broadcast.
     head: Option<Position>,
     /// What the state directory and the channel's records say.
@@ -111,8 +113,10 @@ impl HolderCheck {
             .min()?;
         let broadcasts = stored.segments.iter().map(|segment| segment.broadcast);
         let last_broadcast = broadcasts.chain(state.broadcast).max();
+        let key = config.credentials.to_statement_key();
         let mut check = Self {
-            delegation_hash: config.credentials.to_statement_key().delegation.hash(),
+            delegation_hash: key.delegation.hash(),
+            vouch_end: stored.journal.find_vouch_end(&key),
             head: None,
             channel: config.credentials.channel(),
             network,
@@ -161,8 +165,15 @@ impl HolderCheck {
         }
     }
 
-    pub fn findings(&self) -> &Findings {
-        &self.findings
+    /// Returns what the holders state of each broadcast, as far as this run's key may repeat it.
+    pub fn iter_progress(&self) -> impl Iterator<Item = (BroadcastId, Progress)> {
+        let end_sequence = self.vouch_end.unwrap_or(u64::MAX);
+        self.findings.progress.iter().map(move |(&id, progress)| {
+            (
+                id,
+                progress.limit_segments(end_sequence.saturating_sub(id.first_sequence)),
+            )
+        })
     }
 
     /// Counts the segment of a verified `head`.

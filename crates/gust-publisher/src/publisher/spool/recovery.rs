@@ -178,8 +178,8 @@ impl Spool {
         let mut lost_sequences = self.lost.keys().copied().chain(check.find_open_head());
         let lacks_holder = lost_sequences.any(|sequence| check.lacks_holder(sequence));
         if check.advance_check(now, homes, is_disputed, lacks_holder, &mut output.outbox) {
-            for (&broadcast, progress) in &check.findings().progress {
-                self.indexes.merge_progress(broadcast, progress);
+            for (broadcast, progress) in check.iter_progress() {
+                self.indexes.merge_progress(broadcast, &progress);
             }
             for content in std::mem::take(&mut self.unchecked) {
                 self.vouches.add_segment(&content, output);
