@@ -24,6 +24,7 @@ class RelayFaults:
             "erase": self.erase_disks,
             "restore": self.restore_disks,
             "replace": self.replace_relay,
+            "damage": lambda: self.restart_relays(self.sample_honest(2), 1, self.damage_disk),
         }
 
     def run_faults(self, names: list[str], end_time: float) -> None:
@@ -32,7 +33,7 @@ class RelayFaults:
             name, start_time = self.generator.choice(names), time.time()
             self.faults[name]()
             self.network.write_record("fault", name=name, start_time=start_time)
-            if name in ("erase", "restore"):
+            if name in ("erase", "restore", "damage"):
                 time.sleep(REPAIR_TIME_S - 8)
 
     def sample_honest(self, relay_count: int) -> list[Relay]:
@@ -77,6 +78,21 @@ class RelayFaults:
 
     def erase_disks(self) -> None:
         self.restart_relays(self.sample_honest(2), 1, self.network.replace_disk)
+
+    def damage_disk(self, relay: Relay) -> None:
+        """Truncates each file of the data directory, or overwrites a few stretches of it."""
+        paths = (self.network.directory / relay.name / "data").rglob("*")
+        for path in sorted(path for path in paths if path.is_file() and path.stat().st_size):
+            size, kind = path.stat().st_size, self.generator.choice(["truncate", "zero", "random"])
+            with path.open("r+b") as file:
+                if kind == "truncate":
+                    file.truncate(self.generator.randrange(size))
+                    continue
+                for length in (1, 64, 4096):
+                    file.seek(self.generator.randrange(size))
+                    file.write(
+                        bytes(length) if kind == "zero" else self.generator.randbytes(length)
+                    )
 
     def restore_disks(self) -> None:
         relays, backups = self.sample_honest(2), self.network.directory / "backups"

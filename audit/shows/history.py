@@ -11,7 +11,15 @@ from audit.shows.words import Extent
 
 Record = dict[str, Any]
 RECOVERY_TIME_S = 10
-FIFTH_FAULTS = ("kill_fifth", "pause_fifth", "isolate_fifth", "erase", "restore", "replace")
+FIFTH_FAULTS = (
+    "kill_fifth",
+    "pause_fifth",
+    "isolate_fifth",
+    "erase",
+    "restore",
+    "replace",
+    "damage",
+)
 
 
 @dataclass

@@ -9,7 +9,7 @@ from pathlib import Path
 from audit.findings import Findings
 from audit.shows.network import Network, enter_namespaces
 from audit.trials.quotas import run_quotas
-from audit.trials.standbys import run_standbys
+from audit.trials.standbys import run_resumptions, run_standbys
 from audit.trials.storage import run_absent_fifth, run_departures, run_loss_at_exit
 
 # Each trial, and its default relay count.
@@ -18,6 +18,7 @@ TRIALS = {
     "loss_at_exit": (run_loss_at_exit, 15),
     "departures": (run_departures, 23),
     "standbys": (run_standbys, 25),
+    "resumptions": (run_resumptions, 10),
     "quotas": (run_quotas, 10),
 }
 SETTLE_TIME_S = 15

@@ -1,6 +1,7 @@
 """Standbys that reach few relays must not sign beside a primary that is live."""
 
 import random
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -56,3 +57,34 @@ def run_standbys(network: Network, generator: random.Random, findings: Findings)
         time.sleep(5)
         RelayFaults(network, generator, []).run_faults(FAULTS, end_time - 20)
         list(results)
+
+
+def run_resumptions(network: Network, generator: random.Random, findings: Findings) -> None:
+    """Paused primaries resume beside their standbys. They miss two relays, and two restart."""
+    host, standby_host = network.create_host(), network.create_host()
+    for _ in range(4):
+        block_addresses(host, [], "drop")
+        channels = [create_channel(network, is_exported=False) for _ in range(24)]
+        primaries = [Show(network, host, channel, 160) for channel in channels]
+        for primary in primaries:
+            primary.wait_for_event("registered")
+        standbys = [Show(network, standby_host, channel, 160) for channel in channels]
+        time.sleep(4)
+        network.update_set("add", "isolated", [host])
+        for primary in primaries:
+            primary.process.send_signal(signal.SIGSTOP)
+        time.sleep(12)
+        block_addresses(host, [r.host for r in generator.sample(network.relays, 2)], "drop")
+        network.update_set("delete", "isolated", [host])
+        for primary in primaries:
+            primary.process.send_signal(signal.SIGCONT)
+        delay_s = generator.uniform(1, 7)
+        time.sleep(delay_s)
+        RelayFaults(network, generator, []).erase_disks()
+        time.sleep(20)
+        for primary, standby in zip(primaries, standbys, strict=True):
+            is_marked = bool(primary.list_events("conflict") or standby.list_events("conflict"))
+            detail = (primary.name, standby.name, round(delay_s, 1))
+            findings.require(not is_marked, Severity.SAFETY, "no mark", detail)
+            primary.process.kill()
+            standby.process.kill()
