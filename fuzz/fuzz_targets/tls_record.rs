@@ -18,8 +18,11 @@ use rustls::{ClientConfig, ClientConnection, ConnectionTrafficSecrets, ServerCon
 const READ_LENGTH: usize = 29;
 const TAG_LENGTH: usize = 16;
 
-static CLIENT_CONFIG: LazyLock<Arc<ClientConfig>> =
-    LazyLock::new(|| tls::build_client_config(None, false));
+static CLIENT_CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+    let mut config = tls::build_client_config(None, false);
+    Arc::make_mut(&mut config).enable_secret_extraction = true;
+    config
+});
 static SERVER_CONFIG: LazyLock<Arc<ServerConfig>> =
     LazyLock::new(|| tls::build_relay_server_config(&FIXTURE.relays[0].0));
 
