@@ -76,7 +76,7 @@ ICE lite answers with the address that the HTTP request reached, so a wildcard n
 - str0m's defaults accept the orientation extension, which would leave a phone's picture sideways, and do not ask
   for stereo. Both were found by reading, and no phone was tried.
 - ffmpeg 9 logs "Failed to read response from DELETE", although the session ends and it exits 0. An empty body was a
-  wrong guess. The cause is not known.
+  wrong guess: it [does so for any response](specification-review.md#the-protocols-of-060).
 
 ## Checks (real processes)
 

@@ -49,3 +49,28 @@ These were checked by reading.
 | An unverified proof cannot displace a valid one | The catch-up and the record set | Holds. It is verified before it is stored or sent, and only proofs below the floor are postponed. A forged one can delay the pull of another cleared proof until the postponed ones are verified |
 | A renamed recording is saved | fsync(2) | Failed: neither files nor directories were synced, so power loss could empty a recording that had replaced another. Fixed |
 | An empty output directory can be replaced | rename(2) | Failed for a mount point, after the whole download. Fixed |
+
+## The protocols of 0.6.0
+
+The ingest code was read beside the working group's text of WHIP and the SRT draft, and the relay's beside the draft of WebTransport over HTTP/3 and
+the sources of `wtransport` and `rustls-acme`. The text of ISO/IEC 13818-1 was not at hand, so MPEG-TS was read without it and tried with ffmpeg's muxer.
+
+| Area | Mismatch that was fixed | Effect |
+|---|---|---|
+| SRT, handshake extension | `srt-protocol` swaps the receiver's and the sender's delay, and replies with its own settings instead of the larger value | libsrt kept a packet for 1 s instead of 3, so a short outage lost video |
+| MPEG-TS | Private data without a label, and DTS, counted as subtitles | AV1, VP9, PCM or DTS from ffmpeg 5 gave a show without picture or sound, and no message |
+| RFC 9725 4.2 | The answer to a `sendrecv` offer was `sendrecv` | It announced media that never comes |
+
+Reading missed the first: the code set the option that the library documents. An audit with a 2 s outage found it, and the test now asserts the bytes on the wire.
+The earlier tests dropped single packets, which are repeated within a round trip.
+
+Deviations that remain:
+
+- WHIP is served without HTTPS. It has no trickle ICE or ICE restart, which are optional, and requires a direction in each section of an offer.
+  Of several tracks of one kind it carries the first with a warning, where the RFC refuses the offer.
+- WebTransport uses the settings of the earlier draft that Chromium and Firefox speak. Every `Origin` is admitted, since any page may embed the player.
+- ACME has only the TLS-ALPN-01 challenge, and renews at two thirds of the lifetime without asking for renewal information.
+- MPEG-TS: a discontinuity that is declared in a packet without a payload counts as a loss, and costs the pictures until the next keyframe.
+
+ffmpeg 9's "Failed to read response from DELETE" is not caused by Gust's response. A proxy replaced that with five other valid ones (empty, with a body, chunked,
+204, and ended by a close), and ffmpeg printed it each time.
