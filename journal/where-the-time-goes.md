@@ -115,3 +115,8 @@ Real, 7365fd59, 32 cores, emulated links, 5 KB segments in 200 ms parts, 200 col
 
 The first size was scaled down from the run on 132 machines, which was a wrong guess: the emulator's threads take about as much CPU as the relays' own. As before, relays that share
 a full machine do not recover, because each is late without being busy. In the second run the peak came with 20 relays restarting and the fork, not with the raid.
+
+## The whole target with a diagnosis
+
+**Question.** The first run kept no trace, and its program was not kept either. Where do the parts' time and the relays' time go at full size with the current code,
+and why are the slowest sessions slow? `--diagnose` now follows every viewer, so one run on a machine with 32 cores answers both.

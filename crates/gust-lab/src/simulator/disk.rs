@@ -29,6 +29,7 @@ pub(super) struct Disk {
     responses: Vec<DiskResponse>,
     is_full: bool,
     is_busy: bool,
+    busy_time: Time,
 }
 
 impl Disk {
@@ -50,6 +51,7 @@ impl Disk {
             responses: Vec::new(),
             is_full: false,
             is_busy: false,
+            busy_time: 0,
         }
     }
 
@@ -146,8 +148,14 @@ impl Disk {
         }
     }
 
+    /// Returns how long a request was outstanding since the previous call.
+    pub fn take_busy_time(&mut self) -> Time {
+        std::mem::take(&mut self.busy_time)
+    }
+
     fn schedule_completion(&mut self, scheduler: &mut Scheduler) {
         if !std::mem::replace(&mut self.is_busy, true) {
+            self.busy_time += DISK_LATENCY;
             scheduler.schedule_local(scheduler.now + DISK_LATENCY, EventKind::DiskDone);
         }
     }

@@ -183,9 +183,7 @@ impl Host {
             deferred_events: Vec::new(),
             disk: None,
             attack: None,
-            probe: (world.is_diagnosed)
-                .then(|| Probe::new(plan, party, host).map(Box::new))
-                .flatten(),
+            probe: (world.is_diagnosed).then(|| Box::new(Probe::new(plan, party, host))),
         }
     }
 
@@ -521,8 +519,9 @@ impl Host {
                 });
                 record(Record::RelayCpu {
                     relay,
-                    cpu_time: usage.cpu_time,
+                    cpu_time: usage.cpu_times.iter().sum::<f32>() as Time,
                 });
+                let disk_time = self.disk.as_mut().map_or(0, |disk| disk.take_busy_time());
                 if self.probe.is_some() && self.actor.is_some() {
                     results.diagnosis.summary.relay_samples.push(RelaySample {
                         time: scheduler.now,
@@ -530,7 +529,9 @@ impl Host {
                         is_malicious: world.attacks.contains_key(&relay),
                         sent_bytes,
                         received_bytes: usage.received_bytes,
-                        cpu_time: usage.cpu_time,
+                        cpu_times: usage.cpu_times,
+                        cores: world.topology.get_link(relay).cores,
+                        disk_time,
                         connection_count: self.transport.count_connections(),
                     });
                 }

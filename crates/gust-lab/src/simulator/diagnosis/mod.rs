@@ -4,6 +4,7 @@ mod hop;
 mod session;
 mod shares;
 mod summary;
+mod usage;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -18,7 +19,8 @@ use rustc_hash::FxHashMap;
 
 pub(super) use self::hop::Hop;
 use self::session::SessionProbe;
-pub(super) use self::summary::{RelaySample, Summary};
+pub(super) use self::summary::Summary;
+pub(super) use self::usage::RelaySample;
 use super::World;
 use super::topology::HostId;
 use crate::actors::Output;
@@ -27,7 +29,7 @@ use crate::workload::{Party, Plan};
 /// A sender remembers how a part reached it for at least this long.
 const ROUTE_RETENTION: Time = 6 * SECOND;
 
-/// In a larger run only a sample of the viewers has a probe, which takes several KB.
+/// In a larger run only a sample of the viewers keeps the messages before an incident, which take several KB.
 const MAX_UNSAMPLED_SESSION_COUNT: usize = 250_000;
 
 /// Text for one of the files that grow during the run.
@@ -62,13 +64,13 @@ pub(super) struct SenderProbe {
 }
 
 impl Probe {
-    /// Returns `None` for a viewer that is not in the sample.
-    pub fn new(plan: &Plan, party: Party, host: HostId) -> Option<Self> {
+    pub fn new(plan: &Plan, party: Party, host: HostId) -> Self {
         match party {
-            Party::Viewer(client) => (client as usize)
-                .is_multiple_of(compute_probe_stride(plan))
-                .then(|| Self::Viewer(SessionProbe::new(host))),
-            _ => Some(Self::Sender(SenderProbe::default())),
+            Party::Viewer(client) => {
+                let keeps_context = (client as usize).is_multiple_of(compute_context_stride(plan));
+                Self::Viewer(SessionProbe::new(host, keeps_context))
+            }
+            _ => Self::Sender(SenderProbe::default()),
         }
     }
 
@@ -154,8 +156,8 @@ impl SenderProbe {
     }
 }
 
-/// Returns the number of clients for each one that has a probe.
-fn compute_probe_stride(plan: &Plan) -> usize {
+/// Returns the number of clients for each one that keeps the messages before an incident.
+fn compute_context_stride(plan: &Plan) -> usize {
     match plan.sessions.len() {
         ..=MAX_UNSAMPLED_SESSION_COUNT => 1,
         count => count.div_ceil(session::SAMPLED_SESSION_COUNT),

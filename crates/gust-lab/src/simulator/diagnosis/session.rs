@@ -23,11 +23,15 @@ const HEALTHY_LATENCY: Time = 1500 * MILLISECOND;
 /// An incident is at least this long without being healthy.
 const MIN_INCIDENT_DURATION: Time = 2 * SECOND;
 /// Incidents of this length are always traced. Shorter ones are sampled.
-const SEVERE_INCIDENT_DURATION: Time = 4500 * MILLISECOND;
+const SEVERE_INCIDENT_DURATION: Time = 3 * SECOND;
 /// About this many sessions have their shorter incidents and their late parts written.
 pub(super) const SAMPLED_SESSION_COUNT: usize = 50_000;
 /// How much of the time before an incident is traced.
 const CONTEXT_DURATION: Time = 600 * MILLISECOND;
+/// The same for a rewind, whose requests precede its plays by seconds.
+const REWIND_CONTEXT_DURATION: Time = 3 * SECOND;
+/// A viewer that keeps no context starts its trace once it has not been healthy for this long.
+const TRACE_DELAY: Time = 700 * MILLISECOND;
 /// A trace ends after this many entries.
 const MAX_ENTRY_COUNT: usize = 1000;
 /// Most parts that are remembered between their arrival and their play.
@@ -35,6 +39,7 @@ const MAX_ROUTE_COUNT: usize = 64;
 
 pub(in crate::simulator) struct SessionProbe {
     host: HostId,
+    keeps_context: bool,
     session: Option<Session>,
     entries: VecDeque<(Time, Option<HostId>, Entry)>,
     /// The last hops of parts that have not been played, by header digest.
@@ -44,6 +49,7 @@ pub(in crate::simulator) struct SessionProbe {
 struct Session {
     index: SessionIndex,
     state: ViewerState,
+    is_rewind: bool,
     first_play_time: Option<Time>,
     /// When the viewer was last healthy.
     healthy_time: Option<Time>,
@@ -61,9 +67,10 @@ enum Entry {
 }
 
 impl SessionProbe {
-    pub fn new(host: HostId) -> Self {
+    pub fn new(host: HostId, keeps_context: bool) -> Self {
         Self {
             host,
+            keeps_context,
             session: None,
             entries: VecDeque::new(),
             routes: VecDeque::new(),
@@ -81,7 +88,7 @@ impl SessionProbe {
             self.routes.truncate(MAX_ROUTE_COUNT - 1);
             self.routes.push_front(route);
         }
-        let entry = match input {
+        self.push_entry(time, peer, || match input {
             Input::Message {
                 connection,
                 message: Message::Live(LiveMessage::Part(part)),
@@ -91,12 +98,11 @@ impl SessionProbe {
                 message: Message::Live(LiveMessage::Header(header)),
             } => Entry::Media("Header", *connection, header.position),
             _ => Entry::Input(Box::new(input.clone())),
-        };
-        self.push_entry(time, peer, entry);
+        });
     }
 
     pub fn observe_command(&mut self, time: Time, peer: Option<HostId>, command: &Command) {
-        self.push_entry(time, peer, Entry::Command(Box::new(command.clone())));
+        self.push_entry(time, peer, || Entry::Command(Box::new(command.clone())));
     }
 
     pub fn observe_output(
@@ -107,13 +113,16 @@ impl SessionProbe {
         diagnosis: &mut Diagnosis,
     ) {
         let (index, record) = match output {
-            Output::Trace(text) => return self.push_entry(time, None, Entry::Event(text.clone())),
+            Output::Trace(text) => {
+                return self.push_entry(time, None, || Entry::Event(text.clone()));
+            }
             Output::Viewer(index, record) => (*index, record),
             _ => return,
         };
-        let mut session = self.session.take().unwrap_or(Session {
+        let mut session = self.session.take().unwrap_or_else(|| Session {
             index,
             state: ViewerState::Starting,
+            is_rewind: world.environment.plan.sessions[index as usize].is_rewind,
             first_play_time: None,
             healthy_time: None,
             late_part_time: Time::MIN,
@@ -141,21 +150,30 @@ impl SessionProbe {
         if is_healthy {
             self.report_incident(time, world, &session, diagnosis);
             session.healthy_time = Some(time);
-            self.drop_old_entries(time);
+            self.drop_old_entries(time, session.is_rewind);
         }
         self.session = (*record != ViewerRecord::Leave).then_some(session);
     }
 
-    fn push_entry(&mut self, time: Time, peer: Option<HostId>, entry: Entry) {
-        if self.entries.len() < MAX_ENTRY_COUNT {
-            self.entries.push_back((time, peer, entry));
+    fn push_entry(&mut self, time: Time, peer: Option<HostId>, create: impl FnOnce() -> Entry) {
+        let is_traced = self.keeps_context
+            || self.session.as_ref().is_none_or(|session| {
+                session.is_rewind || session.healthy_time < Some(time - TRACE_DELAY)
+            });
+        if is_traced && self.entries.len() < MAX_ENTRY_COUNT {
+            self.entries.push_back((time, peer, create()));
         }
     }
 
-    fn drop_old_entries(&mut self, now: Time) {
+    fn drop_old_entries(&mut self, now: Time, is_rewind: bool) {
+        let start_time = match (is_rewind, self.keeps_context) {
+            (true, _) => now - REWIND_CONTEXT_DURATION,
+            (false, true) => now - CONTEXT_DURATION,
+            (false, false) => Time::MAX,
+        };
         while self
             .entries
-            .pop_front_if(|(time, ..)| *time < now - CONTEXT_DURATION)
+            .pop_front_if(|(time, ..)| *time < start_time)
             .is_some()
         {}
         while self
@@ -165,6 +183,9 @@ impl SessionProbe {
         {}
         if self.entries.capacity() > 4 * self.entries.len() {
             self.entries.shrink_to(2 * self.entries.len());
+        }
+        if self.routes.capacity() > 4 * self.routes.len().max(1) {
+            self.routes.shrink_to(4);
         }
     }
 
@@ -191,7 +212,7 @@ impl SessionProbe {
         if let Some(hop) = &hop {
             self.measure_play(time, world, session, hop, diagnosis);
         }
-        self.push_entry(time, None, Entry::Play(part.position, hop));
+        self.push_entry(time, None, || Entry::Play(part.position, hop));
         session.state == ViewerState::Rewind || (session.state == ViewerState::Live && is_fresh)
     }
 
@@ -268,7 +289,7 @@ impl SessionProbe {
         let planned = &plan.sessions[session.index as usize];
         let start_time = session.healthy_time.unwrap_or(planned.join_time);
         let duration = time - start_time;
-        if duration < MIN_INCIDENT_DURATION || planned.is_rewind {
+        if duration < MIN_INCIDENT_DURATION {
             return;
         }
         let is_traced = duration >= SEVERE_INCIDENT_DURATION || is_sampled(world, session);
@@ -276,10 +297,10 @@ impl SessionProbe {
         let row = format!(
             "session:{}\t{}\t{:.3}\t{:.3}\t{:.3}\t{}\t{}\t{}\t{}\t{is_traced}",
             session.index,
-            if session.healthy_time.is_some() {
-                "outage"
-            } else {
-                "join"
+            match (planned.is_rewind, session.healthy_time) {
+                (true, _) => "rewind",
+                (false, Some(_)) => "outage",
+                (false, None) => "join",
             },
             convert_to_seconds(start_time),
             convert_to_seconds(duration),

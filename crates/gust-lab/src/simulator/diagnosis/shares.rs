@@ -9,10 +9,12 @@ use gust_check::{MILLISECOND, Time};
 /// The resolution of the percentiles.
 const BUCKET_WIDTH: Time = 5 * MILLISECOND;
 /// The name of each row, and its range of percentiles.
-const ROWS: [(&str, Range<f64>); 3] = [
+const ROWS: [(&str, Range<f64>); 5] = [
     ("all", 0.0..100.0),
+    ("up to p90", 0.0..90.0),
     ("typical (p45-p55)", 45.0..55.0),
     ("slowest 1%", 99.0..100.0),
+    ("slowest 0.01%", 99.99..100.0),
 ];
 
 /// What a part can spend time on. [`CAUSE_NAMES`] explains each.
@@ -69,12 +71,16 @@ impl Shares {
         }
     }
 
-    pub fn render(&self) -> String {
+    pub fn render_legend() -> String {
         let mut text = String::from("SHARES of the latency of played parts: mean ms/percent.\n");
         for (name, meaning) in CAUSE_NAMES {
             _ = writeln!(text, "  {name:15}{meaning}");
         }
-        _ = write!(text, "\n{:18}{:>8}", "", "latency");
+        text + "\n"
+    }
+
+    pub fn render(&self, audience: &str) -> String {
+        let mut text = format!("{audience:18}{:>8}", "latency");
         text.extend(CAUSE_NAMES.map(|(name, _)| format!("{name:>15}")));
         for (name, percentiles) in ROWS {
             let means_ms = self.compute_means_ms(percentiles);

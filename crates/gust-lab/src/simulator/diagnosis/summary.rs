@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use gust_check::{ChannelRank, MILLISECOND, RelayIndex, SECOND, SiteIndex, Time};
+use gust_check::{ChannelRank, MILLISECOND, SECOND, SiteIndex, Time};
 use rustc_hash::FxHashMap;
 
 use super::hop::{STAGE_NAMES, StageTimes};
 use super::shares::{CauseTimes, Shares};
-use crate::scenario::convert_seconds;
+use super::usage::{RelaySample, render_activities, render_load};
 use crate::workload::Plan;
 
 /// The design's latency goal over all viewers.
@@ -16,7 +16,7 @@ pub(super) const LATE_LATENCY: Time = SECOND;
 /// The design's latency goal for the worst cohort.
 const VERY_LATE_LATENCY: Time = 1500 * MILLISECOND;
 /// The time that one row covers.
-const PERIOD_SECONDS: Time = 2;
+pub(super) const PERIOD_SECONDS: Time = 2;
 
 pub(super) struct PlaySample {
     pub offer_time: Time,
@@ -35,21 +35,11 @@ pub(super) struct PlaySample {
     pub stage_times: Option<StageTimes>,
 }
 
-/// One second of one relay.
-pub(in crate::simulator) struct RelaySample {
-    pub time: Time,
-    pub relay: RelayIndex,
-    pub is_malicious: bool,
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
-    pub cpu_time: Time,
-    pub connection_count: usize,
-}
-
 #[derive(Default)]
 pub(in crate::simulator) struct Summary {
     plays: FxHashMap<Group, Tally>,
     shares: Shares,
+    raider_shares: Shares,
     pub relay_samples: Vec<RelaySample>,
 }
 
@@ -96,6 +86,10 @@ impl Summary {
             ..
         } = *sample;
         self.shares.add_play(&sample.cause_times, sample.weight);
+        if is_raider {
+            self.raider_shares
+                .add_play(&sample.cause_times, sample.weight);
+        }
         for group in [
             Group::Audience {
                 is_raider,
@@ -131,11 +125,20 @@ impl Summary {
             add_elements(&mut tally.stage_times, &added.stage_times);
         }
         self.shares.merge(other.shares);
+        self.raider_shares.merge(other.raider_shares);
         self.relay_samples.append(&mut other.relay_samples);
     }
 
     pub(super) fn render(&self, plan: &Plan) -> String {
-        self.shares.render() + &self.render_latency(plan) + &self.render_load(plan)
+        [
+            Shares::render_legend(),
+            self.shares.render("viewers"),
+            self.raider_shares.render("raiders"),
+            self.render_latency(plan),
+            render_load(plan, &self.relay_samples),
+            render_activities(plan, &self.relay_samples),
+        ]
+        .concat()
     }
 
     fn render_latency(&self, plan: &Plan) -> String {
@@ -171,63 +174,6 @@ impl Summary {
                     format!("{mean_ms}/{}", 100 * count / late_count.max(1))
                 );
             }
-        }
-        text
-    }
-
-    fn render_load(&self, plan: &Plan) -> String {
-        let mut classes = BTreeMap::<_, Vec<_>>::new();
-        for sample in self.relay_samples.iter().filter(|sample| sample.time >= 0) {
-            let mbit_s = plan.relays[sample.relay as usize].mbit_s as u64;
-            let class = (
-                sample.is_malicious,
-                if sample.is_malicious { 0 } else { mbit_s },
-            );
-            let second = sample.time / (PERIOD_SECONDS * SECOND) * PERIOD_SECONDS;
-            classes
-                .entry((Some(class), Some(second)))
-                .or_default()
-                .push(sample);
-            if !sample.is_malicious
-                && sample.time >= convert_seconds(plan.scenario.warmup_s)
-                && sample.time < convert_seconds(plan.scenario.duration_s)
-            {
-                for class in [None, Some(class)] {
-                    classes.entry((class, None)).or_default().push(sample);
-                }
-            }
-        }
-        let mut text = format!(
-            "\n\nLOAD of honest relays by capacity, and of malicious ones: p10/p50/p90/p99 of one-second samples. \
-             The rows named load cover the time from the warm-up to the drain.\n\n\
-             {:18}{:>24}{:>24}{:>24}{:>24}\n",
-            "", "uplink %", "downlink %", "CPU, % of a core", "connections",
-        );
-        let compute_percent = |sample: &RelaySample, byte_count: u64| {
-            (byte_count as f64 * 8e-4 / plan.relays[sample.relay as usize].mbit_s) as u64
-        };
-        for ((class, second), samples) in classes {
-            let format_percentiles = |measure: &dyn Fn(&RelaySample) -> u64| {
-                let mut values: Vec<_> = samples.iter().map(|sample| measure(sample)).collect();
-                values.sort_unstable();
-                [10, 50, 90, 99]
-                    .map(|percent| values[values.len() * percent / 100].to_string())
-                    .join("/")
-            };
-            _ = writeln!(
-                text,
-                "{:13}{:>5}{:>24}{:>24}{:>24}{:>24}",
-                match class {
-                    None => "honest".into(),
-                    Some((true, _)) => "malicious".into(),
-                    Some((false, mbit_s)) => format!("{mbit_s} Mbit/s"),
-                },
-                second.map_or("load".into(), |second| format!("{second} s")),
-                format_percentiles(&|sample| compute_percent(sample, sample.sent_bytes)),
-                format_percentiles(&|sample| compute_percent(sample, sample.received_bytes)),
-                format_percentiles(&|sample| (100 * sample.cpu_time / SECOND) as u64),
-                format_percentiles(&|sample| sample.connection_count as u64),
-            );
         }
         text
     }

@@ -35,6 +35,22 @@ const SORT_COST: f32 = 0.045;
 const LOAD_SAMPLE_INTERVAL: Time = 50 * MILLISECOND;
 const LOAD_TIME_CONSTANT: Time = 600 * MILLISECOND;
 
+/// What a processor spends its time on. A wakeup counts as the work that causes it.
+#[derive(Clone, Copy)]
+enum Activity {
+    Computing,
+    Sending,
+    Receiving,
+    Handshakes,
+    Disk,
+}
+
+pub(in crate::simulator) const ACTIVITY_NAMES: [&str; 5] =
+    ["computing", "sending", "receiving", "handshakes", "disk"];
+
+/// Microseconds of one core, in the order of [`ACTIVITY_NAMES`].
+pub(in crate::simulator) type ActivityTimes = [f32; ACTIVITY_NAMES.len()];
+
 pub(in crate::simulator) struct Cpu {
     cores: f32,
     is_deferrable: bool,
@@ -44,7 +60,7 @@ pub(in crate::simulator) struct Cpu {
     idle_time: f64,
     /// When the node's own work is done. It runs on one thread, whatever the number of cores.
     node_idle_time: f64,
-    used_time: f32,
+    used_times: ActivityTimes,
     /// The smoothed share of the time spent on work that cannot be deferred.
     load: f32,
     load_sample_time: Time,
@@ -62,7 +78,7 @@ impl Cpu {
             weight: 1.0,
             idle_time: f64::MIN,
             node_idle_time: f64::MIN,
-            used_time: 0.0,
+            used_times: ActivityTimes::default(),
             load: 0.0,
             load_sample_time: Time::MIN,
             busy_time: 0.0,
@@ -97,8 +113,8 @@ impl Cpu {
         self.weight = weight as f32;
     }
 
-    pub fn take_used_time(&mut self) -> Time {
-        std::mem::take(&mut self.used_time) as Time
+    pub fn take_used_times(&mut self) -> ActivityTimes {
+        std::mem::take(&mut self.used_times)
     }
 
     pub fn measure_load_percent(&mut self, now: Time) -> u8 {
@@ -114,19 +130,23 @@ impl Cpu {
     }
 
     pub fn charge_handshake(&mut self, now: Time) {
-        self.charge_work(now, HANDSHAKE_COST);
+        self.charge_work(now, Activity::Handshakes, HANDSHAKE_COST);
     }
 
     pub fn charge_refusal(&mut self, now: Time) {
-        self.charge_work(now, REFUSAL_COST);
+        self.charge_work(now, Activity::Handshakes, REFUSAL_COST);
     }
 
     pub fn charge_read(&mut self, now: Time, length: u64) {
-        self.charge_work(now, READ_COST + length as f32 * RECEIVED_BYTE_COST);
+        self.charge_work(
+            now,
+            Activity::Receiving,
+            READ_COST + length as f32 * RECEIVED_BYTE_COST,
+        );
     }
 
     pub fn charge_decoding(&mut self, now: Time) {
-        self.charge_work(now, DECODING_COST);
+        self.charge_work(now, Activity::Receiving, DECODING_COST);
     }
 
     /// Charges a frame of `length` bytes, and its write call unless it shares one.
@@ -135,6 +155,7 @@ impl Cpu {
         let write_cost = if is_own_write { WRITE_COST } else { 0.0 };
         self.charge_work(
             now,
+            Activity::Sending,
             write_cost + ENCODING_COST + length as f32 * SENT_BYTE_COST,
         );
         self.weight = previous_weight;
@@ -154,12 +175,16 @@ impl Cpu {
 
     pub fn charge_disk_requests(&mut self, now: Time, request_count: usize) {
         if request_count > 0 {
-            self.charge_work(now, request_count as f32 * DISK_REQUEST_COST);
+            self.charge_work(
+                now,
+                Activity::Disk,
+                request_count as f32 * DISK_REQUEST_COST,
+            );
         }
     }
 
     pub fn charge_disk_batch(&mut self, now: Time) {
-        self.charge_work(now, DISK_BATCH_COST);
+        self.charge_work(now, Activity::Disk, DISK_BATCH_COST);
     }
 
     /// Charges the signatures and rank orders that the node has computed since the previous call.
@@ -176,18 +201,18 @@ impl Cpu {
     }
 
     fn charge_node(&mut self, now: Time, cost: f32) {
-        self.charge_work(now, cost);
+        self.charge_work(now, Activity::Computing, cost);
         self.node_idle_time = self.node_idle_time.max(now as f64) + f64::from(cost * self.weight);
     }
 
     /// Charges work that any core can do.
-    fn charge_work(&mut self, now: Time, mut cost: f32) {
+    fn charge_work(&mut self, now: Time, activity: Activity, mut cost: f32) {
         if self.idle_time < (now - 1) as f64 {
             self.idle_time = now as f64;
             cost += WAKEUP_COST;
         }
         cost *= self.weight;
-        self.used_time += cost;
+        self.used_times[activity as usize] += cost;
         self.idle_time += f64::from(cost / self.cores);
         if !self.is_deferrable {
             self.busy_time += cost / self.cores;

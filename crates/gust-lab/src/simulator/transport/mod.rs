@@ -20,6 +20,7 @@ use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message, dec
 
 use self::connection::{Connection, Remote};
 use self::cpu::Cpu;
+pub(super) use self::cpu::{ACTIVITY_NAMES, ActivityTimes};
 use self::egress::PRIORITIES;
 use self::ingress::Downlink;
 use self::receive::ReceiveQueue;
@@ -93,7 +94,7 @@ pub(super) struct Frame {
 pub(super) struct Usage {
     pub sent_bytes: u64,
     pub received_bytes: u64,
-    pub cpu_time: Time,
+    pub cpu_times: ActivityTimes,
 }
 
 struct Dial {
@@ -197,7 +198,7 @@ impl Transport {
 
     pub fn take_usage(&mut self) -> Usage {
         Usage {
-            cpu_time: self.cpu.take_used_time(),
+            cpu_times: self.cpu.take_used_times(),
             ..std::mem::take(&mut self.usage)
         }
     }
