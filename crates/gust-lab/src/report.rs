@@ -28,7 +28,7 @@ pub fn check_run(
     }
     if let Some(weight @ 2..) = scenario.viewers.weight {
         let text = format!(
-            "Each simulated viewer, except the raiders, stands for {weight} that use the same relays. Bytes, CPU time, \
+            "Each simulated viewer, except those of unweighted raids, stands for {weight} that use the same relays. Bytes, CPU time, \
             connections and all figures count them {weight} times. Each relay sees the viewers of fewer channels, so it \
             has fewer feeds and less fork comparison than it should, and a large run's figures are too good."
         );

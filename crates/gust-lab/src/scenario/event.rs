@@ -46,6 +46,9 @@ pub enum EventKind {
         /// The moved viewers follow a signed notice.
         #[serde(default)]
         announced: bool,
+        /// The new viewers have `viewers.weight`, like the steady audience.
+        #[serde(default)]
+        weighted: bool,
     },
     Malicious {
         #[serde(default)]

@@ -144,6 +144,7 @@ impl<'a> Planner<'a> {
             over_s,
             front_share,
             announced,
+            weighted,
         } = event.kind
         else {
             return;
@@ -162,7 +163,13 @@ impl<'a> Planner<'a> {
             .collect();
         movable_slots.shuffle(&mut self.rng);
         movable_slots.truncate(moved as usize);
-        for _ in 0..moved + new {
+        let weight = self
+            .scenario
+            .viewers
+            .weight
+            .filter(|_| weighted)
+            .unwrap_or(1);
+        for first_viewer in (0..moved + new).step_by(weight.into()) {
             let is_in_front = self.rng.random_bool(front_share.unwrap_or(RAID_FRONT));
             let fraction = self.rng.random_range(if is_in_front {
                 0.0..RAID_FRONT
@@ -190,6 +197,7 @@ impl<'a> Planner<'a> {
                 .clamp(join_time + 1, self.end_time);
             let session = SessionPlan {
                 channel,
+                weight: (moved + new - first_viewer).min(weight.into()) as u8,
                 is_raider: true,
                 follows_notice,
                 leave_time,

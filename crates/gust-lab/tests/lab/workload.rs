@@ -150,3 +150,19 @@ fn cold_viewers_of_a_channel_share_one_link_unless_they_return() {
     assert!((contacts.len() / 8..contacts.len() / 2).contains(&returning_count));
     assert_eq!(plan.get_seed_relays().len(), plan.relays.len());
 }
+
+#[test]
+fn only_a_weighted_raid_has_the_weight_of_the_audience() {
+    for (is_weighted, expected_count) in [(false, 802), (true, 201)] {
+        let text = include_str!("../../../../scenarios/raid.toml").replace(
+            "moved = 200\nnew = 800",
+            &format!("new = 802\nweighted = {is_weighted}"),
+        );
+        let mut scenario = Scenario::parse(&text).unwrap();
+        scenario.viewers.weight = Some(4);
+        let plan = Plan::new(scenario);
+        let raiders = plan.sessions.iter().filter(|session| session.is_raider);
+        let weights = Vec::from_iter(raiders.map(|session| u32::from(session.weight)));
+        assert_eq!((weights.len(), weights.iter().sum()), (expected_count, 802));
+    }
+}
