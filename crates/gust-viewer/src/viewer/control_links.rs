@@ -665,7 +665,9 @@ impl Pool {
         let is_available = |contact: &Contact| self.is_dialable(instant, contact);
         let entry =
             introduction.select_introducer(instant, starved_at, &state.candidates, is_available);
+        let is_subscribed = |link: &Link| link.is_control() && link.subscription.has_answered();
         if let Some(address) = entry.map(|entry| entry.address)
+            && introduction.may_ask_further(self.count_links(is_subscribed))
             && (!self.is_overloaded() || instant >= state.next_dial_at)
         {
             introduction.record_dial(instant, &mut self.rng);

@@ -208,7 +208,13 @@ impl Introduction {
         Some(contacts)
     }
 
-    /// Returns the introducer to ask after the move, among those that are `available`. A viewer that has been
+    /// Returns whether further introducers may be asked: after the move, or if `subscribed_count` relays have
+    /// answered their subscriptions, which follow the lookup, without causing one.
+    pub fn may_ask_further(&self, subscribed_count: usize) -> bool {
+        self.has_moved || self.move_at.is_none() && subscribed_count >= self.required_count
+    }
+
+    /// Returns the further introducer to ask, among those that are `available`. A viewer that has been
     /// starved since `starved_at` asks sooner, the less its sample is confirmed.
     pub fn select_introducer<'a>(
         &self,
@@ -229,7 +235,7 @@ impl Introduction {
             usize::from(entry.dial_count) + 2 * usize::from(entry.origin == Origin::Link)
         };
         (candidates.iter())
-            .filter(|_| self.has_moved && (is_urgent || is_due))
+            .filter(|_| is_urgent || is_due && self.has_moved)
             .filter(|entry| entry.origin != Origin::Relay && !entry.has_introduced)
             .filter(|entry| entry.origin != Origin::Link || !self.has_enough_answers())
             .filter(|entry| is_available(&entry.contact))

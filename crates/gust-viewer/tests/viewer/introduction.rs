@@ -298,3 +298,28 @@ fn a_viewer_leaves_the_relays_of_a_page_that_omits_most_of_the_roster() {
     // One listed relay is in the sample on average and may stay, so the mean is 40 with a deviation of 3.
     assert!(unlisted_count >= 30, "{unlisted_count}");
 }
+
+#[test]
+fn a_viewer_whose_five_page_relays_confirm_no_sample_asks_a_sixth() {
+    for (seed, is_answered) in (0..10).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut harness = create_viewer_with_page(40, seed);
+        harness.watch_for(10);
+        for (order, index) in harness.dialled.clone().into_iter().enumerate() {
+            let relay = &mut harness.relays[index];
+            relay.parts.clear();
+            relay.filter = Some(Box::new(move |message| match message {
+                Message::Session(SessionMessage::Relays { .. }) if !is_answered => vec![],
+                message => vec![(0, message)],
+            }));
+            // The answers contradict each other, so none contains the first five of their union.
+            let named = harness.relays[40 + 4 * order..][..4].iter();
+            harness.relays[index].sample = named.map(|relay| relay.advertisement.clone()).collect();
+        }
+        for relay in &mut harness.relays[40..] {
+            relay.parts.clear();
+        }
+        harness.run_for(5000);
+        let state = harness.viewer.state();
+        assert_eq!(state, ViewerState::Live, "seed {seed}, {is_answered}");
+    }
+}
