@@ -130,8 +130,9 @@ impl Channel {
             is_thinned: false,
             is_coalescing_requested: false,
             start: match subscription.start {
-                Start::Position(position) | Start::KeyframeFrom(position) => position,
-                Start::Keyframe => Position::default(),
+                Start::Position(position) | Start::KeyframeFrom(position) => Some(position),
+                Start::Keyframe => (self.feed().and_then(Feed::head))
+                    .map(|head| head.keyframe.unwrap_or(head.position)),
             },
             renditions: scope.subscribers.get_selection(connection),
         };
@@ -292,7 +293,7 @@ impl Channel {
             is_home: false,
             is_thinned: false,
             is_coalescing_requested: false,
-            start: Position::default(),
+            start: None,
             renditions,
         };
         scope.subscribers.insert(scope.now, connection, subscriber);

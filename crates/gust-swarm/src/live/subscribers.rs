@@ -54,8 +54,8 @@ pub(super) struct Subscriber {
     /// A standby that has asked for one header a segment.
     pub is_thinned: bool,
     pub is_coalescing_requested: bool,
-    /// The lowest position that the subscription covers, or the default.
-    pub start: Position,
+    /// The lowest position that the subscription covers. `None` if it starts at a keyframe, and the feed knew none.
+    pub start: Option<Position>,
     pub renditions: RenditionSet,
 }
 
@@ -138,6 +138,11 @@ impl Subscriber {
 
     fn is_member(self, group: Group, renditions: RenditionSet) -> bool {
         self.group() == Some(group) && self.renditions == renditions
+    }
+
+    /// Returns whether the subscription covers `position`. Homes exchange every part, since they save them.
+    pub fn covers_position(self, position: Position, first_keyframe: Option<Position>) -> bool {
+        self.is_home || Some(position) >= self.start.or(first_keyframe)
     }
 
     pub fn receives_media(self) -> bool {
@@ -366,10 +371,15 @@ impl Subscribers {
             .clone()
     }
 
-    /// Returns the viewers of `renditions` whose push covers `position`.
-    pub fn find_viewers_of(&self, position: Position, renditions: RenditionSet) -> Recipients {
-        let members = self.iter().filter(|(_, subscriber)| {
-            subscriber.is_member(Group::PushViewers, renditions) && position >= subscriber.start
+    /// Returns the members of `group` that have selected `renditions` and satisfy `predicate`.
+    pub fn filter_connections(
+        &self,
+        group: Group,
+        renditions: RenditionSet,
+        predicate: impl Fn(Subscriber) -> bool,
+    ) -> Recipients {
+        let members = self.iter().filter(|&(_, subscriber)| {
+            subscriber.is_member(group, renditions) && predicate(subscriber)
         });
         members.map(|(connection, _)| connection).collect()
     }

@@ -208,3 +208,50 @@ fn late_part_reaches_only_the_viewers_that_asked_for_it() {
     };
     assert_eq!(viewers.map(count_copies), [1, 1, 0]);
 }
+
+#[test]
+fn late_part_reaches_only_the_viewers_that_joined_at_an_earlier_keyframe() {
+    let mut network = LiveNetwork::new(1);
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 1);
+    let late = encoder.sign_part(network.now());
+    let earlier_viewer = network.add_viewer(0);
+    network.stream_for(&mut encoder, 2);
+    let later_viewer = network.add_viewer(0);
+    network.run_for(Duration::from_millis(100));
+    network.send_message(encoder.links[0], LiveMessage::Part(late.clone()));
+    network.run_for(Duration::from_millis(100));
+    let has_copy = |viewer| network.get_parts(viewer).contains(&late);
+    assert_eq!([earlier_viewer, later_viewer].map(has_copy), [true, false]);
+}
+
+#[test]
+fn backlog_for_one_viewer_reaches_no_other_in_the_subtree() {
+    let mut network = LiveNetwork::new(30);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 4);
+    let earliest = encoder.parts[0].header.position;
+    let viewers = Vec::from_iter((5..30).map(|rank| network.add_viewer(rank)));
+    let newest = encoder.parts.last().unwrap().header.clone();
+    let keyframe = newest.keyframe.unwrap_or(newest.position);
+    network.stream_for(&mut encoder, 1);
+    let start = Start::Position(Position::new(earliest.sequence + 1, 0));
+    let resumed = Vec::from_iter(
+        (5..25).map(|rank| network.subscribe_client(rank, SubscriptionMode::Push, start, true)),
+    );
+    network.stream_for(&mut encoder, 1);
+    let find_first = |viewer| {
+        let parts = network.get_parts(viewer);
+        parts.iter().map(|part| part.header.position).min().unwrap()
+    };
+    assert!(
+        resumed
+            .into_iter()
+            .all(|viewer| find_first(viewer) < keyframe)
+    );
+    assert!(
+        viewers
+            .into_iter()
+            .all(|viewer| find_first(viewer) >= keyframe)
+    );
+}

@@ -28,6 +28,8 @@ const MAX_ANNOUNCING_CPU_PERCENT: u64 = 50;
 pub(super) struct Fanout {
     /// The highest position announced to the subscribers of headers.
     announced: Option<Position>,
+    /// The newest keyframe at the first push, where the subscriptions start that preceded it.
+    first_keyframe: Option<Position>,
     cadence: Cadence,
     viewer_cadence: StandbyCadence,
     /// When it arrived, if the cadence left it out.
@@ -77,6 +79,8 @@ impl Fanout {
         position: Position,
         previous: Option<RenditionSet>,
     ) {
+        self.first_keyframe = self.first_keyframe.or(window.keyframe());
+        let first_keyframe = self.first_keyframe;
         for (group, priority) in [
             (Group::PushRelays, Priority::Relay),
             (Group::PushViewers, Priority::Viewer),
@@ -94,17 +98,20 @@ impl Fanout {
                 let Some(part) = part else {
                     continue;
                 };
-                let connections = match group {
-                    // A backlog that is fetched for one viewer would fill the slow links of the others.
-                    Group::PushViewers if window.is_behind_latest(position) => {
-                        scope.subscribers.find_viewers_of(position, renditions)
-                    }
-                    Group::PushViewers => {
-                        self.coalescer.push_part(scope, renditions, part);
-                        continue;
-                    }
-                    _ => scope.subscribers.get_connections(group, renditions),
-                };
+                let connections =
+                    match group {
+                        // A backlog that is fetched for one subscriber would fill the links of the whole subtree.
+                        _ if window.is_behind_latest(position) => scope
+                            .subscribers
+                            .filter_connections(group, renditions, |subscriber| {
+                                subscriber.covers_position(position, first_keyframe)
+                            }),
+                        Group::PushViewers => {
+                            self.coalescer.push_part(scope, renditions, part);
+                            continue;
+                        }
+                        _ => scope.subscribers.get_connections(group, renditions),
+                    };
                 scope
                     .context
                     .outbox
@@ -277,10 +284,9 @@ impl Fanout {
                 .is_some_and(|previous| previous.is_superset(subscriber.renditions))
                 || was_pushed
                     && subscriber.mode == SubscriptionMode::Push
-                    && match peer.relay {
-                        Some(_) => previous.is_none(),
-                        None => position >= subscriber.start || !window.is_behind_latest(position),
-                    };
+                    && (peer.relay.is_none() || previous.is_none())
+                    && (subscriber.covers_position(position, self.first_keyframe)
+                        || !window.is_behind_latest(position));
             if subscriber.receives_media() && !has_copy && served.insert(peer.connection) {
                 self.send_parts(scope, window, peer, position..=position);
             }
