@@ -120,3 +120,8 @@ a full machine do not recover, because each is late without being busy. In the s
 
 **Question.** The first run kept no trace, and its program was not kept either. Where do the parts' time and the relays' time go at full size with the current code,
 and why are the slowest sessions slow? `--diagnose` now follows every viewer, so one run on a machine with 32 cores answers both.
+
+## 3 million viewers on one channel
+
+**Question.** What breaks first when 20,000 viewers a second join one channel, up to 3 million? At a hundredth of the size it is the uplinks, from about 19,000 viewers. That cannot show
+the depth of the tree, the homes' load, or the referrals among 6,000 relays. `scenarios/event-3m.toml` needs one machine with 32 cores.
