@@ -1,13 +1,105 @@
 # Where the time goes
 
-## Questions
+The current table comes first. [Earlier runs](#earlier-runs) follow, among them 6,000 real relays.
+
+## The whole target
+
+Simulated: `gusthaven.toml` with `--viewer-weight 4 --seed 303 --diagnose`, at 12aff010, one run on 32 cores. It has 6,000 relays, of which 1,200 collude, 30,000 channels, 1.5 million viewers and a raid of 150,000.
+The scenario fixes parts at 200 ms. Real machines cannot carry its 4 Tbit/s, so the times of CPU and disk are those of [the model](simulated-cpu.md). Real relays took [2.4 times its CPU time](real-machines.md#100-machines-with-ordinary-packets).
+
+**Question.** The [first run](#the-whole-target-simulated) kept no trace. Where do the parts' and the relays' time go, and why are the slowest sessions slow? `--diagnose` now follows every viewer, so one run answers both.
+
+**It keeps every property,** with 99.9997% live and an overhead of 1.11. The worst cohort's p99 is 1,245 ms against a goal of 1 s, and the join p99 1,622 ms against 1.5 s.
+
+### How long each phase took
+
+Times are in ms. The limits are calculated, by drawing sites and links with the scenario's weights.
+
+| Phase | Count | Limit: half, 99% | Half | 90% | 99% | Last | How the limit is counted |
+|---|---|---|---|---|---|---|---|
+| Part, capture to verified | 429,206,639 | 298, 368 | 424 | 590 | 877 | 4,522; 107,894 never | 200 to fill, 33 on the streamer's link, and the direct path |
+| The same for raiders | | 283, 353 | 477 | | 1,245 | | The same |
+| The slowest part of a session | 1,924,360 | 298, 368 | 725 | 1,278 | 2,146 | 4,522 | The same |
+| Join | 465,928 | 630, 810 | 639 | 1,044 | 1,622 | 3,883 | Three round trips to the farthest of five relays, for revocations |
+| Join of a raider | 150,000 | 630, 810 | 643 | 1,032 | 1,524 | 3,195 | The same |
+| Start of a rewind | 4,756 | 395, 1,160 | 750 | 1,712 | 2,769 | 4,325 | Three round trips each to the nearest of five introducers and of five holders, and 250 KB |
+| Cold fetch of a segment | 3,000 | 395, 1,160 | 643 | 1,614 | 2,605 | 3,588 | The same |
+| Save | 1,524,103 | 143, 253 | 432 | 528 | 791 | 3,703 | The last part, a round trip to the third home, and one fsync |
+| Spread of a proof | 86,792 | Up to 115 | 113 | 161 | 193 | 614 | The direct path |
+| Spread of a revocation | 97,812 | 45, 100 | 139 | 203 | 311 | 733 | The same |
+
+Of the parts that never played, 105,731 precede a viewer's first play. The typical part is at 1.4 times its limit, and the typical join at its limit. Their 99th percentiles are at 2.4 and 2.0 times theirs. Saves and revocations are at three times.
+
+### What a part waits for
+
+Mean ms, from the route of every played part.
+
+| Parts | Latency | Filling | Propagation | Its own bytes | Queues, slow start | CPU | A request | A colluder | An earlier part |
+|---|---|---|---|---|---|---|---|---|---|
+| Up to the 90th percentile | 420 | 200 | 135 | 35 | 38 | 10 | 0 | 2 | 0 |
+| The slowest 1% | 1,159 | 202 | 205 | 34 | 427 | 74 | 151 | 41 | 25 |
+| The slowest 0.01% | 2,864 | 208 | 208 | 33 | 851 | 117 | 1,180 | 97 | 170 |
+| Raiders, up to the 90th | 469 | 200 | 140 | 38 | 75 | 9 | 0 | 7 | 0 |
+| Raiders, the slowest 1% | 1,496 | 200 | 175 | 39 | 746 | 66 | 185 | 25 | 59 |
+
+"A request" is the time for which an honest relay held the part until a join or a failover asked for it.
+
+### What the relays do
+
+Mean percentages over the honest relays. The first six columns divide their cores' time. The last two are the time in which the uplink sent, and in which a disk request was outstanding, which no live part waits for.
+
+| Seconds | Computing | Sending | Receiving | Handshakes | Disk | Idle | Uplink | Disk busy |
+|---|---|---|---|---|---|---|---|---|
+| 8 to 10: 150,000 joins a second | 8.9 | 15.0 | 7.7 | 10.1 | 2.1 | 56 | 74 | 59 |
+| 18 to 20: steady | 7.7 | 12.6 | 5.3 | 0.6 | 1.8 | 72 | 66 | 57 |
+| 26 to 28: raid, withholding, power loss | 6.1 | 15.1 | 6.3 | 2.3 | 1.9 | 68 | 84 | 58 |
+| 44 to 46: after them | 6.6 | 14.2 | 5.5 | 1.4 | 1.8 | 70 | 78 | 57 |
+| 56 to 58: shard audits | 6.0 | 14.7 | 6.1 | 7.1 | 1.7 | 64 | 79 | 56 |
+
+**The relays are busy sending, not computing.** Under load, half of the one-second samples have the uplink at 82% or more, a tenth at 92%, and a hundredth at 97%. The processors wait for the network.
+
+### Why the last were last
+
+| The last | Cause | Evidence |
+|---|---|---|
+| Parts and outages | A fault, and waiting for others | 1,543 of the 1,604 outages over 3 s begin between 22 and 26 s, when 300 relays start to withhold and the 20 busiest lose power. In the one that we read, two carriers refused the viewer as full, and the home that took it had a queue of 1.2 to 1.7 s |
+| Raiders' parts | More work | 1.6% are later than 1 s, and half of those come from the raid's first 2 s, in which 75,000 join a channel of about 20 viewers. Queues are half of the slowest 1%. [Many bytes in them were useless](late-parts.md) |
+| Joins | Colluders and distance | The slowest had four colluders among its five relays, and its next five referrals were colluders too. The p99 is 1,294 and 1,384 ms at the central sites, and 1,810 and 1,868 ms at the others |
+| Rewinds | More work | 20 stalls lasted over 5 s, 14 of them on channels 4 to 14. In the two that we read, each honest holder sent `Busy` for seconds, and a busy or colluding holder cost a timeout of 3 s before the next was asked |
+
+**The two sessions that failed this seed before** did not recur, since any change of a message draws a new run. That build was not kept, so their own traces are lost.
+
+- **The raider who waited 10.4 s** matches a fault that half of the relays colluding brought out at 200 relays, on one of six seeds. A viewer asked further introducers only after its move, and with a page it moved only once an answer confirmed the sample.
+  Five colluders that contradicted each other therefore kept it for as long as they liked. It now asks a sixth while it is starved: that session plays after 2.6 s, in place of never. Asking also while it plays was tried first.
+  One colluder that names lapsed relays then made it dial for ever.
+- **The rewind that waited 13.5 s** was session 551136 on channel 4, which stalls for 6.6 s in this run. Its cause is open, and other seeds may fail by it.
+
+### What stands in the way
+
+- **The typical part** is 47% filling and 33% propagation. Only shorter parts and fewer hops change that. At 50 ms parts this scenario would not fit in the machine.
+- **The raiders' p99** needs 330,000 late parts in place of 527,000. The uplinks are 85% full during the raid, and all viewers of a channel get its large segments at the same moment.
+  Lower admission limits would shorten the queues, but the scenario leaves honest relays no capacity for that. A join slower than 800 ms also makes the parts of that time late, whatever the relays do.
+- **The join p99** is distance: [a viewer would have to know the homes](control-links.md#where-a-joins-time-goes) before its first dial.
+- **Rewinds do not scale with the audience.** A channel's recent segments have five plain holders, whatever its size, and their readers get what live viewers leave, or 3% of the uplink. Channel 14 had about 25 rewinding viewers (calculated).
+  Carriers would have to cache segments, or homes shed live viewers for waiting readers. Neither was built.
+
+The run took 43 minutes and 11.5 CPU-hours, since the hypervisor took a third of the machine for most of it. With the diagnosis it needed 62.3 GiB and 1.6 GiB of swap.
+
+## 3 million viewers on one channel
+
+**Question.** What breaks first when 20,000 viewers a second join one channel, up to 3 million? At a hundredth of the size it is the uplinks, from about 19,000 viewers. That cannot show
+the depth of the tree, the homes' load, or the referrals among 6,000 relays. `scenarios/event-3m.toml` needs one machine with 32 cores.
+
+## Earlier runs
+
+They had two questions.
 
 1. The whole target (6,000 relays, 1.5 million viewers, 3 Tbit/s) fits only in the simulator. What are its tails, and what causes them?
 2. No run has had more than 1,000 real relays, and 6,000 need over 150 GB, which one machine lacks. Does a real roster of 6,000 start,
    keep its leases and flood its records, and do joins, a raid, a fork and a revocation then take what the simulator predicts?
    `scenarios/machines-6000.toml` needs 100 machines of four cores. A tenth of it runs first, to check the size.
 
-## A tenth, at 100 relays for each four cores: collapse
+### A tenth, at 100 relays for each four cores: collapse
 
 Real, 21c130a5, one run: 600 relays on six machines, 30 channels, 500 viewers and a raid of 1,500, with 5 KB segments. The simulator passes it.
 
@@ -26,7 +118,7 @@ handshakes doubled, and nothing recovered: the live share was 31%. A relay that 
 At b1e219de, with fork comparison bounded, roster changes batched and the new control links, the same tenth passed at the same density: p99 745 ms, live share 100%,
 machines 64 to 81% busy. These machines had AVX-512 and the first ones did not, so the gain is not the code's alone. With 50 relays a machine, p99 was 672 ms.
 
-## 6,000 real relays
+### 6,000 real relays
 
 Real, b1e219de, one run of `machines-6000`: 60 relays on each of 100 machines of four cores, 31 load machines, round trips of 90 to 230 ms between four sites and 2 ms
 within one. 1,200 relays collude. 300 channels, 5,000 viewers and a raid of 15,000, with 5 KB segments in 200 ms parts. That is the whole roster, a tenth of the raid
@@ -71,7 +163,7 @@ Shares of the relay machines' time, from `/proc` once a second. Sending is the r
 **A first attempt ran nothing, and cost 107 core-hours.** The programs had not reached six of the 132 machines, and the coordinator waits for all. The second attempt
 checked every machine first, and cost 64. The three runs at a tenth cost 7.
 
-## The whole target, simulated
+### The whole target, simulated
 
 **Question.** The tenth runs beside other work, but `gusthaven` needs 32 idle cores and most of 64 GB. Does it fit in those and in 30 minutes, does it pass,
 and what fails at 6,000 relays that does not at 600? One separate machine of that size answers it.
@@ -104,7 +196,7 @@ and what fails at 6,000 relays that does not at 600? One separate machine of tha
 
 The same machine then runs `processes-1000`, which needs 32 idle cores: do 1,000 real relays keep every property with colluders, churn, a raid, a fork and a revocation?
 
-## 1,000 real relays on one machine
+### 1,000 real relays on one machine
 
 Real, 7365fd59, 32 cores, emulated links, 5 KB segments in 200 ms parts, 200 colluders, 11 relays replaced and 8 asleep, one run each.
 
@@ -115,13 +207,3 @@ Real, 7365fd59, 32 cores, emulated links, 5 KB segments in 200 ms parts, 200 col
 
 The first size was scaled down from the run on 132 machines, which was a wrong guess: the emulator's threads take about as much CPU as the relays' own. As before, relays that share
 a full machine do not recover, because each is late without being busy. In the second run the peak came with 20 relays restarting and the fork, not with the raid.
-
-## The whole target with a diagnosis
-
-**Question.** The first run kept no trace, and its program was not kept either. Where do the parts' time and the relays' time go at full size with the current code,
-and why are the slowest sessions slow? `--diagnose` now follows every viewer, so one run on a machine with 32 cores answers both.
-
-## 3 million viewers on one channel
-
-**Question.** What breaks first when 20,000 viewers a second join one channel, up to 3 million? At a hundredth of the size it is the uplinks, from about 19,000 viewers. That cannot show
-the depth of the tree, the homes' load, or the referrals among 6,000 relays. `scenarios/event-3m.toml` needs one machine with 32 cores.

@@ -213,7 +213,10 @@ impl SessionProbe {
             self.measure_play(time, world, session, hop, diagnosis);
         }
         self.push_entry(time, None, || Entry::Play(part.position, hop));
-        session.state == ViewerState::Rewind || (session.state == ViewerState::Live && is_fresh)
+        match session.state {
+            ViewerState::Live => is_fresh,
+            state => session.is_rewind || state == ViewerState::Rewind,
+        }
     }
 
     /// Like the checker, counts the parts that were offered after both the join and the warm-up.
