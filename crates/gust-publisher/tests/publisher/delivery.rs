@@ -84,6 +84,20 @@ fn a_silent_push_home_on_a_short_path_costs_under_300_ms() {
 }
 
 #[test]
+fn a_failover_past_two_withholding_homes_costs_under_600_ms() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour([0], Behaviour::Silent);
+    encoder.network.set_behaviour([1, 2], Behaviour::Withhold);
+    let (latency_ms, copy_count) = measure_stream(&mut encoder, 10);
+    assert!(
+        latency_ms < 600 && copy_count < 1.5,
+        "{latency_ms} ms, {copy_count} copies"
+    );
+    assert_eq!(encoder.list_push_homes().last(), Some(&3));
+    assert!(measure_stream(&mut encoder, 10).0 < 100);
+}
+
+#[test]
 fn a_push_home_that_passes_on_only_some_parts_is_left_at_the_first_that_it_skips() {
     let mut encoder = start_on_narrow_uplink();
     (encoder.network).set_behaviour(encoder.list_push_homes(), Behaviour::WithholdSome);
@@ -148,7 +162,7 @@ fn five_homes_that_stop_forwarding_together_cost_under_2_s() {
         latency_ms < 2000 && copy_count < 1.3,
         "{latency_ms} ms, {copy_count} copies"
     );
-    assert_eq!(encoder.list_push_homes(), [0, 1, 2, 5]);
+    assert_eq!(encoder.list_push_homes(), [0, 1, 2, 3, 4, 5]);
 }
 
 #[test]

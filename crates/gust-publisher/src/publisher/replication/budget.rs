@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gust_wire::Instant;
 
-use super::SIGNIFICANT_DELAY;
+use super::{SIGNIFICANT_DELAY, STEP_TIMEOUT};
 
 /// The budget holds this many seconds of the stream, which pays for passing four withholding homes.
 const CAPACITY_SECONDS: u64 = 8;
@@ -13,6 +13,8 @@ const REFILL_DIVISOR: u64 = 4;
 /// One sample moves the estimate of the uplink's rate by at most one part in this many, so that it
 /// follows their median.
 const RATE_STEP_DIVISOR: u64 = 8;
+/// The estimate approaches this rate on a fast uplink.
+const MAX_BYTES_PER_MILLISECOND: u64 = 10_000;
 /// Streams that an uplink is assumed to carry before the first sample.
 const INITIAL_STREAM_COUNT: u64 = 6;
 
@@ -21,6 +23,8 @@ const INITIAL_STREAM_COUNT: u64 = 6;
 pub(in crate::publisher) enum CopyClass {
     /// Every earlier recipient has failed.
     Failover,
+    /// The primary is new, and may withhold the part.
+    Backup,
     /// The part is late, but some recipient is within its deadline.
     Hedge,
     /// A home requested a part that others hold.
@@ -44,12 +48,18 @@ impl CopyBudget {
     pub fn try_acquire(&mut self, now: Instant, class: CopyClass, byte_count: u64) -> bool {
         let seconds = match class {
             CopyClass::Failover => CAPACITY_SECONDS,
-            CopyClass::Hedge => CAPACITY_SECONDS * 3 / 4,
+            CopyClass::Backup | CopyClass::Hedge => CAPACITY_SECONDS * 3 / 4,
             CopyClass::Requested => CAPACITY_SECONDS / 2,
             CopyClass::Spare => 0,
         };
+        let has_spare_uplink = self.estimate_uplink_rate() >= 2 * self.stream_bytes_per_second;
+        let max_queue_duration = match class {
+            CopyClass::Failover => Duration::MAX,
+            CopyClass::Backup if has_spare_uplink => STEP_TIMEOUT,
+            _ => SIGNIFICANT_DELAY,
+        };
         let is_allowed = self.spent_bytes <= seconds * self.stream_bytes_per_second
-            && (class == CopyClass::Failover || self.busy_until - now < SIGNIFICANT_DELAY);
+            && self.busy_until - now < max_queue_duration;
         self.spent_bytes += byte_count * u64::from(is_allowed);
         is_allowed
     }
@@ -61,8 +71,9 @@ impl CopyBudget {
 
     /// Records that `byte_count` bytes occupied the uplink for `upload_time`.
     pub(super) fn record_upload(&mut self, byte_count: u64, upload_time: Duration) {
-        // The round trip is not known more exactly.
-        let millis = upload_time.as_millis() as u64 + 5;
+        // The round trip is not known exactly. A fixed allowance would halve the estimate for short parts.
+        let millis =
+            upload_time.as_millis() as u64 + byte_count.div_ceil(MAX_BYTES_PER_MILLISECOND).max(1);
         let rate = self.estimate_uplink_rate();
         let step = rate.div_ceil(RATE_STEP_DIVISOR);
         self.uplink_bytes_per_second =

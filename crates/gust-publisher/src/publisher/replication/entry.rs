@@ -128,6 +128,13 @@ impl Entry {
         is_forwarded && std::mem::replace(&mut self.forwarded_count, count) < count
     }
 
+    /// Counts the part as forwarded if it was sent to the proven `forwarder` and to others.
+    pub fn assume_forwarded(&mut self, forwarder: ConnectionId) {
+        if self.transfers.len() > 1 && self.find_transfer(forwarder).is_some() {
+            self.forwarded_count = self.transfers.len();
+        }
+    }
+
     pub fn send_payload(&mut self, now: Instant, home: &mut Home, outbox: &mut Outbox) {
         let connection = home.connection;
         self.transfers.push(Transfer {

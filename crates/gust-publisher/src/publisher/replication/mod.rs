@@ -7,6 +7,7 @@
 //! separate mechanism. `journal/replication-queue.md` and `journal/publisher-deadlines.md` have the
 //! measurements.
 
+mod backup;
 mod budget;
 mod entry;
 mod lateness;
@@ -56,6 +57,8 @@ pub(super) struct ReplicationQueue {
     progress: BTreeMap<ConnectionId, Progress>,
     /// The home that gets each new part, and since when.
     primary: Option<(ConnectionId, Instant)>,
+    /// The primary replaces another, and has yet to forward a new part. Other homes get [`backup`] copies.
+    is_primary_unproven: bool,
     budget: CopyBudget,
     messages: MessageBudget,
     rate: UploadRate,
@@ -244,6 +247,11 @@ impl ReplicationQueue {
             return;
         };
         let (round_trip, is_primary) = (home.round_trip(), self.primary() == Some(connection));
+        // A later home fetches its backlog at a time of its own.
+        let is_joining = home.accepted_at() > Some(self.entries[index].signed_at);
+        if !is_primary && !self.entries[index].is_held_by(connection) {
+            self.check_proof(now, index, round_trip, homes);
+        }
         let entry = &mut self.entries[index];
         let progress = self.progress.entry(connection).or_default();
         progress.head = progress.head.max(last);
@@ -283,7 +291,12 @@ impl ReplicationQueue {
         let is_evidence = entry.is_under_replicated() || entry.requesters().contains(&connection);
         let is_timely = entry.cadence_bytes.is_some() || entry.find_transfer(connection).is_some();
         if entry.add_holder(now, connection) && is_evidence && is_timely {
-            self.score_recipients(now, index, connection, round_trip, homes);
+            // Any of several recipients may have forwarded it.
+            let is_ambiguous = self.is_primary_unproven
+                && self.iter_active(now, &self.entries[index], homes).count() > 1;
+            if !is_ambiguous && !is_joining {
+                self.score_recipients(now, index, connection, round_trip, homes);
+            }
         }
     }
 
@@ -413,8 +426,10 @@ impl ReplicationQueue {
         }
         for &connection in misses.keys() {
             self.progress.entry(connection).or_default().missed_at = now;
-            self.primary.take_if(|(primary, _)| *primary == connection);
+            let failed = self.primary.take_if(|(primary, _)| *primary == connection);
+            self.is_primary_unproven |= failed.is_some();
         }
+        self.check_proof_deadline(now, homes);
         // The parts that are queued for a slow primary stay there, in case the uplink is the cause.
         let timeout = MAX_DELAY * (1 << self.stall_count.min(4));
         if self
@@ -591,6 +606,7 @@ impl ReplicationQueue {
         {
             return None;
         }
+        self.is_primary_unproven |= self.primary.is_some();
         let (current, best) = (
             current.map(|home| home.connection),
             best.map(|home| (home.connection, home.relay.id())),
@@ -640,6 +656,16 @@ impl ReplicationQueue {
             .iter_active(now, entry, homes)
             .map(|(transfer, _)| transfer)
             .collect();
+        if active.len() < MAX_ACTIVE_COUNT
+            && (!active.is_empty() || !entry.awaits_forwarding())
+            && self.is_backup_due(now, entry, homes)
+            && let Some(connection) = select_home(&|home| {
+                (entry.awaits_forwarding() || is_requester(home))
+                    && (self.primary() == Some(home.connection) || self.can_back_up(home))
+            })
+        {
+            return Some((connection, Some(CopyClass::Backup)));
+        }
         if !entry.awaits_forwarding() {
             let is_due = has_settled(entry.acknowledged_at())
                 && active

@@ -36,8 +36,9 @@ pub(super) struct Sources<'a> {
 pub(super) struct Fetcher {
     /// Since when payloads are fetched. Without it, the feed only passes headers on.
     fetching_since: Option<Instant>,
-    /// When an upstream last delivered a missing part.
+    /// When an upstream last delivered a missing part, and its position.
     delivered_at: Instant,
+    delivered_position: Position,
     /// When a missing part is next due.
     deadline: Option<Instant>,
     /// When payloads, and all the fetched renditions, were last needed.
@@ -92,8 +93,8 @@ impl Fetcher {
         current.union(used)
     }
 
-    pub fn record_delivery(&mut self, now: Instant) {
-        self.delivered_at = now;
+    pub fn record_delivery(&mut self, now: Instant, position: Position) {
+        (self.delivered_at, self.delivered_position) = (now, position);
     }
 
     /// Sends the requests that are due. Returns since when a part that only upstreams can supply
@@ -184,6 +185,10 @@ impl Fetcher {
         let rank = scope.placement.own_rank().min(HOME_COUNT) as u32;
         let deadline = match (slot.requested_at, offered_at) {
             (Some(requested_at), _) => requested_at + REQUEST_LIFETIME,
+            // A source that has skipped the part is not working through a backlog.
+            (None, Some(_)) if self.delivered_position > *positions.end() => {
+                seen_at + EXCHANGE_TIMEOUT
+            }
             (None, Some(_)) => (self.delivered_at + PUBLISHER_DELAY)
                 .clamp(seen_at + EXCHANGE_TIMEOUT, seen_at + EXCHANGE_TIMEOUT * 3),
             (None, None) if is_pushing => seen_at,

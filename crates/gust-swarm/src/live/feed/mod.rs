@@ -824,7 +824,7 @@ impl Feed {
             };
             self.upstreams.record_part(scope, sender, &arrival);
             if is_new {
-                self.fetcher.record_delivery(scope.now);
+                self.fetcher.record_delivery(scope.now, header.position);
             }
         }
         self.evict_slots(scope);
@@ -991,7 +991,14 @@ impl Feed {
             is_pushing,
             is_home || slot.seen_at == scope.now,
         );
-        if is_pushing == Some(true) && self.upstreams.source().is_some() {
+        // A publisher's backup copies overtake a new source in slow start, and end only once that delivers.
+        let source = self
+            .upstreams
+            .source()
+            .and_then(|source| self.upstreams.find(source));
+        if is_pushing == Some(true)
+            && source.is_some_and(|source| scope.now - source.requested_at >= EXCHANGE_TIMEOUT)
+        {
             self.upstreams.cancel_assignments(scope);
         }
         if !has_gained_standing {
