@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::history::PlayRun;
 use crate::interval::IntervalSet;
@@ -39,8 +39,10 @@ pub struct ChannelLog {
     pub streamer_contacts: Vec<Time>,
     pub sessions: Vec<SessionLog>,
     /// What a viewer should receive, in capture order: the streamer's non-empty parts by index into
-    /// `signs`, and `None` for each offer that was never signed.
+    /// `signs`, once more for each offer that was joined to one, and `None` for each offer that was never signed.
     pub media: Vec<(Time, Option<usize>)>,
+    /// By header, the offers after the first that a part holds.
+    joined_offer_counts: FxHashMap<Digest, Time>,
     sign_by_header: FxHashMap<Digest, usize>,
     /// The highest signed position over time.
     heads: Vec<(Time, Position)>,
@@ -121,13 +123,38 @@ impl ChannelLog {
         self.media = signed
             .map(|(index, sign)| (sign.capture_time, Some(index)))
             .collect();
-        let signed_times: FxHashSet<Time> = self.media.iter().map(|&(time, _)| time).collect();
-        let unsigned = self
-            .offers
-            .iter()
-            .filter(|(time, _)| !signed_times.contains(time));
-        self.media.extend(unsigned.map(|&(time, _)| (time, None)));
+        self.add_remaining_offers();
         self.media.sort_unstable();
+    }
+
+    /// Adds the offers with which no part begins to `media`. Such an offer was joined to the preceding part if
+    /// that has the bytes for all of it, and otherwise was never signed.
+    fn add_remaining_offers(&mut self) {
+        let mut signed = FxHashMap::<Time, (u32, usize)>::default();
+        for &(time, index) in &self.media {
+            let index = index.expect("media has only signed parts so far");
+            let (byte_count, last_index) = signed.entry(time).or_default();
+            (*byte_count, *last_index) = (*byte_count + self.signs[index].1.length, index);
+        }
+        let (mut spare_bytes, mut index) = (0, 0);
+        for &(time, length) in &self.offers {
+            if let Some(&(byte_count, last_index)) = signed.get(&time) {
+                (spare_bytes, index) = (byte_count.saturating_sub(length), last_index);
+            } else if (1..=spare_bytes).contains(&length) {
+                spare_bytes -= length;
+                self.media.push((time, Some(index)));
+                let header = self.signs[index].1.part.header;
+                *self.joined_offer_counts.entry(header).or_default() += 1;
+            } else {
+                spare_bytes = 0;
+                self.media.push((time, None));
+            }
+        }
+    }
+
+    /// Returns the number of offers for which the part of `sign` plays.
+    pub fn count_offers(&self, sign: &Sign) -> Time {
+        1 + (self.joined_offer_counts.get(&sign.part.header)).map_or(0, |&count| count)
     }
 
     pub fn find_sign(&self, header: Digest) -> Option<&(Time, Sign)> {

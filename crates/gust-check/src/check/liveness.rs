@@ -164,7 +164,7 @@ struct SessionCheck<'a> {
 }
 
 impl SessionCheck<'_> {
-    /// Returns when the media on display is at most `max_lag` old. A part plays for one offer's
+    /// Returns when the media on display is at most `max_lag` old. A part plays for its
     /// duration at constant lag, and then its last frame ages.
     fn compute_fresh(&self) -> IntervalSet {
         let displayed = &self.playback.displayed;
@@ -178,9 +178,7 @@ impl SessionCheck<'_> {
             .zip(end_times)
             .filter(|(part, _)| part.display_time - part.capture_time <= self.max_lag)
             .map(|(part, end_time)| {
-                part.display_time
-                    ..end_time
-                        .min(part.capture_time + self.context.setup.offer_duration + self.max_lag)
+                part.display_time..end_time.min(part.capture_time + part.duration + self.max_lag)
             })
             .collect()
     }
@@ -244,7 +242,7 @@ impl SessionCheck<'_> {
             .playback
             .displayed
             .iter()
-            .map(|part| part.display_time..part.display_time + setup.offer_duration);
+            .map(|part| part.display_time..part.display_time + part.duration);
         summary.add_count(
             Counter::FrozenTime,
             judged.subtract(&advancing.collect()).sum_durations() as u64,

@@ -32,6 +32,8 @@ pub struct Playback {
 pub struct DisplayedPart {
     pub display_time: Time,
     pub capture_time: Time,
+    /// The duration of its media.
+    pub duration: Time,
     release_time: Time,
     /// The part's index into the signing log.
     index: usize,
@@ -299,12 +301,17 @@ impl<'a> Replay<'a> {
         self.playback.displayed.push(DisplayedPart {
             display_time,
             capture_time: capture_time.min(self.get_capture_limit(release_time, sign)),
+            duration: self.get_duration(sign),
             release_time,
             index,
         });
         if sign.author != Author::Streamer {
             self.rival_capture_times.push(capture_time);
         }
+    }
+
+    fn get_duration(&self, sign: &Sign) -> Time {
+        self.context.setup.offer_duration * self.context.channel.count_offers(sign)
     }
 
     /// A rival can sign any time, but its part was complete when this viewer first had its header.
@@ -377,7 +384,7 @@ impl<'a> Replay<'a> {
             .map(|(_, sign)| sign)
             .filter(|sign| sign.author == Author::Streamer && sign.length > 0);
         let captured: IntervalSet = media
-            .map(|sign| sign.capture_time..sign.capture_time + setup.offer_duration)
+            .map(|sign| sign.capture_time..sign.capture_time + self.get_duration(sign))
             .collect();
         // The loss falls where the media would have been on display, or else just before the gap.
         match self
@@ -406,7 +413,7 @@ impl<'a> Replay<'a> {
         let displayed = &mut self.playback.displayed;
         let kept_count = displayed.partition_point(|part| part.display_time <= time);
         if let Some(last) = displayed.drain(kept_count..).next_back() {
-            let end_time = last.display_time + self.context.setup.offer_duration;
+            let end_time = last.display_time + last.duration;
             self.playback.skipped.insert(time..end_time);
         }
         self.display_delay = None;

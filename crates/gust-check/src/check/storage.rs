@@ -120,6 +120,7 @@ fn check_save_times(context: &Context, quorum: &IntervalSet, summary: &mut Summa
                 .get(&sign.part.position.sequence)
                 .and_then(|segment| segment.saved_time)
             && time - capture_time <= bound
+            && sign.capture_time == capture_time
         {
             summary.get_bucket(time).timely_bytes += u64::from(sign.length);
         }

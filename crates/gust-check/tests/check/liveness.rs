@@ -353,3 +353,26 @@ fn empty_parts_called_live_violate_p5a() {
     }
     run.assert_violates(P5a, "reported `live`");
 }
+
+#[test]
+fn offer_that_a_part_has_the_bytes_for_is_joined_and_another_is_missing() {
+    for (part_length, is_missing) in [(2000, false), (1999, true)] {
+        let mut run = Run::new();
+        let capture_time = build_sign(100).capture_time;
+        for (_, record) in &mut run.records {
+            if let Record::Sign(sign) = record
+                && sign.capture_time == capture_time
+            {
+                sign.length = part_length;
+            }
+        }
+        let offer = Record::Offer {
+            channel: CHANNEL,
+            capture_time: capture_time + MILLISECOND,
+            length: 1000,
+        };
+        run.add_record(get_offer_time(100), offer);
+        let share = run.check_history().figures.missing_part_share;
+        assert_eq!(share > Some(0.0), is_missing);
+    }
+}

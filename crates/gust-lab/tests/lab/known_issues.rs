@@ -138,27 +138,11 @@ fn known_issue_withholding_homes_on_long_lossy_paths_stall_viewers() {
     });
 }
 
-/// Returns a scenario that states 200 ms parts with the default part length instead.
-fn read_with_default_parts(name: &str) -> String {
-    let text = read_scenario(name);
-    assert!(text.contains("\npart_ms = 200\n"));
-    text.replace("\npart_ms = 200\n", "\n")
-}
-
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_default_parts_slow_the_recovery_from_an_outage() {
-    let text = read_with_default_parts("outage-small").replace("live_exempt_s = [10, 12]", "");
-    for seed in 1..=6 {
-        let report = simulate_text(&text.replace("\nseed = 1\n", &format!("\nseed = {seed}\n")));
+fn known_issue_sudden_cpu_starvation_stalls_viewers_before_parts_lengthen() {
+    for seed in 1..=24 {
+        let report = crate::long_parts::simulate_starvation(seed);
         assert!(report.passed, "known issue: {report}");
     }
-}
-
-#[test]
-#[ignore = "simulates a large run"]
-#[should_panic(expected = "known issue")]
-fn known_issue_default_parts_delay_the_joins_of_a_crowd() {
-    let report = simulate_text(&read_with_default_parts("resilience/cold-start"));
-    assert!(!is_violated(&report, Property::P8), "known issue: {report}");
 }

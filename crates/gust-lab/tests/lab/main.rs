@@ -5,6 +5,7 @@ mod compare;
 mod explore;
 mod first_contact;
 mod known_issues;
+mod long_parts;
 mod lossless_recovery;
 mod renditions;
 mod scenario_file;

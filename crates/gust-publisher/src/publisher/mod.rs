@@ -226,7 +226,7 @@ impl Publisher {
 
     /// Queues a chunk, and signs it at once if it can.
     pub fn push_chunk(&mut self, now: Now, chunk: Chunk) -> Result<(), ChunkError> {
-        self.segmenter.push_chunk(chunk)?;
+        self.segmenter.push_chunk(now.instant, chunk)?;
         self.handle_timeout(now);
         Ok(())
     }
@@ -457,6 +457,8 @@ impl Publisher {
         if self.gate.is_open() && !self.queue.is_saturated() {
             (self.thumbnail).send_thumbnail(now, &self.homes, &mut self.output.outbox);
         }
+        self.segmenter
+            .set_coalescing(self.homes.needs_long_parts(now));
         self.spool.mark_skipped(now, self.queue.resumed_sequence());
         if self.discovery.is_confirmed() && self.gate.is_open() {
             let records = self.known_broadcasts.iter_records(self.control.floor());

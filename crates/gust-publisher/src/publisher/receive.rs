@@ -120,7 +120,7 @@ impl Publisher {
         }
         // These arrive even if nothing reaches the relay.
         let is_unsolicited = match message {
-            Message::Live(LiveMessage::Challenge { .. })
+            Message::Live(LiveMessage::Challenge { .. } | LiveMessage::Coalesce { .. })
             | Message::Session(SessionMessage::Load { .. }) => true,
             // A silent home is sent no header, so it only repeats an old request.
             Message::Live(LiveMessage::GetParts { .. }) => !home.is_responsive(now.instant),
@@ -169,6 +169,7 @@ impl Publisher {
                 };
                 self.fail_home(now.instant, connection, failure);
             }
+            Message::Live(LiveMessage::Coalesce { is_enabled, .. }) => home.is_busy = is_enabled,
             _ if !home.is_accepted() => {}
             Message::Ingest(IngestMessage::Claimed {
                 index,

@@ -8,7 +8,7 @@ use gust_log::{
     MAX_INIT_LENGTH, MAX_PART_LENGTH, MAX_PARTS_PER_SEGMENT, MAX_RENDITION_COUNT, PartDraft,
     PartFlags, Payload, Position,
 };
-use gust_wire::{Instant, TokenBucket};
+use gust_wire::{CADENCE_INTERVAL, Instant, TokenBucket};
 
 use crate::clock::BroadcastClock;
 use crate::{Chunk, ChunkError, MAX_BYTES_PER_SECOND, SegmentHint};
@@ -30,6 +30,11 @@ const IDLE_GROWTH_DIVISOR: u32 = 8;
 const JOIN_PART_INDEX: u16 = MAX_PARTS_PER_SEGMENT / 2;
 /// Interval between those parts: the remaining 128 then last more than a second.
 const JOIN_INTERVAL: Duration = Duration::from_millis(8);
+/// While coalescing, a chunk waits for further ones until one arrives this long after its capture. Chunks end at
+/// frames, so that gives parts of about [`CADENCE_INTERVAL`].
+const COALESCED_DURATION: Duration = Duration::from_millis(160);
+/// If none does, it waits until this long after its capture.
+const MAX_COALESCING_DELAY: Duration = CADENCE_INTERVAL.saturating_add(Duration::from_millis(20));
 
 /// What to do next.
 #[derive(Debug)]
@@ -47,6 +52,11 @@ pub(super) struct Segmenter {
     rate_limit: TokenBucket,
     last_part_at: Instant,
     last_payload_at: Instant,
+    /// When the newest chunk was queued, and how long after its predecessor.
+    pushed_at: Instant,
+    push_interval: Duration,
+    /// Short chunks are joined into long parts, which cost relays less CPU time.
+    is_coalescing: bool,
     is_finishing: bool,
     /// Whether every chunk so far was a keyframe without a codec init. `None` before the first.
     is_byte_stream: Option<bool>,
@@ -63,6 +73,9 @@ impl Segmenter {
             rate_limit: TokenBucket::new(MAX_BYTES_PER_SECOND, RATE_BURST_BYTES),
             last_part_at: now,
             last_payload_at: now,
+            pushed_at: now,
+            push_interval: Duration::ZERO,
+            is_coalescing: false,
             is_finishing: false,
             is_byte_stream: None,
             is_discontinuity_pending: false,
@@ -91,7 +104,7 @@ impl Segmenter {
         self.compute_idle_interval() == MAX_IDLE_INTERVAL
     }
 
-    pub fn push_chunk(&mut self, mut chunk: Chunk) -> Result<(), ChunkError> {
+    pub fn push_chunk(&mut self, now: Instant, mut chunk: Chunk) -> Result<(), ChunkError> {
         match chunk.init.as_ref().map_or(0, Bytes::len) {
             _ if self.is_finishing => Err(ChunkError::Ended),
             _ if !self.has_room() => Err(ChunkError::QueueFull),
@@ -110,6 +123,7 @@ impl Segmenter {
                     chunk.is_keyframe && chunk.init.is_none();
                 self.queued_bytes += chunk.byte_count();
                 self.chunks.push_back(chunk);
+                self.push_interval = now - std::mem::replace(&mut self.pushed_at, now);
                 Ok(())
             }
         }
@@ -119,6 +133,10 @@ impl Segmenter {
     /// wait for a keyframe, since the queued media depends on frames before the other encoder's.
     pub fn start_broadcast(&mut self, follows_other_encoder: bool) {
         self.is_discontinuity_pending = follows_other_encoder;
+    }
+
+    pub fn set_coalescing(&mut self, is_coalescing: bool) {
+        self.is_coalescing = is_coalescing;
     }
 
     /// Makes the end marker follow the queued chunks.
@@ -151,7 +169,10 @@ impl Segmenter {
             Some(chunk) if chunk.is_discontinuity && position.part > 0 => {
                 (idle_at.min(closable_at), None)
             }
-            Some(_) if part_limit.is_some() => (idle_at, Some(self.compute_payload_time(position))),
+            Some(_) if let Some(part_limit) = part_limit => (
+                idle_at,
+                Some(self.compute_payload_time(position, part_limit)),
+            ),
             _ => (idle_at, None),
         };
         let (mut draft, hint) = if let Some(part_limit) = part_limit
@@ -204,7 +225,7 @@ impl Segmenter {
         (silence / IDLE_GROWTH_DIVISOR).clamp(MIN_IDLE_INTERVAL, MAX_IDLE_INTERVAL)
     }
 
-    fn compute_payload_time(&self, position: Position) -> Instant {
+    fn compute_payload_time(&self, position: Position, part_limit: usize) -> Instant {
         let interval = if position.part >= JOIN_PART_INDEX {
             JOIN_INTERVAL
         } else {
@@ -213,6 +234,23 @@ impl Segmenter {
         self.rate_limit
             .available_at(MAX_PART_LENGTH as u64)
             .max(self.last_part_at + interval)
+            .max(
+                self.find_coalescing_deadline(part_limit)
+                    .unwrap_or_default(),
+            )
+    }
+
+    /// Returns until when the queued chunks wait for further ones, if their part has room for them.
+    fn find_coalescing_deadline(&self, part_limit: usize) -> Option<Instant> {
+        let (first, last) = self.chunks.front().zip(self.chunks.back())?;
+        let is_open = self.is_coalescing
+            && !self.is_finishing
+            && self.push_interval < COALESCED_DURATION
+            && self.pushed_at < first.captured_at + COALESCED_DURATION
+            && last.segment_hint != SegmentHint::Ends
+            && self.queued_bytes + last.byte_count() <= part_limit
+            && (self.chunks.iter().skip(1)).all(|next| can_join_chunks(first, next));
+        is_open.then(|| first.captured_at.min(self.pushed_at) + MAX_COALESCING_DELAY)
     }
 
     fn take_payload(
@@ -226,9 +264,8 @@ impl Segmenter {
             .chunks
             .pop_front()
             .expect("a payload is due only if a chunk is queued");
-        let is_joinable = chunk.renditions.is_empty() && chunk.data.len() < MAX_PART_LENGTH;
-        if position.part >= JOIN_PART_INDEX && is_joinable {
-            self.join_following_chunks(&mut chunk);
+        if position.part >= JOIN_PART_INDEX || self.is_coalescing {
+            self.join_following_chunks(&mut chunk, part_limit);
         }
         self.queued_bytes -= chunk.byte_count();
         let payload = match chunk.renditions.is_empty() {
@@ -263,18 +300,36 @@ impl Segmenter {
         (draft, chunk.segment_hint)
     }
 
-    fn join_following_chunks(&mut self, chunk: &mut Chunk) {
-        let mut data = chunk.data.to_vec();
+    /// Appends the queued chunks that fit into one part of `part_limit` bytes to `chunk`.
+    fn join_following_chunks(&mut self, chunk: &mut Chunk, part_limit: usize) {
+        let (mut byte_count, mut joined) = (chunk.byte_count(), Vec::new());
         while let Some(next) = self.chunks.pop_front_if(|next| {
-            data.len() + next.data.len() <= MAX_PART_LENGTH
-                && next.renditions.is_empty()
-                && !next.is_discontinuity
-                && (chunk.is_keyframe || !next.is_keyframe)
-                && next.init == chunk.init
+            byte_count + next.byte_count() <= part_limit && can_join_chunks(chunk, next)
         }) {
-            data.extend_from_slice(&next.data);
+            byte_count += next.byte_count();
             chunk.segment_hint = next.segment_hint;
+            joined.push(next);
         }
-        chunk.data = data.into();
+        if joined.is_empty() {
+            return;
+        }
+        let concatenate = |first: &Bytes, select: &dyn Fn(&Chunk) -> &[u8]| {
+            let slices = std::iter::once(&first[..]).chain(joined.iter().map(select));
+            Bytes::from(Vec::from_iter(slices).concat())
+        };
+        chunk.data = concatenate(&chunk.data, &|next| &next.data);
+        for (index, rendition) in chunk.renditions.iter_mut().enumerate() {
+            rendition.data = concatenate(&rendition.data, &|next| &next.renditions[index].data);
+        }
     }
+}
+
+/// Returns whether `next` can follow `first` in one part without the loss of a flag.
+fn can_join_chunks(first: &Chunk, next: &Chunk) -> bool {
+    !next.is_discontinuity
+        && next.init == first.init
+        && (first.is_keyframe || !next.is_keyframe)
+        && first.renditions.len() == next.renditions.len()
+        && (first.renditions.iter().zip(&next.renditions))
+            .all(|(first, next)| first.is_keyframe || !next.is_keyframe)
 }

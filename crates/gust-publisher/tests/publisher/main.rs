@@ -3,6 +3,7 @@
 mod delivery;
 mod encoder;
 mod keys;
+mod long_parts;
 mod lookup;
 mod network;
 mod outage;

@@ -6,6 +6,12 @@ use gust_wire::Instant;
 
 /// The utilization that counts as a full relay. The rest absorbs keyframes and handshakes.
 const FULL_UTILIZATION_PERCENT: u64 = 80;
+/// The utilization from which a home asks for long parts: 70% of a full relay.
+const SCARCE_UTILIZATION_PERCENT: u8 = 56;
+/// Long parts about halve the utilization, so the request ends below half of that.
+const AMPLE_UTILIZATION_PERCENT: u8 = 25;
+/// Time for which the request outlasts a busy CPU. It bounds the rate of changes.
+const SCARCE_DURATION: Duration = Duration::from_secs(10);
 /// The work that does not grow with the audience, in viewers.
 const FIXED_VIEWER_COUNT: u64 = 64;
 /// Limit on the extrapolation. Early in a rush, most of the work is backlogs, which are sent once.
@@ -20,11 +26,18 @@ pub(super) struct CpuLoad {
     /// The work behind that utilization, in thousandths of a viewer.
     mean_work: u64,
     sampled_at: Instant,
+    /// The earliest time at which CPU time stops counting as scarce, if it does.
+    scarce_until: Option<Instant>,
 }
 
 impl CpuLoad {
     pub fn record_utilization(&mut self, now: Instant, percent: u8, work: usize) {
         self.utilization_percent = percent;
+        if percent >= SCARCE_UTILIZATION_PERCENT {
+            self.scarce_until = Some(now + SCARCE_DURATION);
+        } else if percent < AMPLE_UTILIZATION_PERCENT {
+            self.scarce_until.take_if(|until| now >= *until);
+        }
         let elapsed = now - self.sampled_at;
         if elapsed >= SAMPLE_INTERVAL {
             let weight = SMOOTHING_MS.min(elapsed.as_millis() as u64);
@@ -45,6 +58,11 @@ impl CpuLoad {
     /// The same without limits. An idle relay's fixed work stands in for a measurement.
     pub fn extrapolate_percent(&self, work: usize) -> u64 {
         self.scale_percent(compute_work(work))
+    }
+
+    /// Returns whether the relay needs long parts.
+    pub fn is_scarce(&self) -> bool {
+        self.scarce_until.is_some()
     }
 
     pub fn is_saturated(&self) -> bool {

@@ -257,6 +257,11 @@ impl Load {
             .max(feed_count.div_ceil(8) * usize::from(is_downlink_scarce))
     }
 
+    /// See [`CpuLoad::is_scarce`].
+    pub fn is_cpu_scarce(&self) -> bool {
+        self.cpu.is_scarce()
+    }
+
     pub fn forecast_cpu_percent(&self) -> u64 {
         if self.total.viewer_count < MIN_COUNT {
             return 0;

@@ -160,3 +160,23 @@ fn busy_relay_coalesces_short_parts_for_all_until_it_is_calm() {
         }
     }
 }
+
+#[test]
+fn busy_home_asks_its_publisher_for_long_parts_until_it_is_calm() {
+    let (mut network, mut encoder, _) = start_stream(20);
+    // The utilization, the seconds for which it lasts, and the notices so far.
+    for (percent, seconds, expected) in [
+        (45, 2, vec![]),
+        (60, 2, vec![true]),
+        (10, 5, vec![true]),
+        (30, 10, vec![true]),
+        (20, 1, vec![true, false]),
+    ] {
+        for _ in 0..seconds {
+            network.update_state(0, |relay, _| relay.handle_cpu_load(percent));
+            network.stream_for(&mut encoder, 1);
+        }
+        assert_eq!(list_notices(&network, encoder.links[0]), expected);
+    }
+    assert_eq!(list_notices(&network, encoder.links[1]), []);
+}

@@ -100,7 +100,7 @@ define_messages! {
         NoBroadcast(ChannelId) = 36,
         /// From a viewer: its push may hold each part for up to [`crate::CADENCE_INTERVAL`], which saves the
         /// relay writes. From a relay: the push does so, as requested or for lack of CPU time. Both last until
-        /// the next `Subscribe`.
+        /// the next `Subscribe`. From a home to a publisher: it lacks CPU time, and asks for parts of that length.
         Coalesce { channel: ChannelId, is_enabled: bool } = 40,
     }
 }

@@ -33,6 +33,8 @@ pub(in crate::publisher) struct Home {
     pub relay: Advertisement,
     pub connection: ConnectionId,
     pub reputation: Reputation,
+    /// It has asked for long parts, for lack of CPU time.
+    pub is_busy: bool,
     role: Role,
     /// Index in the storage order.
     rank: usize,
@@ -72,6 +74,7 @@ impl Home {
             relay,
             connection,
             reputation,
+            is_busy: false,
             role,
             rank,
             opened_at,

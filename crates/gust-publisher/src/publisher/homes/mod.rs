@@ -187,6 +187,14 @@ impl Homes {
         now < self.recovery.end
     }
 
+    /// Returns whether relays should be spared short parts: most homes lack CPU time, or have an outage to catch
+    /// up on. Two colluders cannot add that delay. See `journal/long-parts-under-load.md`.
+    pub fn needs_long_parts(&self, now: Instant) -> bool {
+        let responsive = self.iter_responsive(now);
+        let min_busy_count = responsive.clone().count().clamp(1, HOME_COUNT / 2 + 1);
+        self.is_recovering(now) || responsive.filter(|home| home.is_busy).count() >= min_busy_count
+    }
+
     /// Raises the number of homes, because the present ones do not pass the stream on. If the new
     /// ones then have to request parts, the push moves from `primary` straight to them.
     pub fn add_extra_homes(&mut self, now: Instant, primary: Option<ConnectionId>) {

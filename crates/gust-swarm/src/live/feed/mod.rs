@@ -954,6 +954,7 @@ impl Feed {
         }
         self.publishers
             .acknowledge_part(scope, sender, &part.header);
+        self.publishers.update_coalescing(scope);
     }
 
     /// Saves the complete parts that the window holds from `start` on.

@@ -29,6 +29,8 @@ struct Publisher {
     polling: Range<Instant>,
     /// It delivers nothing, and only collects receipts.
     is_following: bool,
+    /// It has been asked for long parts.
+    is_coalescing: bool,
 }
 
 #[derive(Debug, Default)]
@@ -143,6 +145,7 @@ impl Publishers {
             claim: Range::default(),
             polling: Range::default(),
             is_following: false,
+            is_coalescing: false,
         });
         self.entries
             .retain(|publisher| Some(publisher.connection) != evicted);
@@ -205,6 +208,22 @@ impl Publishers {
             other_link_count: without_claim.count() as u8,
         };
         scope.send_control(connection, answer);
+    }
+
+    /// Asks the links with standing for long parts while the relay is short of CPU time.
+    pub fn update_coalescing(&mut self, scope: &mut Scope) {
+        let (channel, is_enabled) = (scope.channel, scope.load.is_cpu_scarce());
+        for publisher in self.entries.iter_mut().filter(|entry| entry.head.is_some()) {
+            if std::mem::replace(&mut publisher.is_coalescing, is_enabled) != is_enabled {
+                scope.send_control(
+                    publisher.connection,
+                    LiveMessage::Coalesce {
+                        channel,
+                        is_enabled,
+                    },
+                );
+            }
+        }
     }
 
     pub fn remove(&mut self, connection: ConnectionId) {
