@@ -170,3 +170,23 @@ fn measure_opus_unit(bytes: &[u8]) -> Unit {
     };
     read_unit().unwrap_or(Unit::Incomplete)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_opus_packet_beyond_the_limit_is_not_awaited() {
+        let measure_header = |size: usize| {
+            measure_opus_unit(&[&[0x7f, 0xe0], &vec![0xff; size / 0xff][..], &[0]].concat())
+        };
+        assert!(matches!(
+            measure_header(MAX_OPUS_PACKET_SIZE),
+            Unit::Incomplete
+        ));
+        assert!(matches!(
+            measure_header(MAX_OPUS_PACKET_SIZE + 0xff),
+            Unit::Invalid
+        ));
+    }
+}

@@ -41,3 +41,17 @@ impl UnspreadCounter {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_show_is_counted_whole_in_limited_memory() {
+        let mut counter = UnspreadCounter::default();
+        counter.add_segments(0..20_000);
+        counter.add_segments(20_000 - 7200..20_000);
+        assert_eq!(counter.count_segments(), 20_000);
+        assert_eq!(counter.recent.len(), MAX_RECENT_COUNT);
+    }
+}

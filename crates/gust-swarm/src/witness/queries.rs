@@ -188,3 +188,37 @@ impl Answer {
         outbox.send_control(connection, CheckpointMessage::Want { id, indices });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+
+    use super::*;
+
+    const ORIGIN: Origin = Origin {
+        connection: ConnectionId(1),
+        offer_id: 0,
+        index: 0,
+    };
+
+    #[test]
+    fn queries_their_origins_and_the_wanted_headers_are_limited() {
+        let sequences = 1..=MAX_QUERY_COUNT as u64;
+        let key = create_session_key(&derive_key("channel", 0), 1, sequences.clone());
+        let parts = create_stream(&key, sequences, 0);
+        let references =
+            Vec::from_iter(parts.iter().map(|part| HeaderReference::new(&part.header)));
+        let mut queue = QueryQueue::default();
+        let is_queued = |reference: &&HeaderReference| queue.push_query(0, reference, ORIGIN);
+        assert_eq!(references.iter().filter(is_queued).count(), MAX_QUERY_COUNT);
+        let is_shared = |_: &usize| queue.push_query(0, &references[0], ORIGIN);
+        let shared_count = (0..MAX_ORIGIN_COUNT).filter(is_shared).count();
+        assert_eq!(shared_count, MAX_ORIGIN_COUNT - 1);
+
+        let flags = vec![true; queue.build_entries(0).len()];
+        queue.handle_want(&flags, &mut Answers::default(), &mut Outbox::default());
+        let is_wanted = |reference: &&HeaderReference| queue.take_wanted(&reference.digest);
+        let newest = &references[MAX_QUERY_COUNT - MAX_WANTED_COUNT..MAX_QUERY_COUNT];
+        assert!(references.iter().filter(is_wanted).eq(newest));
+    }
+}
