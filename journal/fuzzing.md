@@ -78,5 +78,7 @@ them panics, and no target checks the properties that they broke.
 | `websocket` | 13,310,083 |
 | `wire_frame` | 12,037,386 |
 
+[The runs for 0.6.0](release-0.6.0.md#fuzzing) cover 24 targets.
+
 **Not covered.** The key file types private to the `gust`
 binary (they use the parser of `toml_file`), and the lab's host lists, fault files and trace filters.
