@@ -424,7 +424,7 @@ function __wbg_get_imports() {
             const ret = Array.from(arg0);
             return ret;
         },
-        __wbg_getItem_abf1b245fdb46593: function() { return handleError(function (arg0, arg1, arg2) {
+        __wbg_getItem_920797a783fdbdb3: function() { return handleError(function (arg0, arg1, arg2) {
             const ret = localStorage.getItem(getStringFromWasm0(arg1, arg2));
             var ptr1 = isLikeNone(ret) ? 0 : passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             var len1 = WASM_VECTOR_LEN;
@@ -443,15 +443,15 @@ function __wbg_get_imports() {
             const ret = new Array();
             return ret;
         },
-        __wbg_now_7fcb5ee350f9712c: function() {
-            const ret = Date.now();
-            return ret;
-        },
-        __wbg_now_a5a2373c50191336: function() {
+        __wbg_now_3e4cf78a34923571: function() {
             const ret = performance.now();
             return ret;
         },
-        __wbg_setItem_81d6b6f1c396357f: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_now_ada83a75c1bf02dc: function() {
+            const ret = Date.now();
+            return ret;
+        },
+        __wbg_setItem_905e621fc1ab172b: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             localStorage.setItem(getStringFromWasm0(arg0, arg1), getStringFromWasm0(arg2, arg3));
         }, arguments); },
         __wbg_set_8d34fee8070a4c9f: function(arg0, arg1, arg2) {
@@ -460,7 +460,7 @@ function __wbg_get_imports() {
         __wbg_set_e4b9a833d288759a: function(arg0, arg1, arg2) {
             arg0[arg1] = arg2;
         },
-        __wbg_static_accessor_USER_AGENT_8a7da17a44944a12: function(arg0) {
+        __wbg_static_accessor_USER_AGENT_06e4c39ac9f6e40a: function(arg0) {
             const ret = navigator.userAgent;
             const ptr1 = passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             const len1 = WASM_VECTOR_LEN;
