@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use gust_log::ControlRecord;
+use gust_store::{CONTROL_FILE_NAME, ControlStore};
+
 use crate::harness::*;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -112,6 +115,16 @@ fn a_revocation_survives_killing_every_relay() {
     );
 }
 
+/// Reads a copy of a running relay's control store, which a concurrent write can make unreadable.
+fn count_stored_leases(relay: &RelayEntry) -> Option<usize> {
+    let copy = tempfile::TempDir::new().unwrap();
+    let source = relay.data_directory.join(CONTROL_FILE_NAME);
+    fs::copy(source, copy.path().join(CONTROL_FILE_NAME)).unwrap();
+    let mut records = ControlStore::open(copy.path()).ok()?.load_records().ok()?;
+    records.retain(|record| matches!(record, ControlRecord::Lease(_)));
+    Some(records.len())
+}
+
 #[test]
 fn relays_that_lost_their_disks_confirm_no_list_of_shows_until_one_with_the_records_returns() {
     let mut cluster = Cluster::start(5, 5);
@@ -137,6 +150,10 @@ fn relays_that_lost_their_disks_confirm_no_list_of_shows_until_one_with_the_reco
         let line = format!("shows {channel} --network network.toml --json --only-relay {relay}");
         let output = cluster.run(&Vec::from_iter(line.split(' ')));
         String::from_utf8_lossy(&output.stdout).trim() == expected.trim()
+    });
+    // The other relays recover by their leases, which a relay writes to its disk up to 10 s late.
+    wait_until("five leases on the disk of relay 4", TIMEOUT, || {
+        count_stored_leases(&cluster.relays[4]) == Some(5)
     });
 
     (0..5).for_each(|index| cluster.kill_relay(index));
