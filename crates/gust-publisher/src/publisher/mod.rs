@@ -624,6 +624,8 @@ impl Publisher {
             .map(|home| home.relay.domain());
         if count_domains(domains) >= SAVED_DOMAIN_COUNT && !self.queue.is_behind(now) {
             spreading.start_uploads(now, order, &mut self.retries, output);
+            let is_live = matches!(self.phase, Phase::Live(_));
+            spreading.send_shards(now, is_live.then(|| self.queue.budget_mut()), output);
         }
         for sequence in spreading.take_finished() {
             self.spool.release_segment(sequence, output);

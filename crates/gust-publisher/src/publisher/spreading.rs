@@ -14,10 +14,12 @@ use gust_wire::{
     Block, BlockManifest, ConnectionId, Contact, Input, Instant, MAX_BLOCK_LENGTH,
     MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT, Message, Priority,
     RetryBudget, SHARD_CANDIDATE_COUNT, SHARD_COUNT, ShardMessage, ShardReceipt, SilentRelays,
+    measure_frame,
 };
 
 use super::homes::Homes;
 use super::output::Output;
+use super::replication::CopyBudget;
 use super::spool::IndexLog;
 use crate::{DiskRequest, DiskResponse, PublisherEvent};
 
@@ -108,6 +110,8 @@ struct Upload {
     holder: RelayId,
     /// The block and the index of the shard. A probe has none, and ends with its handshake.
     shard: Option<(Hash, usize)>,
+    /// The link is established, and the shard waits for the uplink.
+    is_waiting: bool,
     deadline: Instant,
 }
 
@@ -463,22 +467,13 @@ impl Spreading {
         };
         match input {
             Input::Connected { .. } => {
-                let Some((block, index)) = upload.shard else {
+                if upload.shard.is_none() {
                     self.unavailable.remove(&upload.holder);
                     self.uploads
                         .retain(|upload| upload.connection != connection);
                     return output.outbox.close(connection);
-                };
-                let pending = self.blocks.iter().find(|pending| pending.hash() == block);
-                let shards = pending.and_then(|pending| pending.block.to_shards());
-                if let Some(shard) = shards.and_then(|shards| shards.into_iter().nth(index)) {
-                    upload.deadline = now + ANSWER_TIMEOUT;
-                    output.outbox.send(
-                        connection,
-                        ShardMessage::Put(Box::new(shard)),
-                        Priority::Bulk,
-                    );
                 }
+                (upload.is_waiting, upload.deadline) = (true, now + ANSWER_TIMEOUT);
             }
             Input::Message {
                 message: Message::Shard(ShardMessage::Receipts { block, receipts }),
@@ -487,8 +482,36 @@ impl Spreading {
                 upload.deadline = now;
                 self.handle_receipts(now, connection, block, &receipts);
             }
-            Input::Closed { .. } => upload.deadline = now,
+            Input::Closed { .. } => (upload.is_waiting, upload.deadline) = (false, now),
             _ => {}
+        }
+    }
+
+    /// Sends the shards whose holders are connected. With a `budget`, each waits until the uplink is idle, since
+    /// every further connection that sends takes an equal share from the live parts.
+    pub fn send_shards(
+        &mut self,
+        now: Instant,
+        mut budget: Option<&mut CopyBudget>,
+        output: &mut Output,
+    ) {
+        for upload in self.uploads.iter_mut().filter(|upload| upload.is_waiting) {
+            if budget.as_ref().is_some_and(|budget| !budget.is_idle(now)) {
+                return;
+            }
+            let shard = upload.shard.and_then(|(block, index)| {
+                let pending = self.blocks.iter().find(|pending| pending.hash() == block)?;
+                pending.block.to_shards()?.into_iter().nth(index)
+            });
+            (upload.is_waiting, upload.deadline) = (false, now);
+            if let Some(shard) = shard {
+                upload.deadline = now + ANSWER_TIMEOUT;
+                let message = Message::from(ShardMessage::Put(Box::new(shard)));
+                if let Some(budget) = &mut budget {
+                    budget.record_sent(now, measure_frame(&message) as u64);
+                }
+                (output.outbox).send(upload.connection, message, Priority::Bulk);
+            }
         }
     }
 
@@ -504,6 +527,10 @@ impl Spreading {
                 self.unavailable.insert(upload.holder, now + MAX_BLOCK_AGE);
                 continue;
             };
+            // The holder is not to blame for a busy uplink, and is dialled again.
+            if upload.is_waiting {
+                continue;
+            }
             match self.blocks.iter().find(|pending| pending.hash() == block) {
                 Some(pending) if pending.receipt_mask & (1 << index) == 0 => {
                     self.unavailable.insert(upload.holder, now + MAX_BLOCK_AGE);
@@ -608,6 +635,7 @@ impl Spreading {
                         connection: output.outbox.connect(Contact::from_relay(relay)),
                         holder,
                         shard: Some((pending.hash(), index)),
+                        is_waiting: false,
                         deadline: now + DIAL_TIMEOUT,
                     });
                 }
@@ -624,6 +652,7 @@ impl Spreading {
                     connection: output.outbox.connect(Contact::from_relay(relay)),
                     holder,
                     shard: None,
+                    is_waiting: false,
                     deadline: now + DIAL_TIMEOUT,
                 }),
                 None => drop(self.unavailable.remove(&holder)),
@@ -700,9 +729,36 @@ fn list_candidates(order: &[Advertisement]) -> Vec<RelayId> {
 
 #[cfg(test)]
 mod tests {
-    use gust_log::fixtures::derive_key;
+    use gust_log::fixtures::{create_stream, derive_key};
 
     use super::*;
+
+    #[test]
+    fn shards_share_the_uplink_with_live_parts_one_at_a_time() {
+        let key = SessionKey::from_identity(&derive_key("channel", 0));
+        let parts = create_stream(&key, 1_800_000_000..=1_800_000_000, 0);
+        let holders = vec![derive_key("relay", 0).public_key().into(); SHARD_COUNT];
+        let block = Block::sign_blocks(&key, &[parts], &holders, Vec::new()).remove(0);
+        let (mut spreading, now) = (Spreading::new(key), Instant::default());
+        let pending = PendingBlock::new(now, block, holders.clone(), Vec::new());
+        spreading
+            .uploads
+            .extend((0..WINDOW_LENGTH).map(|index| Upload {
+                connection: ConnectionId(index as _),
+                holder: holders[index],
+                shard: Some((pending.hash(), index)),
+                is_waiting: true,
+                deadline: now + ANSWER_TIMEOUT,
+            }));
+        spreading.blocks.push(pending);
+        let mut slow_uplink = CopyBudget::default();
+        for (budget, expected_count) in [(Some(&mut slow_uplink), 1), (None, WINDOW_LENGTH - 1)] {
+            let mut output = Output::default();
+            spreading.send_shards(now, budget, &mut output);
+            let commands = std::iter::from_fn(|| output.outbox.poll_command());
+            assert_eq!(commands.count(), expected_count);
+        }
+    }
 
     #[test]
     fn backlog_past_the_retention_takes_no_block() {

@@ -88,7 +88,12 @@ impl CopyBudget {
             })
     }
 
-    pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) {
+    /// Returns whether the uplink has nearly carried what was sent.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.busy_until - now < SIGNIFICANT_DELAY
+    }
+
+    pub fn record_sent(&mut self, now: Instant, byte_count: u64) {
         let rate = self.estimate_uplink_rate();
         let duration = Duration::from_micros(byte_count * 1_000_000 / rate);
         self.busy_until = (self.busy_until.max(now) + duration).min(now + super::PART_LIFETIME);
