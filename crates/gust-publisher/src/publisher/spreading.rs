@@ -729,14 +729,15 @@ fn list_candidates(order: &[Advertisement]) -> Vec<RelayId> {
 
 #[cfg(test)]
 mod tests {
-    use gust_log::fixtures::{create_stream, derive_key};
+    use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 
     use super::*;
 
     #[test]
     fn shards_share_the_uplink_with_live_parts_one_at_a_time() {
-        let key = SessionKey::from_identity(&derive_key("channel", 0));
-        let parts = create_stream(&key, 1_800_000_000..=1_800_000_000, 0);
+        let sequences = 1_800_000_000..=1_800_000_000;
+        let key = create_session_key(&derive_key("channel", 0), 1, sequences.clone());
+        let parts = create_stream(&key, sequences, 0);
         let holders = vec![derive_key("relay", 0).public_key().into(); SHARD_COUNT];
         let block = Block::sign_blocks(&key, &[parts], &holders, Vec::new()).remove(0);
         let (mut spreading, now) = (Spreading::new(key), Instant::default());
