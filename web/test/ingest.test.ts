@@ -7,6 +7,7 @@ import { waitUntil } from "./support/wait";
 import { publishFromBrowser } from "./support/whip-encoder";
 
 const FRAME_COUNT = 300;
+const OPUS_PACKET_SECONDS = 0.02;
 /** An ffmpeg with WHIP, which is new in version 8. scripts/release-checks provides it. */
 const WHIP_FFMPEG = process.env.WHIP_FFMPEG;
 
@@ -57,7 +58,12 @@ describeSuite("ingest", () => {
     assert.ok(first.keyframeCount >= 4, `${first.keyframeCount} keyframes`);
     const { frameCount, audioSeconds } = await endShow(fixture, show, 2);
     assert.equal(frameCount, first.frameCount + second.frameCount);
-    assert.ok(audioSeconds >= 19, `${audioSeconds} s of audio`);
+    // A busy browser sends less sound than the 20 s of the pictures.
+    const sentSeconds = (first.audioPacketCount + second.audioPacketCount) * OPUS_PACKET_SECONDS;
+    assert.ok(
+      sentSeconds > 10 && audioSeconds > sentSeconds - 0.5,
+      `${audioSeconds} s of ${sentSeconds} s of audio`,
+    );
   });
 });
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
-import { DelayProxy } from "./support/proxy";
+import { startSlowLink } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
 describeSuite("reasons for no video", () => {
@@ -38,9 +38,9 @@ describeSuite("reasons for no video", () => {
   testPlayer("names a connection that is too slow", async ({ cluster, player, openLink }) => {
     const options = "-b:v 3M -maxrate 3M -bufsize 3M -x264-params nal-hrd=cbr";
     const { link } = await cluster.startBroadcast({ options });
-    const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
-    proxy.link.bitsPerSecond = 1e6;
-    await openLink(link, `--only-relay ${await proxy.listen()}`);
+    const slowLink = await startSlowLink(cluster, 1e6);
+    slowLink.setLimited(true);
+    await openLink(link, `--only-relay ${slowLink.url}`);
     await player.waitForReason("slow_connection", "Connection too slow");
   });
 

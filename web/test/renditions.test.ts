@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { type ClipOptions, FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
-import { DelayProxy } from "./support/proxy";
+import { startSlowLink } from "./support/proxy";
 import { broadcastClips, startReplay } from "./support/show";
 import { waitUntil } from "./support/wait";
 
@@ -160,10 +160,10 @@ describeSuite("renditions", () => {
 
   testPlayer("follows a link that slows down and recovers", async (fixture) => {
     const { cluster, player, openLink } = fixture;
-    const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
-    await openLink(await startRenditions(fixture), `--only-relay ${await proxy.listen()}`);
+    const slowLink = await startSlowLink(cluster, 1e6);
+    await openLink(await startRenditions(fixture), `--only-relay ${slowLink.url}`);
     await waitForWidth(fixture, 640);
-    proxy.link.bitsPerSecond = 1e6;
+    slowLink.setLimited(true);
     const slowedMs = Date.now();
     await waitUntil("five seconds of a lower quality", async () => {
       const frames = (await player.readRecording()).frames.slice(-5 * FRAME_RATE);
@@ -171,7 +171,7 @@ describeSuite("renditions", () => {
         ({ width, state, unixMs }) => width < 640 && state === "live" && unixMs > slowedMs,
       );
     });
-    proxy.link.bitsPerSecond = Infinity;
+    slowLink.setLimited(false);
     await waitForWidth(fixture, 640);
   });
 });

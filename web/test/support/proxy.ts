@@ -1,26 +1,9 @@
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import type { Page } from "playwright-core";
-import type { RelayEntry } from "./cluster";
-
-/** A bottleneck that several proxies can share. Its connections take turns, a packet at a time. */
-export class SharedLink {
-  bitsPerSecond = Infinity;
-  #idleAtMs = 0;
-
-  async transmit(data: Buffer, socket: Socket): Promise<void> {
-    const packetSize = Math.max(this.bitsPerSecond / 8 / 200, 1500);
-    // The packets keep this schedule, so that the rate holds although timers fire late.
-    this.#idleAtMs = Math.max(this.#idleAtMs, performance.now() - 10);
-    for (let offset = 0; offset < data.length && !socket.destroyed; offset += packetSize) {
-      const packet = data.subarray(offset, offset + packetSize);
-      this.#idleAtMs += (packet.length * 8000) / this.bitsPerSecond;
-      if (this.#idleAtMs > performance.now()) await sleep(this.#idleAtMs - performance.now());
-      socket.write(packet);
-    }
-  }
-}
+import type { Cluster, RelayEntry } from "./cluster";
 
 /** A loopback TCP proxy that delays what the server sends. It ends with its connections. */
 export class DelayProxy {
@@ -33,10 +16,7 @@ export class DelayProxy {
   #isOffline = false;
   #hold = Promise.resolve();
 
-  constructor(
-    targetUrl: string,
-    readonly link = new SharedLink(),
-  ) {
+  constructor(targetUrl: string) {
     this.#target = new URL(targetUrl);
     this.#server = createServer({ noDelay: true }, (client) => {
       if (this.#isOffline) return void client.destroy();
@@ -51,12 +31,8 @@ export class DelayProxy {
       server.on("data", (data) => {
         if (this.#silentClients.has(client)) return;
         delivery = Promise.all([delivery, this.#hold, sleep(this.getDelayMs())]).then(() =>
-          link.transmit(data, client),
+          client.write(data),
         );
-        // A slow link pushes back on the server.
-        if (link.bitsPerSecond === Infinity) return;
-        server.pause();
-        void delivery.then(() => server.resume());
       });
       for (const event of ["error", "close"]) {
         client.on(event, () => server.destroy());
@@ -104,4 +80,19 @@ export async function interposeProxies(page: Page, relays: RelayEntry[]): Promis
       new target(${JSON.stringify(urlByPort)}[new URL(url).port] ?? url, protocol),
   })`);
   return proxies;
+}
+
+/** Starts a link to the first relay that carries `bitsPerSecond` while it is limited. */
+export async function startSlowLink(
+  cluster: Cluster,
+  bitsPerSecond: number,
+): Promise<{ url: string; setLimited: (isLimited: boolean) => void }> {
+  const url = new URL(cluster.relays[0]!.browser_url);
+  const script = fileURLToPath(new URL("slow_link.py", import.meta.url));
+  const link = cluster.spawnProcess(`python3 -B ${script} ${url.port} ${bitsPerSecond}`);
+  url.port = await link.waitForLog(/(?<=port )\d+(?=\s)/);
+  return {
+    url: url.href,
+    setLimited: (isLimited) => link.child.kill(isLimited ? "SIGUSR1" : "SIGUSR2"),
+  };
 }

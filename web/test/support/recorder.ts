@@ -39,7 +39,7 @@ declare global {
       underrunTimes: number[];
       /** The media times at which the buffer has had a hole. They do not depend on the machine's speed. */
       holeTimes: number[];
-      /** When the page ran again after a freeze. */
+      /** When the page's timers, its paints, or a video element with enough data ran again after a freeze. */
       freezeEndTimes: number[];
       /** When each message that is large enough to hold media arrived. */
       mediaTimes: number[];
@@ -98,13 +98,26 @@ export function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): vo
         confirmedMs: 0,
       }),
     );
+    const progressTimes = { timers: Infinity, paints: Infinity, video: Infinity };
+    // A method, since tsx wraps other named functions in a helper that the page lacks.
+    const monitor = {
+      recordProgress(kind: keyof typeof progressTimes) {
+        if (Date.now() - progressTimes[kind] > 200)
+          window.recording.freezeEndTimes.push(Date.now());
+        progressTimes[kind] = Date.now();
+      },
+    };
     // The player's own interval is shorter, so it has run between two calls.
-    let previousMs = 0;
+    let [previousMs, previousSeconds] = [0, 0];
     setInterval(() => {
       if (states.length > 0) states.at(-1)!.confirmedMs = previousMs;
-      if (previousMs && Date.now() - previousMs > 200)
-        window.recording.freezeEndTimes.push(Date.now());
       previousMs = Date.now();
+      monitor.recordProgress("timers");
+      // The element's clock stops while the browser's audio process does not run.
+      const canAdvance =
+        video.readyState >= video.HAVE_FUTURE_DATA && !video.paused && !video.seeking;
+      if (!canAdvance || video.currentTime !== previousSeconds) monitor.recordProgress("video");
+      previousSeconds = video.currentTime;
       if (window.soundAnalyser?.context.state === "running") {
         const samples = new Float32Array(window.soundAnalyser.fftSize);
         window.soundAnalyser.getFloatTimeDomainData(samples);
@@ -149,6 +162,7 @@ export function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): vo
       let repeatCount = 0;
       for (let previous; ;) {
         await new Promise(requestAnimationFrame);
+        monitor.recordProgress("paints");
         const picture = canvas.checkVisibility() ? window.readBarcode() : undefined;
         const isRepeat = picture && JSON.stringify(picture) === JSON.stringify(previous);
         previous = picture;
