@@ -118,7 +118,7 @@ describeSuite("faults", () => {
     await player.waitForFrames();
     await encoder.stop("SIGKILL");
     await publisher.waitForDisconnects();
-    const stopMs = Date.now();
+    const stopMs = (await publisher.readMediaEvents()).at(-1)!.time_ms;
     await Promise.all([sleep(MAX_LIVE_LAG_MS + 1500), player.waitForState("stalled")]);
     cluster.startEncoder(secondClip, rtmpUrl);
     await player.waitForFrames({ clipId: 2 });

@@ -111,7 +111,7 @@ describeSuite("playback", () => {
       await player.waitForFrames();
       await encoder.stop("SIGKILL");
       await publisher.waitForDisconnects();
-      const stopMs = Date.now();
+      const stopMs = (await publisher.readMediaEvents()).at(-1)!.time_ms;
       await player.waitForState("stalled");
       const { states } = await player.readRecording();
       assert.ok(

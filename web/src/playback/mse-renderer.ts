@@ -38,6 +38,8 @@ export class MseRenderer implements Renderer {
   /** Fragments that the buffer cannot take, which wait until it has played. */
   #deferredFragments: Fragment[] = [];
   #lastPosition = { seconds: 0, timeMs: -Infinity };
+  /** The media time of the last frame that the element has presented. */
+  #presentedSeconds = 0;
   #hasVideo = true;
   #hasPlayed = false;
   #backlogDeadlineMs: number | undefined;
@@ -151,7 +153,7 @@ export class MseRenderer implements Renderer {
     this.#buffer?.detach();
     this.#buffer = undefined;
     this.#deferredFragments = [];
-    this.#hasPlayed = false;
+    [this.#hasPlayed, this.#presentedSeconds] = [false, 0];
   }
 
   close(): void {
@@ -247,8 +249,10 @@ export class MseRenderer implements Renderer {
     const excessSeconds = bufferedSeconds - this.#latency.targetSeconds;
     // A seek decodes from the last keyframe. Allowing for its duration prevents a seek loop.
     const threshold = SEEK_THRESHOLD_SECONDS + this.#seekDurationSeconds;
+    // While Chromium's sound device stalls, `currentTime` stops and the picture goes on. A seek would repeat frames.
+    const isPictureBehind = this.#presentedSeconds < currentTime + excessSeconds / 2;
 
-    if (excessSeconds > threshold) {
+    if (excessSeconds > threshold && isPictureBehind) {
       const seconds = this.#host.log.measureMedia(currentTime, currentTime + excessSeconds);
       if (this.#hasPlayed) this.#host.log.reportSkip(seconds, "late");
       this.#seekTo(currentTime + excessSeconds);
@@ -308,6 +312,7 @@ export class MseRenderer implements Renderer {
     this.#frameCallback = this.#video.requestVideoFrameCallback(
       (_now, { mediaTime, presentedFrames }) => {
         this.#observeFrames();
+        this.#presentedSeconds = mediaTime;
         const passedDurations = this.#host.log.entries
           .slice(1)
           .filter(
