@@ -74,8 +74,8 @@ describeSuite("faults", () => {
     "never labels a valid but delayed feed live, and returns to the edge",
     async ({ cluster, player, openLink }) => {
       const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
-      const { link } = await cluster.startBroadcast();
-      const startMs = Date.now();
+      const { link, publisher } = await cluster.startBroadcast();
+      const startMs = (await publisher.readMediaEvents())[0]!.time_ms;
       const getLagMs = (index: number, unixMs: number) =>
         unixMs - startMs - (index * 1000) / FRAME_RATE;
       await openLink(link, `--only-relay ${await proxy.listen()}`);
@@ -83,6 +83,8 @@ describeSuite("faults", () => {
       // A gradual increase triggers no timeout.
       const rampStartMs = Date.now();
       proxy.getDelayMs = () => Math.min((Date.now() - rampStartMs) * 2, 6500);
+      // What arrives earlier has been delayed by less than the bound, and may still be live.
+      await sleep(MAX_LIVE_LAG_MS * 1.5);
       await player.waitForState("stalled");
       assert.ok(await player.page.locator("#overlay").isVisible());
       await sleep(4000);
@@ -91,11 +93,15 @@ describeSuite("faults", () => {
       await player.waitForFrames({ count: 3 * FRAME_RATE });
 
       const { frames, states } = await player.readRecording();
+      // The lag counts from the capture, which a stall of the encoder or the publisher makes later.
+      const times = (await publisher.readMediaEvents()).map(({ time_ms }) => time_ms);
+      const intervals = times.slice(1).map((timeMs, index) => timeMs - times[index]!);
+      const captureDelayMs = Math.max(Math.max(...intervals) - 100, 0);
       for (const [position, frame] of frames.slice(0, -1).entries()) {
         if (frame.state !== "live") continue;
         const { confirmedMs } = states.findLast(({ unixMs }) => unixMs <= frame.unixMs)!;
         const endMs = Math.min(frames[position + 1]!.unixMs, confirmedMs);
-        const lagMs = getLagMs(frame.index, Math.max(frame.unixMs, endMs));
+        const lagMs = getLagMs(frame.index, Math.max(frame.unixMs, endMs)) - captureDelayMs;
         assert.ok(
           lagMs <= MAX_LIVE_LAG_MS,
           `frame ${frame.index} was labelled live after ${lagMs} ms`,
@@ -170,9 +176,9 @@ describeSuite("faults", () => {
       await player.waitForFrames();
       const readUnderrunMs = () =>
         player.page.evaluate(() => window.recording.underrunTimes.at(-1) ?? 0);
-      // The first block lasts until it causes an underrun, however large the buffer already is.
-      const [holdMs, release] = [Date.now(), proxy.holdData()];
-      await waitUntil("an underrun", async () => (await readUnderrunMs()) > holdMs);
+      // The first block lasts until there is an underrun, however large the buffer already is.
+      const release = proxy.holdData();
+      await waitUntil("an underrun", readUnderrunMs);
       release();
       // The path blocks for the last 800 ms of every 2 s.
       const startMs = Date.now();

@@ -231,6 +231,24 @@ describeSuite("playback", () => {
     },
   );
 
+  testPlayer(
+    "repeats no frame while the sound device stalls",
+    async ({ cluster, player, openLink }) => {
+      await openLink((await cluster.startBroadcast()).link);
+      await player.waitForFrames();
+      const devtools = await player.page.context().browser()!.newBrowserCDPSession();
+      const { processInfo } = await devtools.send("SystemInfo.getProcessInfo");
+      const { id } = processInfo.find(({ type }) => type.startsWith("audio"))!;
+      process.kill(id, "SIGSTOP");
+      await sleep(2500);
+      process.kill(id, "SIGCONT");
+      await player.waitForFrames({ count: 3 * FRAME_RATE });
+      await player.assertFramesInOrder();
+    },
+    "chromium",
+    { isMse: true },
+  );
+
   testWithBothDecoders(
     "starts at the live edge after blocked autoplay",
     async ({ cluster, player, openLink }) => {
