@@ -237,8 +237,10 @@ describeSuite("playback", () => {
       await openLink((await cluster.startBroadcast()).link);
       await player.waitForFrames();
       const devtools = await player.page.context().browser()!.newBrowserCDPSession();
-      const { processInfo } = await devtools.send("SystemInfo.getProcessInfo");
-      const { id } = processInfo.find(({ type }) => type.startsWith("audio"))!;
+      const { id } = await waitUntil("the audio process", async () => {
+        const { processInfo } = await devtools.send("SystemInfo.getProcessInfo");
+        return processInfo.find(({ type }) => type.startsWith("audio"));
+      });
       process.kill(id, "SIGSTOP");
       await sleep(2500);
       process.kill(id, "SIGCONT");

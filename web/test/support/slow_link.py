@@ -30,7 +30,9 @@ class Link:
     def wait_for_transmission(self, byte_count: int) -> None:
         with self._lock:
             now = time.monotonic()
-            self._idle_time = max(self._idle_time, now - CATCH_UP_SECONDS) + byte_count * self._seconds_per_byte
+            self._idle_time = (
+                max(self._idle_time, now - CATCH_UP_SECONDS) + byte_count * self._seconds_per_byte
+            )
             delay_seconds = self._idle_time - now
         time.sleep(max(delay_seconds, 0))
 
