@@ -1,7 +1,8 @@
 """Forwards TCP connections to the port in argument 1, and prints its own port.
 
-After SIGUSR1, what the server sends is limited to the bits a second in argument 2. SIGUSR2 lifts that.
-The link's queue is the receive buffer. Its size is fixed, which Node.js cannot do: Linux would grow it to megabytes.
+After SIGUSR1, what the server sends is limited to the bits a second in argument 2. SIGUSR2
+lifts that. The link's queue is the receive buffer. Its size is fixed, which Node.js cannot do:
+Linux would grow it to megabytes.
 """
 
 import contextlib
