@@ -40,3 +40,19 @@ also kept every later one from using the 3% that may overtake live viewers. The 
 
 The live share did not change: 91.1 and 93.7% against 91.1 and 93.9%. The relay knows only its configured bandwidth, so one that has less still starves its readers.
 Small networks did not reproduce the fault on seven seeds. In two of them an overload delayed saves beyond 10 s instead, before and after, which was not traced.
+
+## Open: rebuilds feed on themselves
+
+In [the whole target](where-the-time-goes.md) rewinds of popular channels stalled for up to 13.5 s, and one received a segment from seven relays. `known-issues/crowded-rewinds` has 40 relays and 480 viewers, and 60% of its new sessions rewind.
+A busy home looks slow, so the viewer asks two holders of shards, and then four. Each fetches a block of 20 s from eight others. That makes more homes busy.
+
+| Seeds 1 to 3 | Violations of P4 | Overhead |
+|---|---|---|
+| As it is | 9, 9, 5 | 1.72, 1.76, 1.68 |
+| `wide_storage = false` | 0, 0, 0 | 1.17, 1.19, 1.20 |
+| No rebuild while a holder that has served this rewind has a plain copy | 0, 0, 2 | 1.32, 1.33, 1.44 |
+| The same until a request is 3 s old, and except at holders that have served it | 0, 3, 5 | 1.38, 1.72, 1.62 |
+
+Neither rule was kept. With the first, a colluder that serves slowly could hold a rewind back for ever once the honest plain copies are gone. The second restores the feedback whenever homes are 3 s late.
+
+Untried: all viewers rank a block's holders alike, so that one rebuild serves a crowd and adds capacity; and a relay refuses to rebuild while the holders of the shards are busy.

@@ -58,6 +58,14 @@ fn known_issue_reduced_bandwidth_delays_saves() {
 
 #[test]
 #[should_panic(expected = "known issue")]
+fn known_issue_rebuilds_for_many_rewinds_fill_the_uplinks() {
+    assert_promise("known-issues/crowded-rewinds", |report| {
+        !is_violated(report, Property::P4) && report.figures.overhead.unwrap() <= 1.25
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
 fn known_issue_recovery_near_cpu_saturation_is_slow() {
     assert_promise("known-issues/pause-saturated", |report| {
         report.figures.recovery_s.unwrap() <= 5.0
