@@ -64,6 +64,20 @@ a fetch delivers the rest and exits 4. A reader could call such segments revoked
 **A killed show's directory entry took the next run's title,** also an unlisted one's. A profile belongs to the channel, and names no show. It now counts once a head of the listed
 broadcast is at most 5 s older than it. Ending the entry at any later header would make each revocation look like the end and the start of a show.
 
+**A resumed primary and its standby started together,** in 3 of 192 trials. If no claim was first at most homes, each waited by its index at its own highest-ranked home.
+Encoders that reached different homes both had index 0, and tied exactly. Others met by chance, since a link that had yet to claim delayed only the older claimant by 5 s.
+In simulation the primary missed up to two homes, and two restarted while both waited:
+
+| Rule, each added to the last | Forks | Mean time to a start |
+|---|---|---|
+| Before | 18 of 2,800 | 7.9 s |
+| An encoder behind a current claim waits the whole 8 s. The first waits 1 s more for each home where it is not | 2 of 1,200 | |
+| Substitutes count toward no majority, and a new link restarts the later claimant's wait too | 1 of 2,800 | |
+| Nor do links that are over 2 s younger than the claim | 0 of 3,600, of which 800 were unseen | 9.8 s |
+
+The lost time was that of false majorities, and a start without another claimant is unchanged. This is no mutual exclusion: lying homes may delay a start only by 8 s, so
+two timers can still end together. A record of the intent to start, written and then read at a common relay, would be exact, and would leave empty broadcasts behind. It was not built.
+
 ## What is impossible
 
 Each has two histories in which one node receives the same messages, and the design requires opposite results.

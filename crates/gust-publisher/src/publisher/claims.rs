@@ -14,8 +14,11 @@ use super::homes::Homes;
 
 /// Time for an encoder that is ready to sign, and for its head to reach the next one.
 pub(super) const TURN_DURATION: Duration = Duration::from_secs(2);
-/// Bounds the delay that a home can impose.
-const MAX_INDEX: u8 = 3;
+/// Bounds the delay that homes can impose. An older claimant may become ready seconds later, so all of it is waited.
+const MAX_DELAY: Duration = Duration::from_secs(8);
+/// A turn is this much longer for each home with an older claim, up to `MAX_STEP_COUNT`.
+const STEP_DURATION: Duration = Duration::from_secs(1);
+const MAX_STEP_COUNT: u32 = 3;
 /// Another encoder's link counts for this long after a home reported it, since it may be reconnecting.
 const RECONNECT_DURATION: Duration = Duration::from_secs(5);
 /// Homes that must report such a link. One alone may lie, or have missed its close.
@@ -28,17 +31,19 @@ pub(super) struct Claims {
     claimed_at: Option<Instant>,
     /// Since when nothing else has prevented the start.
     ready_at: Option<Instant>,
+    /// When the highest-ranked home last had an older claim.
+    behind_at: Instant,
 }
 
 #[derive(Debug, Default)]
 struct Claim {
+    /// When it was first sent.
+    sent_at: Instant,
     next_renewal_at: Instant,
     /// The highest index that the home has answered. An older claim expires once its encoder has started,
     /// possibly before its first part arrives.
     index: Option<u8>,
     latest_index: u8,
-    /// The highest since the turn last restarted. Claims that were withdrawn by then queue again behind this one.
-    turn_index: u8,
     /// Until then the home counts as linked to another encoder.
     linked_until: Instant,
 }
@@ -57,7 +62,10 @@ impl Claims {
         self.claims
             .retain(|&connection, _| homes.get(connection).is_some());
         for home in homes.iter_responsive(now) {
-            let claim = self.claims.entry(home.connection).or_default();
+            let claim = self.claims.entry(home.connection).or_insert_with(|| Claim {
+                sent_at: now,
+                ..Claim::default()
+            });
             if now >= claim.next_renewal_at {
                 claim.next_renewal_at = now + CLAIM_LIFETIME / 2;
                 outbox.send_control(home.connection, message.clone());
@@ -74,7 +82,7 @@ impl Claims {
     ) {
         if let Some(claim) = self.claims.get_mut(&connection) {
             claim.index = claim.index.max(Some(index));
-            (claim.latest_index, claim.turn_index) = (index, claim.turn_index.max(index));
+            claim.latest_index = index;
             if has_other_link {
                 claim.linked_until = now + RECONNECT_DURATION;
             }
@@ -102,9 +110,6 @@ impl Claims {
     /// Records that another encoder's link has prevented every claimant's start until `now`.
     pub fn restart_turn(&mut self, now: Instant) {
         self.ready_at = self.ready_at.max(Some(now));
-        for claim in self.claims.values_mut() {
-            claim.turn_index = claim.latest_index;
-        }
     }
 
     /// Returns whether an encoder that is otherwise ready may start. `follows_standby` means that an older
@@ -113,23 +118,38 @@ impl Claims {
         if self.is_first(now, homes) {
             return true;
         }
-        // If no encoder is first at most homes, the queue of the highest-ranked one decides.
-        let deciding = (self.iter_answers(now, homes))
-            .filter_map(|(rank, claim)| claim.index.and(Some((rank, claim.turn_index))))
-            .min();
-        let index = deciding.map_or(0, |(_, index)| index.min(MAX_INDEX));
-        let claimed_at = self.claimed_at.unwrap_or(now);
+        // If no encoder is first at most homes, the current queue of the highest-ranked one decides.
+        let answers = (self.iter_answers(now, homes)).filter(|(_, claim)| claim.index.is_some());
+        let queued = answers.clone().filter(|(_, claim)| claim.latest_index > 0);
+        let is_behind = (answers.min_by_key(|&(rank, _)| rank))
+            .is_some_and(|(_, claim)| claim.latest_index > 0);
+        let step_count = MAX_STEP_COUNT.min(queued.clone().count() as u32);
+        // Each new link can make the older claimant await a reconnection again.
+        let claim_times = queued
+            .filter(|_| is_behind && follows_standby)
+            .map(|(_, claim)| claim.sent_at);
+        let claimed_at = claim_times.chain(self.claimed_at).max().unwrap_or(now);
         let ready_at = (*self.ready_at.get_or_insert(now))
             .max(claimed_at + RECONNECT_DURATION * u32::from(follows_standby));
         self.ready_at = Some(ready_at);
-        now >= ready_at + TURN_DURATION * (1 + u32::from(index))
+        if is_behind {
+            self.behind_at = now;
+        }
+        // Encoders that reach different homes can each be first at their own. Those in common then tell them apart.
+        let turn_duration = TURN_DURATION + STEP_DURATION * step_count;
+        now >= (ready_at.max(self.behind_at) + turn_duration).min(ready_at + MAX_DELAY)
     }
 
+    /// Substitutes and late links count toward no majority, since another claimant may not have reached those relays.
     fn is_first(&self, now: Instant, homes: &Homes) -> bool {
-        let answers = self.iter_answers(now, homes);
-        let home_count = answers.clone().count();
-        let first_count = answers.filter(|(_, claim)| claim.index == Some(0)).count();
-        first_count == home_count || first_count > home_count.max(HOME_COUNT) / 2
+        let mut answers = self.iter_answers(now, homes);
+        let is_counted = |&(rank, claim): &(usize, &Claim)| {
+            rank < HOME_COUNT
+                && claim.index == Some(0)
+                && (self.claimed_at).is_some_and(|instant| claim.sent_at < instant + TURN_DURATION)
+        };
+        answers.clone().filter(is_counted).count() > HOME_COUNT / 2
+            || answers.all(|(_, claim)| claim.index == Some(0))
     }
 
     /// Returns the rank of each responsive home, and the claim there.

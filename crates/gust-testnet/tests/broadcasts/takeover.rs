@@ -391,3 +391,50 @@ fn a_restart_after_a_power_loss_abandons_only_what_was_not_saved() {
         }
     }
 }
+
+/// Resumes a paused primary beside its standby. It misses up to two homes, and two restart while both wait for their turn.
+fn race_with_restarting_homes(seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut draw_duration = |range| Duration::from_millis(rng.u64(range));
+    let config = NetworkConfig {
+        seed,
+        relay_count: 7,
+        ..NetworkConfig::default()
+    };
+    let mut network = TestNetwork::start_with(config, |_| {});
+    let mut homes = network.get_storage_order(0, get_channel())[..5].to_vec();
+    let primary = start_with_identity(&mut network, Spool::default());
+    network.run_for_seconds(3);
+    let standby = start_with_identity(&mut network, Spool::default());
+    network.run_for(draw_duration(3000..4000));
+    network.pause_process(primary);
+    network.run_for(draw_duration(6000..12_000));
+    fastrand::Rng::with_seed(seed + 1).shuffle(&mut homes);
+    let zones = [
+        network.create_zone([primary]),
+        network.create_zone(homes[..seed as usize % 3].iter().copied()),
+    ];
+    network.block_path(zones[0], zones[1]);
+    network.resume_process(primary);
+    network.run_for(draw_duration(3000..9000));
+    fastrand::Rng::with_seed(seed).shuffle(&mut homes);
+    (homes[..2].iter()).for_each(|&home| network.kill_process(home));
+    for &home in &homes[..2] {
+        network.run_for(draw_duration(0..1500));
+        network.start_relay(home);
+    }
+    network.run_for_seconds(25);
+    assert!(!has_conflict(&network, &[primary, standby]), "seed {seed}");
+    let [first, second] = [primary, standby].map(|encoder| get_last_sequence(&network, encoder));
+    assert!(first.max(second) >= Some(network.now().unix_ms / 1000 - 1));
+}
+
+#[test]
+fn a_resumed_primary_and_its_standby_take_turns_although_they_reach_different_homes() {
+    gust_log::fixtures::elide_signing_on_this_thread();
+    for seed in [
+        90, 193, 461, 508, 1180, 1291, 1300, 1352, 1418, 1614, 2057, 2181, 2442,
+    ] {
+        race_with_restarting_homes(seed);
+    }
+}
