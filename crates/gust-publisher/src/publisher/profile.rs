@@ -21,7 +21,7 @@ pub(super) struct ProfileSender {
     /// The links that have stored it. Any honest one floods it.
     holders: Vec<ConnectionId>,
     retry_at: Instant,
-    /// The first sequence of this run.
+    /// The first sequence of this show.
     first_sequence: Option<u64>,
 }
 
@@ -36,18 +36,27 @@ impl ProfileSender {
         }
     }
 
+    /// Makes the profile due as at the start of a run.
+    pub fn start_show(&mut self) {
+        (self.record, self.first_sequence) = (None, None);
+    }
+
+    pub fn is_replaced(&self, control: &ChannelControl) -> bool {
+        control.profile() != self.profile
+    }
+
     /// Signs the profile unless the network has it already, and again if its key is revoked. One that the
-    /// streamer has set during this run stays.
+    /// streamer has set during this show stays.
     pub fn sign_profile(&mut self, key: &SessionKey, sequence: u64, control: &ChannelControl) {
         let is_due = match self.record {
             Some((_, serial)) => control.is_revoked(serial),
-            None => control.profile() != self.profile,
+            None => self.is_replaced(control),
         };
         let first_sequence = *self.first_sequence.get_or_insert(sequence);
-        let is_replaced = control.profile_record().is_some_and(|attribute| {
+        let is_set_later = control.profile_record().is_some_and(|attribute| {
             attribute.sequence() > first_sequence && !control.is_revoked(attribute.serial())
         });
-        if is_due && !is_replaced {
+        if is_due && !is_set_later {
             let attribute = ChannelAttribute::sign(key, sequence, &self.profile);
             self.record = Some((
                 ControlRecord::ChannelAttribute(attribute),

@@ -78,14 +78,23 @@ impl Publisher {
             .filter(|other| other.first_sequence > head.position.sequence)
             .min()
         {
-            self.registration.abort_show(now, successor);
+            self.abort_show(now, successor);
+        }
+    }
+
+    /// Ends the show before `successor`. The next one has this run's profile again, which only a newer key can restore.
+    fn abort_show(&mut self, now: Instant, successor: BroadcastId) {
+        self.registration.abort_show(now, successor);
+        self.profile.start_show();
+        if self.profile.is_replaced(&self.control) {
+            self.keys.request_rotation();
         }
     }
 
     fn yield_to(&mut self, now: Instant, successor: BroadcastId) {
         let first_sequence = successor.first_sequence;
         self.queue = Default::default();
-        self.registration.abort_show(now, successor);
+        self.abort_show(now, successor);
         self.recovered_head
             .take_if(|head| head.position.sequence >= first_sequence);
         self.has_yielded = true;

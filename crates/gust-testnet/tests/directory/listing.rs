@@ -224,6 +224,26 @@ fn the_entry_of_a_killed_show_does_not_get_the_profile_of_the_unlisted_one_that_
 }
 
 #[test]
+fn a_primary_that_begins_a_new_show_after_its_standby_has_its_own_title_again() {
+    let mut network = start_network(RELAY_COUNT, 0);
+    let directory = Directory::start(&mut network);
+    let primary = start_listed(&mut network, 0);
+    network.run_for_seconds(5);
+    network.pause_process(primary);
+    let config = gust_publisher::PublisherConfig {
+        profile: ChannelProfile::new("Gunnvor", "Standby").unwrap(),
+        ..configure_listed(&network, Credentials::Identity(create_channel(0).0))
+    };
+    let standby = network.start_publisher_with(config, Spool::default());
+    network.run_for_seconds(75);
+    assert_eq!(directory.find(0).unwrap().title(), Some("Standby"));
+    network.wait_until_saved(standby);
+    network.resume_process(primary);
+    network.run_for_seconds(20);
+    assert_eq!(directory.find(0).unwrap().title(), Some("Speedrun"));
+}
+
+#[test]
 fn colluders_cannot_keep_an_ended_show_in_a_list() {
     let mut network = start_network(RELAY_COUNT, 0);
     let directory = Directory::start(&mut network);
