@@ -322,3 +322,25 @@ fn records_are_answered_by_eight_restarted_relays_of_thirty() {
         );
     }
 }
+
+#[test]
+fn a_stopped_encoder_is_confirmed_although_the_query_runs_late() {
+    for pause_ms in [0, 700, 2000] {
+        let mut network = start_network(0, 5);
+        let (publisher, channel) = start_show(&mut network, 0);
+        network.update_client(publisher, |streamer, _| {
+            streamer.set_chunk_interval(3600 * SECOND)
+        });
+        network.run_for_seconds(7);
+        let query = network.spawn_task(query_status(network.configure_viewer(), channel));
+        network.run_for(Duration::from_millis(4500));
+        network.pause_process(query);
+        network.run_for(Duration::from_millis(pause_ms));
+        network.resume_process(query);
+        let reason = network.wait_for_task(query).map(|status| status.reason);
+        assert!(
+            matches!(reason, Ok(Some(StallReason::EncoderStopped))),
+            "{pause_ms} ms: {reason:?}"
+        );
+    }
+}

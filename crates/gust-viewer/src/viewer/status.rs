@@ -281,10 +281,11 @@ impl StatusQuery {
         }
         if is_running
             && reason == Some(StallReason::EncoderStopped)
-            && (self.flowing_since).is_some_and(|since| now - since >= FLOW_TIMEOUT)
+            && let Some(since) = self.flowing_since
             && has_fresh_header(now, session, |_| true)
         {
-            return confirm(ChannelState::Offline, reason);
+            // The publisher answers, so this wait may outlast `ANSWER_TIMEOUT`.
+            return confirm(ChannelState::Offline, reason).filter(|_| now - since >= FLOW_TIMEOUT);
         }
 
         let unix_ms = self.records.round().estimate_unix_ms(now);
