@@ -36,7 +36,7 @@ Of the raiders' parts, 3.4% are later than 500 ms: 0.5% in joins, and 2.7% in th
 
 A relay's uplink queue was the longest stage for at most 12% of the late parts in any 2 s of those runs, so the send queue was left alone.
 
-Untried, in order of promise:
+[backup-copies.md](backup-copies.md) takes this further. Untried at the time, in order of promise:
 
 - A home asks the publisher for an announced part after 0.7 s, but every delivery of a later part prolongs that to 2.1 s. That is meant for a backlog, and probably explains the third row.
 - A probe of a silent source would let each tier subscribe elsewhere while the publisher is still moving. Today each waits for an announcement, and then a round trip.

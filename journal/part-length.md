@@ -63,6 +63,8 @@ A relay needs about twice the CPU for a channel. Scenarios that ration CPU were 
 `cold-start` (join p99 18 s), `pause` (two saves after 12 s) and `outage-small` without its exemption (live share 0.977 to 0.998 on six seeds). They and the other scenarios with a fraction of a
 core now state `part_ms = 200`, as do the reproductions of known issues. `slow-sources` has no such limit, and its share at the best rendition fell from over 93% to 90.6%.
 
+Busy homes now get [long parts](long-parts-under-load.md), which removes most of that difference.
+
 A kill between the upload of a part and its write to the spool abandons that segment. That interval now comes four to six times as often.
 
 ## Before and after, on real processes
