@@ -75,7 +75,8 @@ fn bytes_that_waited_for_a_paused_publisher_are_not_live() {
     let cluster = Cluster::start(5, 5);
     let mut viewer = cluster.spawn_viewer("viewer", &[]);
     let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
-    feed_timestamps(&mut publisher, 250_000, Duration::from_secs(24));
+    // The publisher knows no average rate yet, so it takes 10 s of unblocked reading to see that the backlog has ended.
+    feed_timestamps(&mut publisher, 250_000, Duration::from_secs(30));
     viewer.wait_for_state("live", TIMEOUT);
     pause_process(&publisher);
     assert_eq!(viewer.wait_for_exit(), Some(0));
@@ -113,13 +114,35 @@ fn video_that_waited_for_a_paused_publisher_is_not_live() {
     wait_until("video", TIMEOUT, || list_plays(&viewer).len() > 5);
     pause_process(&publisher);
     assert!(encoder.wait().unwrap().success());
-    // Each part is one fragment of at least 200 ms, which bounds its capture time from the first's.
     let plays = list_plays(&viewer);
+    let frames = list_frames(&cluster, &viewer.read_stdout());
     let get_time_ms = |event: &Value| event["time_ms"].as_u64().unwrap();
-    let start_ms = get_time_ms(&plays[0].0);
-    for (index, (event, _, is_live)) in (0..).zip(&plays) {
-        let lag_ms = get_time_ms(event).saturating_sub(start_ms + index * 200);
+    let lags = plays.iter().map(|(event, offset, is_live)| {
+        let index = frames.partition_point(|(frame_offset, _)| frame_offset <= offset) - 1;
+        let lag_ms = get_time_ms(event).saturating_sub(get_time_ms(&plays[0].0) + frames[index].1);
         assert!(!is_live || lag_ms <= MAX_LIVE_LAG_MS, "{lag_ms}: {event}");
-    }
+        lag_ms
+    });
+    assert!(lags.max() > Some(MAX_LIVE_LAG_MS));
     assert!(plays.last().unwrap().2, "the viewer did not return to live");
+}
+
+/// Returns the byte offset and the time in milliseconds of each frame of `movie`, both counted from the first.
+fn list_frames(cluster: &Cluster, movie: &[u8]) -> Vec<(usize, u64)> {
+    std::fs::write(cluster.path("movie.mp4"), movie).unwrap();
+    let output = Command::new("ffprobe")
+        .args("-v quiet -show_entries packet=dts_time,pos -of csv=p=0".split(' '))
+        .arg(cluster.path("movie.mp4"))
+        .output();
+    let frames = Vec::from_iter(assert_success(output.unwrap()).lines().map(|line| {
+        let (seconds, offset) = line.split_once(',').unwrap();
+        (
+            offset.parse::<usize>().unwrap(),
+            (seconds.parse::<f64>().unwrap() * 1000.0) as u64,
+        )
+    }));
+    let (first_offset, first_ms) = frames[0];
+    Vec::from_iter(
+        (frames.iter()).map(|(offset, time_ms)| (offset - first_offset, time_ms - first_ms)),
+    )
 }
