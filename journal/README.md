@@ -69,6 +69,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [The archive and the fetcher under load](archive-under-load.md)
 - [Rewinds that played nothing for 10 s](rewinds-at-scale.md)
 - [Saves took minutes to resume after a CPU overload](recovery-from-cpu-overload.md)
+- [Long parts while the homes lack CPU time](long-parts-under-load.md)
 
 ## The publisher
 
@@ -78,6 +79,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Cut-off encoders](cut-off-encoders.md)
 - [A standby publishes its input after the primary's end marker: unchanged](standby-after-clean-end.md)
 - [A publisher exits only once its video is spread](spreading-before-exit.md)
+- [Backup copies while a new push home is unproven](backup-copies.md)
 
 ## Storage
 
@@ -137,6 +139,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 ## Measurements
 
 - [Where the time goes](where-the-time-goes.md)
+- [Who gets a late part](late-parts.md)
 - [The target network, simulated](full-scale.md)
 - [Runs on 241 and 1,000 machines](real-machines.md)
 - [Baseline](baseline.md)
@@ -148,6 +151,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 
 ## Audits and reviews
 
+- [The release checks of 0.6.0](release-0.6.0.md)
 - [Independent audit](independent-audit.md)
 - [Black-box check of the promises](audit.md)
 - [Review against the specifications](specification-review.md)
