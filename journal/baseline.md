@@ -68,3 +68,32 @@ A relay without viewers takes 19 MB, and an idle connection 3.5 to 3.6 KB. Cold 
 
 The goal of 3 times nginx is missed for both bold cases. One run at 7948b89 with `--seconds 6`, not the default 4, gave 3.0 and 2.7.
 The default window may include more of the viewers' settling, or a later commit lost the gain; we did not find out which.
+
+## 0.6.0 against 5733399f
+
+Real processes, alternating on a 32-core AMD EPYC, each commit with its own lab. The new build has long parts and backup copies, and precedes the last few fixes.
+Only the first pair had an idle host: in the others its CPUs waited 15 to 548 s for other tenants, which is why nginx's own cost varies.
+
+| CPU-s/GB, `gust-lab compare --runs 1` | 5733399f | New |
+|---|---|---|
+| Seconds that the CPUs waited for their host | 0, 167, 548 | 0, 15, 124 |
+| nginx | 2.15, 2.05, 2.15 | 2.26, 3.70, 3.11 |
+| One connection | 0.62, 0.58, 0.61 | 0.66, 0.75, 0.90 |
+| All connections | 0.90, 1.21, 1.05 | 1.32, 1.62, 1.57 |
+| A browser's | 1.02, 1.08, 1.03 | 1.27, 1.37, 1.39 |
+| 33 ms parts: moq-relay | 10.8, 10.5, 8.7 | 10.8, 13.8, 14.8 |
+| All connections | 3.43, 3.21, 3.08 | 3.32, 3.70, 4.05 |
+| A browser's | 3.94, 4.03, 3.43 | 3.42, 4.02, 4.25 |
+| `gust-lab bench --viewers 10`, ms per channel-second, from CPU-s/GB at the nominal 250 KB/s | 23, 37, 30 | 21, 28, 32 |
+| `gust-lab bench --duration 20s` | 3.37, 6.14, 8.23 | 3.06, 3.18, 4.25 |
+| Its join p99, ms | 17, 63, 520 | 13, 15, 21 |
+
+In the idle pair, a viewer with all its connections costs 47% more than before at 200 ms parts, and a browser 25% more. That is a regression, and the goal of three times nginx is
+further away than it was. The whole small network costs 9% less.
+
+Recovery from a pause of 10 s, with 40 relays on 12 cores, 200 channels, 2,000 viewers and each build's default part length:
+
+| | Relay CPU before the pause | Seconds until 99% are live |
+|---|---|---|
+| 5733399f, 200 ms parts | 84, 60, 68% | Void (unhealthy before the pause), 3, 4 |
+| New, 50 ms parts and long parts | 65, 87, 71% | 4, 4, 3 |
