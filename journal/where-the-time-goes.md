@@ -90,6 +90,23 @@ The run took 43 minutes and 11.5 CPU-hours, since the hypervisor took a third of
 **Question.** What breaks first when 20,000 viewers a second join one channel, up to 3 million? At a hundredth of the size it is the uplinks, from about 19,000 viewers. That cannot show
 the depth of the tree, the homes' load, or the referrals among 6,000 relays. `scenarios/event-3m.toml` needs one machine with 32 cores.
 
+**The uplinks break first, at 2.0 million viewers.** Simulated at full size with weight 4, seed 501, one run, with the [change to late parts](late-parts.md). It took 22 minutes and 34 GiB.
+The stream has 2 Mbit/s on average. The 5,100 honest relays have about 5.05 Tbit/s, so the limit is 2.5 million viewers.
+
+| Viewers | What happens |
+|---|---|
+| Up to 0.7 million | The p99 of parts is under 1 s, except in seconds with a large segment |
+| From 0.9 million | Each large segment reaches all viewers at once. The p99 is then 1.6 to 1.8 s for a second, and about 800 ms otherwise |
+| From 1.8 million | The join p99 stays above 2.2 s |
+| From 2.04 million | Over 1% of the parts are never played, and the live share falls below 100%. That is 81% of the limit |
+| 3 million | About 80% are live, at up to 4.9 Tbit/s. 288,000 never play |
+
+- **Nothing collapses, and no safety property fails.** The streamer's traffic does not grow, every segment is saved (p99 692 ms), and a part takes four to six hops.
+- **The join rate is no limit.** Up to 1.3 million viewers the join p99 is about 1,230 ms, and handshakes take 1% of the relays' cores. In the overload they take 5 to 7%, and the mean relay stays 77% idle.
+- **Large relays fill last.** At 1.7 million viewers the median relay of 1 Gbit/s sends at 88%, and that of 10 Gbit/s at 46%. Those hold 30% of the capacity. A swarm's width counts ranks and not their bandwidth,
+  so viewers reach them only by being shed. That is why queues form long before the network is full.
+- **Established viewers are not protected.** They are live for 97.5% of their time, against 99.9% in the smaller overloads' goal. Admission leaves too little room for a run of large segments on the one channel that fills every relay: from 145 to 148 s the live share fell by ten points.
+
 ## Earlier runs
 
 They had two questions.
