@@ -85,6 +85,10 @@ Mean percentages over the honest relays. The first six columns divide their core
 
 The run took 43 minutes and 11.5 CPU-hours, since the hypervisor took a third of the machine for most of it. With the diagnosis it needed 62.3 GiB and 1.6 GiB of swap.
 
+### A second seed
+
+**Question.** Does the whole target keep every property on an unseen seed, with the changes to late parts, to introducers and to the publisher's failover? What do they gain at full size?
+
 ## 3 million viewers on one channel
 
 **Question.** What breaks first when 20,000 viewers a second join one channel, up to 3 million? At a hundredth of the size it is the uplinks, from about 19,000 viewers. That cannot show
@@ -95,7 +99,7 @@ The stream has 2 Mbit/s on average. The 5,100 honest relays have about 5.05 Tbit
 
 | Viewers | What happens |
 |---|---|
-| Up to 0.7 million | The p99 of parts is under 1 s, except in seconds with a large segment |
+| Up to 0.7 million | The p99 of parts is under 1 s, except in the first 5 s, while the swarm forms (up to 1.6 s), and in six later seconds (up to 1.4 s) |
 | From 0.9 million | Each large segment reaches all viewers at once. The p99 is then 1.6 to 1.8 s for a second, and about 800 ms otherwise |
 | From 1.8 million | The join p99 stays above 2.2 s |
 | From 2.04 million | Over 1% of the parts are never played, and the live share falls below 100%. That is 81% of the limit |
