@@ -20,6 +20,7 @@ from audit.video.clips import (
 
 SAFETY, TIMELINESS = Severity.SAFETY, Severity.TIMELINESS
 LAG_LIMIT_S = 5.1
+FREEZE_TIME_S = 1
 RECOVERY_LIMIT_S = 5 + 2  # and up to two keyframe intervals
 OUTAGES = ("kill_all", "pause_all", "partition")
 LOSS_WARNING = re.compile(r"(\S+Z) +WARN .*(?:video was lost|dropped)")
@@ -113,7 +114,10 @@ class ChannelChecker:
         self.findings.require(bool(samples), Severity.VOID, "browser runs", self.name)
         previous_index = 0
         lags_by_encoder: dict[int, list[tuple[float, Record]]] = defaultdict(list)
-        for sample in samples:
+        for previous, sample in pairwise(samples):
+            # After a freeze of the page, the recorder's timer can run before the player's.
+            if sample["time"] - previous["time"] > FREEZE_TIME_S:
+                continue
             detail = (self.name, sample)
             if self.is_calm(sample["time"]):
                 is_live = sample["state"] == "live"
