@@ -775,3 +775,25 @@ The streamer of `gust-testnet` keeps 200 ms. At 50 ms nine tests fail, since the
 ### Not read
 
 The wire vectors, the fuzz targets, the new tests in virtual time, and the simulator outside its transport. No test was rerun with its fix reverted.
+
+## Replacements of flaky tests before 0.6.0
+
+A model that wrote none of them read each change, and asked whether it checks the same promise, hides a fault of the product, or adds a race.
+
+| Change | Verdict |
+|---|---|
+| `catch_up.rs` waits until the one disk that it keeps has the last record. Without that, a closed show was once listed as `open`, with exit 0 | Accepted. That answer is incomplete, not wrong: `open` says that no close is known, and a fetch then exits 4. The close was on three of five disks, and all three were erased, which no promise covers. Within the promise, `loss_at_exit` lists 24 of 24 shows as closed |
+| `kill_relay` waits for the process's exit, not for its port | Stricter |
+| `watch.rs` reads the title after a save of the second run, not after any save | Accepted. The first save can be the killed run's, and nothing bounds the time until a new title |
+| `shows.rs` polls through empty output | Accepted once any list with exit 0 had to be the expected one, which is stricter than before |
+| Viewers get SIGTERM before their record is read. Tests wait for a viewer's start, a listener, a reload and the catch-up on records | Accepted. These are preconditions, and every assertion stands |
+| The killed publisher's clip is cut at three chosen layouts, not at a random moment | Stricter. The flakiness was a bug of `gust export` and the player, which is fixed |
+| `history.rs` kills at parts 1 to 4 of a segment whose predecessor is saved. The upgrade test ends its show instead of killing it | Accepted. The first is still in mid-segment, and the second tests stored files, not a crash |
+| Test publishers are fed on a fixed schedule | Stricter: back-pressure no longer slows the input |
+| `repeated_partitions_…` broadcasts for 80 s, not 70 | Accepted. The old test was wrong, since its broadcast could end early with every promise kept. Faults and limits stand |
+| Two SRT tests loop their clip, and compare its start | Accepted. The same frames, loss and seed. Other tests assert the shutdown |
+| Browser tests wait for the publisher's events instead of sleeping. Unpromised waits last 100 s, not 10 or 60 | Accepted. The bounds of 5 and 10 s stand. Two killed publishers have now saved everything, so only other tests recover a spool |
+| The honest relays are held back until the altering one is rejected. The jitter test first forces an underrun | Accepted. Both remove a race, and keep their assertions |
+| The model's oracle drops two excuses, and does not count "may not be saved" as a false abandonment | Stricter. That message claims nothing, and three tests still require the definite one |
+| The tutorial's test encodes a tiny picture | Accepted. An encoder that is slower than real time is rightly not live |
+| Real-time tests start after the CPU-bound ones | No test is dropped. They no longer run beside that load, which was never a stated workload |
