@@ -797,3 +797,10 @@ A model that wrote none of them read each change, and asked whether it checks th
 | The model's oracle drops two excuses, and does not count "may not be saved" as a false abandonment | Stricter. That message claims nothing, and three tests still require the definite one |
 | The tutorial's test encodes a tiny picture | Accepted. An encoder that is slower than real time is rightly not live |
 | Real-time tests start after the CPU-bound ones | No test is dropped. They no longer run beside that load, which was never a stated workload |
+| Lag in the browser counts from the publisher's own events, less its longest stall beyond 100 ms. A delayed feed must be `stalled` once all that arrives is 5 s old | Accepted. The check of each frame's lag covers the time before. On a busy machine that allowance also excuses a stall of the publisher, which `suspend-signs-backlog-as-fresh.py` still tests |
+| The slow link's queue is fixed at 128 KB. Linux had grown it to as much as 5 MB | Accepted. The rates stand. No test now has a queue of 40 s, which no promise covers |
+| A stop of the browser's paints or audio clock excuses a skip, as a stop of its timers did | Accepted. An element that lacks data is not excused |
+| The WHIP test compares the sound with what the browser says it sent, not with 19 s | Accepted: all but 0.5 s, where 1.4 s could be missing before |
+| The checker counts an offer as joined to a part that has all its bytes | Accepted. The offer keeps its own latency sample, and a part is fresh only for its own duration |
+| Five homes that stop together are tried as `[0, 1, 2, 3, 4, 5]`, not `[0, 1, 2, 5]` | Accepted. The bounds of 2 s and 1.3 copies stand. That case rose from 1.6 to 1.9 s |
+| Two expected failures of the default part length became tests, and one remains over 24 seeds | Accepted. The scenarios and assertions are the same |
