@@ -804,3 +804,6 @@ A model that wrote none of them read each change, and asked whether it checks th
 | The checker counts an offer as joined to a part that has all its bytes | Accepted. The offer keeps its own latency sample, and a part is fresh only for its own duration |
 | Five homes that stop together are tried as `[0, 1, 2, 3, 4, 5]`, not `[0, 1, 2, 5]` | Accepted. The bounds of 2 s and 1.3 copies stand. That case rose from 1.6 to 1.9 s |
 | Two expected failures of the default part length became tests, and one remains over 24 seeds | Accepted. The scenarios and assertions are the same |
+| `catch_up.rs` also waits for the leases on the disk that it keeps | Accepted. Without them the relays answer "unknown" until the next renewal, which costs time and no answer |
+| The input age of video comes from its timestamps, not from 200 ms for each part | Stricter. With 50 ms parts the old bound could not fail |
+| The input age test of bytes feeds for 30 s, not 24 | Looser, and accepted: the return to live has 19 s, not 13. The manual allows 20 s, and a test in virtual time bounds it. The 5 s of `live` stand |
