@@ -33,7 +33,9 @@ const JOIN_INTERVAL: Duration = Duration::from_millis(8);
 /// While coalescing, a chunk waits for further ones until one arrives this long after its capture. Chunks end at
 /// frames, so that gives parts of about [`CADENCE_INTERVAL`].
 const COALESCED_DURATION: Duration = Duration::from_millis(160);
-/// If none does, it waits until this long after its capture.
+/// The chunks of a backlog are joined only if they were captured within this time, so its parts are no longer.
+const MAX_COALESCED_SPAN: Duration = Duration::from_millis(180);
+/// If no chunk arrives, one waits until this long after its capture.
 const MAX_COALESCING_DELAY: Duration = CADENCE_INTERVAL.saturating_add(Duration::from_millis(20));
 
 /// What to do next.
@@ -264,8 +266,10 @@ impl Segmenter {
             .chunks
             .pop_front()
             .expect("a payload is due only if a chunk is queued");
-        if position.part >= JOIN_PART_INDEX || self.is_coalescing {
-            self.join_following_chunks(&mut chunk, part_limit);
+        if position.part >= JOIN_PART_INDEX {
+            self.join_following_chunks(&mut chunk, part_limit, Duration::MAX);
+        } else if self.is_coalescing {
+            self.join_following_chunks(&mut chunk, part_limit, MAX_COALESCED_SPAN);
         }
         self.queued_bytes -= chunk.byte_count();
         let payload = match chunk.renditions.is_empty() {
@@ -300,11 +304,14 @@ impl Segmenter {
         (draft, chunk.segment_hint)
     }
 
-    /// Appends the queued chunks that fit into one part of `part_limit` bytes to `chunk`.
-    fn join_following_chunks(&mut self, chunk: &mut Chunk, part_limit: usize) {
+    /// Appends the queued chunks that fit into one part of `part_limit` bytes to `chunk`, as far as they were
+    /// captured within `max_span` of it.
+    fn join_following_chunks(&mut self, chunk: &mut Chunk, part_limit: usize, max_span: Duration) {
         let (mut byte_count, mut joined) = (chunk.byte_count(), Vec::new());
         while let Some(next) = self.chunks.pop_front_if(|next| {
-            byte_count + next.byte_count() <= part_limit && can_join_chunks(chunk, next)
+            byte_count + next.byte_count() <= part_limit
+                && next.captured_at - chunk.captured_at <= max_span
+                && can_join_chunks(chunk, next)
         }) {
             byte_count += next.byte_count();
             chunk.segment_hint = next.segment_hint;

@@ -119,3 +119,26 @@ fn joined_renditions_keep_their_bytes_and_keyframes() {
         assert_eq!(keyframe_offsets, expected_offsets);
     }
 }
+
+#[test]
+fn a_backlog_is_joined_into_parts_of_at_most_200_ms() {
+    let mut encoder = start_encoder();
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    count_parts_per_second(&mut encoder, 3);
+    let first_index = encoder.parts.len();
+    // A discontinuity waits for the next segment, and the other chunks queue behind it.
+    for index in 0..16 {
+        let mut chunk = encoder.create_chunk(100);
+        chunk.captured_at = chunk.captured_at - CHUNK_DURATION * (16 - index);
+        chunk.is_discontinuity = index == 0;
+        encoder.push_chunk(chunk);
+    }
+    encoder.run_for(Duration::from_secs(2));
+    let lengths = encoder.parts[first_index..]
+        .iter()
+        .map(|part| part.payload.len());
+    assert_eq!(
+        Vec::from_iter(lengths.filter(|length| (1..10_000).contains(length))),
+        [400; 4]
+    );
+}
