@@ -91,6 +91,8 @@ fn a_pipe_above_the_signing_rate_is_not_live_and_the_streamer_is_told() {
     let cluster = Cluster::start(3, 3);
     let mut viewer = cluster.spawn_viewer("viewer", &[]);
     let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    // A small pipe runs empty whenever its writer waits for a CPU, and the publisher then seems to keep up.
+    rustix::pipe::fcntl_setpipe_size(publisher.child.stdin.as_ref().unwrap(), 1 << 20).unwrap();
     feed_timestamps(&mut publisher, 30_000_000, Duration::from_secs(2));
     assert_eq!(viewer.wait_for_exit(), Some(0));
     assert!(assert_true_lags(&viewer) > MAX_LIVE_LAG_MS);
