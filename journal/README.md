@@ -133,6 +133,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Unlike scenarios and paired sweeps](unlike-scenarios.md)
 - [Fuzzing](fuzzing.md)
 - [The duration of CI](ci-duration.md)
+- [Finding the races in the command-line tests](flaky-command-tests.md)
 - [The browser suite under load](browser-tests-under-load.md)
 - [Testing the tutorial](tutorial-test.md)
 
