@@ -59,7 +59,7 @@ traffic grows 1.05 times in the raid instead of 1.02, and at most 1.26 instead o
 
 ## The whole of `raid.toml`
 
-Seeds 911 to 920 at 8bbf0fa3. The worst cohort's p99 is 453, 465, 520, 561, 594, 602, 836, 1,036, 1,188 and 1,819 ms. **The goal of 500 ms is met on two.** What limits it:
+Seeds 911 to 920, with the changes of 8bbf0fa3 on a slightly earlier base. The worst cohort's p99 is 453, 465, 520, 561, 594, 602, 836, 1,036, 1,188 and 1,819 ms. **The goal of 500 ms is met on two.** What limits it:
 
 | Limit | Size |
 |---|---|
@@ -71,6 +71,9 @@ Seeds 911 to 920 at 8bbf0fa3. The worst cohort's p99 is 453, 465, 520, 561, 594,
 
 A probe of a silent source was worked through and not built. It needs a timeout and a round trip, by when the new primary's announcement has arrived. It would help only
 the viewers that lose both links. Dialling a substitute at the first unanswered ping is untried.
+
+`explore --kind diverse`, seeds 930000 to 930009, has no violation. Its worst cohorts have 623, 643, 684, 803, 889, 987, 1,196, 1,434 and 2,023 ms, and one is infinite. Three meet 700 ms,
+against two before and a goal of nine. They were not traced.
 
 ## Shards on the same uplink
 

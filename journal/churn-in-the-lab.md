@@ -76,3 +76,11 @@ With that change the whole scenario passes on seed 107, which had 12 such violat
 **The outage of seed 105 is open.** Six viewers of one channel stall for 10 to 13 s. The publisher's trace shows its homes declining to spread blocks, so that it
 uploaded shards itself, on an uplink of six times the stream. Then its push home left. For 15 s it changed the push home about once a second and sent parts to
 several homes, while its dials took seconds. That its own uplink was full is inferred from those delays, not measured.
+
+## Six more seeds
+
+Simulated, after shards came to [wait for an idle uplink](backup-copies.md#shards-on-the-same-uplink). That change removes the suspected cause of seed 105, which was not run again.
+Seeds 201 to 204, 209 and 210 of `volunteers.toml` keep every property. Viewers are live 99.993 to 100% of the time, no audited segment is lost, and all 1,800 fetches succeed, with a p99 of 2.3 to 2.8 s.
+Ten seeds were planned. With 50 ms parts one takes about 15 minutes of CPU time, and the other four were not run.
+
+`quarter-lost.toml`, seed 201: viewers are live throughout, and all 1,000 audited segments fetch, with a p99 of 1.4 s.

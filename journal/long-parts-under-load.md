@@ -18,6 +18,9 @@ each write to a child, a viewer or the publisher. No one item dominates. The cos
 A home asks for long parts from 56% utilization, for 10 s and until it is below 25%. Three must ask, so two colluders cannot add the delay. The publisher also joins in an outage and for 10 s after it:
 nobody is live then, and the backlog costs a quarter of the signatures. A source whose chunks are already 160 ms apart is not delayed.
 
+The first version joined a backlog up to the size of a part, which for a slow stream is seconds of media. A test on real processes caught it, and a joined part now spans at most 200 ms.
+The results below are from before that limit.
+
 The checker had taken every offer that begins no part for unsigned. It now accepts one that the preceding part has the bytes for, and times it from its own capture.
 
 ## Results

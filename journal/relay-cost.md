@@ -63,3 +63,20 @@ Homes get each header from the publisher too, so their copies matter only when i
 
 4ad4619 and ff81709 instead remove two false triggers of the threads: the slow first handshake of a process, and one wait for a core. Neither was
 timed by itself. With them no worker thread started in six idle runs. On a machine with a load average of 19 to 41, six to ten of the ten relays still started some.
+
+## A viewer's other connections cost more than at 5733399f (open)
+
+On an idle host, `gust-all-connections` at 200 ms parts costs 1.32 to 1.62 CPU-s/GB, against 0.90 to 1.21 at 5733399f. With one connection it is 0.66 against 0.62.
+The first guess was more messages on standby and control links. The simulator does not bear that out. It ran five relays, one channel and 100 viewers that stay, for 30 and for 70 s, and these are the differences:
+
+| Messages a viewer-second | 5733399f | Now |
+|---|---|---|
+| Parts to the viewer | 5.0 | 5.0 |
+| Headers to the viewer | 1.0 | 1.0 |
+| Checkpoints from the viewer | 0.6 | 0.6 |
+| Pings, each with a pong | 0.23 | 0.20 |
+| Challenges, each with a proof | 0.03 | 0.03 |
+| Headers that relays receive | 1.0 | 0.36 |
+
+The benchmark's load is unchanged too. **The cause was not found.** Either a message costs more, or real timing keeps standbys from being thinned, which would add four headers a viewer-second.
+A count on real processes would tell them apart. The one attempt was void, on a busy machine.
