@@ -15,6 +15,8 @@ The review against the specifications is [in its own entry](specification-review
 The first version of `check-upgrade` deleted the segment files, and the fetch found nothing. So did the earlier release: a store finds its shards by the number of
 a segment file. The script now truncates those.
 
+Both scripts passed at ca354186 and again at 829942af.
+
 ## Reproducers of earlier bugs
 
 112 scripts, each written for one bug of 58a5a24 or 5733399f, ran against ca354186. They are not in the repository. 106 passed, once their wire client spoke `gust.4`.
@@ -31,28 +33,34 @@ None of the other six showed a bug, and each passed once adapted:
 
 25 further modes of those scripts passed. One more took an uplink's rate; set to the stream's own 2 Mbit/s, it could not save its backlog, and proves nothing.
 
+The whole set was not repeated on the last changes. Six long scripts passed on a debug build of bf173b9c. A seventh, with 30 relays and 38 Mbit/s, failed in its set-up:
+the publisher did not exit within 120 s, while nine scripts saturated the two cores and the disk stalled. That run was then stopped. This script and two others passed
+on a release build of e159984f.
+
+A show by SRT lasted 75 minutes, past the wrap of SRT's timestamps, and its recording had 45,000 of 45,000 pictures and 71,100 of 71,100 audio frames.
+
 ## Fuzzing
 
 Four targets are new: `directory_record`, `directory_request`, `http3_frame` and `output_file`. `segment_store` and `tls_record` compiled, but failed while building their
-seeds, which no check but a run shows. Each of the 24 then ran for at least 600 s. A run got only about a fifth of a core, so the table has the CPU time too.
+seeds, which no check but a run shows. Each of the 24 then ran for at least 600 s, on ca354186 or fa10ceb6. Most runs got only about a fifth of a core, so the table has the CPU time too.
 
 | New or changed parser | Target | Seconds | CPU s | Executions | Edges |
 |---|---|---:|---:|---:|---:|
 | MPEG-TS with H.264, HEVC, AAC and Opus; FLV | `container` | 1,202 | 261 | 1,484,761 | 4,827 |
-| Enhanced RTMP, HEVC, AV1, colours | `flv_tag` | 601 | 138 | 1,481,245 | 4,705 |
+| Enhanced RTMP, HEVC, AV1, colours | `flv_tag` | 1,202 | 251 | 2,622,684 | 4,862 |
 | SRT | `srt_datagram` | 1,204 | 272 | 287,864 | 6,486 |
-| WHIP and SDP | `whip_request` | 602 | 114 | 38,017 | 15,403 |
-| Fragments and CEA-608 | `mp4_fragment` | 601 | 99 | 381,822 | 3,292 |
+| WHIP and SDP | `whip_request` | 1,203 | 493 | 210,413 | 16,192 |
+| Fragments and CEA-608 | `mp4_fragment` | 1,202 | 360 | 1,441,955 | 3,398 |
 | Format changes in files and pipes | `output_file` | 1,202 | 274 | 593,709 | 2,633 |
 | HTTP/3 and QPACK | `http3_frame` | 601 | 75 | 5,837,605 | 391 |
-| Seed lists, links and addresses | `share_link` | 601 | 102 | 755,129 | 1,367 |
+| Seed lists, links and addresses | `share_link` | 1,202 | 221 | 1,486,185 | 1,406 |
 | Directory queries | `directory_request` | 601 | 119 | 2,860,887 | 1,957 |
 | Listings and thumbnails | `directory_record` | 601 | 107 | 3,529,650 | 2,256 |
-| Broadcast records and segment indexes | `broadcast_statement` | 601 | 90 | 1,279,420 | 1,939 |
-| Messages and part deltas | `wire_frame` | 601 | 112 | 2,365,446 | 7,277 |
-| Segment files, version 2 | `segment_store` | 601 | 57 | 67,312 | 3,193 |
+| Broadcast records and segment indexes | `broadcast_statement` | 1,202 | 365 | 3,775,256 | 1,969 |
+| Messages and part deltas | `wire_frame` | 1,203 | 340 | 7,263,654 | 7,525 |
+| Segment files, version 2 | `segment_store` | 1,202 | 203 | 266,207 | 3,417 |
 | Recordings, version 3 | `recording` | 601 | 99 | 203,890 | 2,678 |
-| Running nodes | `state_machines` | 675 | 286 | 1,335 | 46,341 |
+| Running nodes | `state_machines` | 2,535 | 1106 | 11,955 | 48,020 |
 | | `clip` | 601 | 168 | 6,988,165 | 2,113 |
 | | `control_store` | 601 | 175 | 36,245 | 4,894 |
 | | `proof_file` | 601 | 168 | 5,733,274 | 933 |
@@ -80,7 +88,7 @@ memory, no test was found for a relay's 400,000 records, a witness hop's 128 sen
 
 | File | Variants | Result |
 |---|---:|---|
-| Seed list | 23 | CRLF and a byte-order mark are read. A list with a changed first line, or with bare CR line ends, is ignored |
+| Seed list | 23 | CRLF, mixed line ends and trailing spaces are read. A list with a changed first line, or with bare CR line ends, is ignored |
 | Network file by URL | 28 | The same result, or an error with the cause |
 | Membership snapshot | 26 | Likewise |
 | RTMPS certificate | 11 | The same result, except for an empty file |
@@ -89,7 +97,7 @@ memory, no test was found for a relay's 400,000 records, a witness hop's 128 sen
 
 ## Outside the checkout
 
-| Check | Result at fa10ceb6 |
+| Check | Result at fa10ceb6, and for the first also at 829942af |
 |---|---|
 | `cargo install --locked --git URL gust` | Its demo listed four channels, served the front page, and played without a gap |
 | `scripts/build-deb`, then `dpkg -i` and `--purge` on overlays of `/usr`, `/etc` and `/var` | The same. The purge keeps `/etc/gust`. The systemd unit was not started |
