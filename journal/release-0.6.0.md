@@ -97,7 +97,7 @@ memory, no test was found for a relay's 400,000 records, a witness hop's 128 sen
 
 ## Outside the checkout
 
-| Check | Result at fa10ceb6, and for the first also at 829942af |
+| Check | Result at fa10ceb6, and for the first two also at 829942af |
 |---|---|
 | `cargo install --locked --git URL gust` | Its demo listed four channels, served the front page, and played without a gap |
 | `scripts/build-deb`, then `dpkg -i` and `--purge` on overlays of `/usr`, `/etc` and `/var` | The same. The purge keeps `/etc/gust`. The systemd unit was not started |
