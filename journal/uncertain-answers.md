@@ -91,3 +91,19 @@ Each has two histories in which one node receives the same messages, and the des
 
 `gust publish` exits 1 if the channel's first 64 ranks block it. A record could name later holders, but live viewers and carriers find the stream by rank,
 so nobody could watch it. That has no small fix.
+
+## Unseen seeds
+
+Seeds 800,000 to 806,499 ran with the first four fixes. All eight violations also show without them. None is fixed, and the causes are read from the histories, not confirmed by a fix.
+
+| Seed | Violation |
+|---|---|
+| 804,748 and 806,258 | A revocation split a show in a partition, and the viewer got the second broadcast without the first one's record. It named the first `restart` or `revoked`, where `unknown` was true |
+| 801,744 | The same for a pipe, whose `revoked` gap covered the second broadcast |
+| 801,727 | A file passed a takeover, and named the last part of a paused primary `unavailable`, which was saved 6 s later. It exited 4 |
+| 800,597 | A default fetch had not ended after 25 minutes. Three colluders kept listing a segment that no honest relay had, and answered each request as busy |
+| 805,922 | A rewind still waited at the end of the run, after a killed broadcast that its restart had met in a partition |
+| 806,038 | A rewind exited 4 with an `unknown` gap after a restored backup, a revocation and a vouch |
+| 804,638 | `gust status` exited 4 for a revoked thief's open show |
+
+Later changes of timing hide 800,597 and 801,727. A wrong guess: the sweep looked clean for an hour, because its output was searched for a word that it does not print.
