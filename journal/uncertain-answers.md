@@ -94,14 +94,14 @@ so nobody could watch it. That has no small fix.
 
 ## Unseen seeds
 
-Seeds 800,000 to 806,499 ran with the first four fixes. All eight violations also show without them. None is fixed, and the causes are read from the histories, not confirmed by a fix.
+Seeds 800,000 to 806,499 ran with the first four fixes. All eight violations also show without them. Only 800,597 is fixed. The other causes are read from the histories.
 
 | Seed | Violation |
 |---|---|
 | 804,748 and 806,258 | A revocation split a show in a partition, and the viewer got the second broadcast without the first one's record. It named the first `restart` or `revoked`, where `unknown` was true |
 | 801,744 | The same for a pipe, whose `revoked` gap covered the second broadcast |
 | 801,727 | A file passed a takeover, and named the last part of a paused primary `unavailable`, which was saved 6 s later. It exited 4 |
-| 800,597 | A default fetch had not ended after 25 minutes. Three colluders kept listing a segment that no honest relay had, and answered each request as busy |
+| 800,597 | A default fetch had not ended after 25 minutes. Three colluders kept listing a segment that no honest relay had, and answered each request as busy. Their requests timed out in turn, so one was always awaited. Being busy now excuses a claim only until the fetch's deadline of five minutes |
 | 805,922 | A rewind still waited at the end of the run, after a killed broadcast that its restart had met in a partition |
 | 806,038 | A rewind exited 4 with an `unknown` gap after a restored backup, a revocation and a vouch |
 | 804,638 | `gust status` exited 4 for a revoked thief's open show |

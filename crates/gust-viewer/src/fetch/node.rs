@@ -7,7 +7,6 @@ use gust_log::{Advertisement, BroadcastId, Rejection, RelayId, Show};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Outbox, QuorumError};
 
 use super::confirmation::ReleaseHistory;
-use super::download::BUSY_TIMEOUT;
 use super::range::RangeFetcher;
 use super::reaction::{Action, MissingReason, OutputKind, WaitFor, select_reaction};
 use super::selection::Selector;
@@ -288,7 +287,7 @@ impl Fetcher {
             self.range.config().retry_duration,
             self.range.progressed_at(),
         );
-        let busy_deadline = progressed_at + BUSY_TIMEOUT.max(duration * 20);
+        let busy_deadline = self.range.compute_busy_deadline();
         match self.range.is_busy(now) {
             true => busy_deadline,
             false => busy_deadline.min(progressed_at.max(self.range.busy_at()) + duration),

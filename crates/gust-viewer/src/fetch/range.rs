@@ -13,7 +13,7 @@ use gust_wire::{
     SegmentId,
 };
 
-use super::download::{Downloads, Urgency};
+use super::download::{BUSY_TIMEOUT, Downloads, Urgency};
 use super::evidence::Evidence;
 use super::item::ItemBuilder;
 use super::quorum::QuorumRead;
@@ -415,6 +415,11 @@ impl RangeFetcher {
         self.progressed_at
     }
 
+    /// Returns until when relays that say they are busy are waited for.
+    pub(super) fn compute_busy_deadline(&self) -> Instant {
+        self.progressed_at + BUSY_TIMEOUT.max(self.config().retry_duration * 20)
+    }
+
     pub(super) fn busy_at(&self) -> Instant {
         self.busy_at
     }
@@ -777,7 +782,12 @@ impl RangeFetcher {
 
     /// Bounds the time for which false claims can keep a fetch from ending.
     fn charge_claims(&mut self, now: Instant) {
-        let stalled_since = (self.progressed_at.max(self.busy_at)).max(self.charged_at);
+        // Busy relays that take turns would otherwise be awaited for ever. A viewer bounds each wait itself.
+        let busy_at = match self.config().mode {
+            FetchMode::Playback => self.busy_at,
+            _ => self.busy_at.min(self.compute_busy_deadline()),
+        };
+        let stalled_since = (self.progressed_at.max(busy_at)).max(self.charged_at);
         if now >= stalled_since + self.get_search_delay() && !self.is_finished() {
             self.charged_at = now;
             let awaited = self.window.list_awaited(&self.search, true);

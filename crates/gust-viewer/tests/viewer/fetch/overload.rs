@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use gust_log::BroadcastState::Ended;
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingReason};
 
 use super::network::{
     FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, sign_branch,
 };
 use super::relay::Behaviour;
+use super::shows::{add_show, get_identity_key, sign_broadcast};
 
 #[test]
 fn busy_holders_are_waited_for_without_redials() {
@@ -227,4 +229,25 @@ fn fetch_through_a_proxy_completes_on_a_slow_link() {
             "is_pinned: {is_pinned}, withholding_count: {withholding_count}"
         );
     }
+}
+
+#[test]
+fn fetch_ends_after_five_minutes_although_its_only_holders_take_turns_at_being_busy() {
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 0, 2, true));
+    add_show(&mut relays, &get_identity_key(), &parts, Ended, 0..3);
+    // Each returns while the fetch polls, so that their requests time out in turn.
+    for (relay, return_ms) in relays.iter_mut().zip([5000, 15_000, 25_000]) {
+        relay.behaviour = Behaviour::Busy { delay_ms: 100_000 };
+        relay.downtime_ms = 0..return_ms;
+    }
+    let config = FetchConfig {
+        retry_duration: Duration::from_secs(15),
+        ..configure_fetch(FIRST..=FIRST + 1)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    while network.poll_item().is_none() {
+        assert!(network.time_ms < 330_000, "the fetch has no result");
+        network.run_until(network.time_ms + 100);
+    }
+    assert!(network.time_ms >= 300_000, "{} ms", network.time_ms);
 }
