@@ -107,3 +107,5 @@ Seeds 800,000 to 806,499 ran with the first four fixes. All eight violations als
 | 804,638 | `gust status` exited 4 for a revoked thief's open show |
 
 Later changes of timing hide 800,597 and 801,727. A wrong guess: the sweep looked clean for an hour, because its output was searched for a word that it does not print.
+
+Of seeds 900,000 to 900,749, on later code, two have a violation that was not traced. In 900,194 a rewind has an `unknown` gap over available video, and in 900,375 a pipe has a `revoked` one over saved video.
