@@ -50,13 +50,14 @@ Four earlier fixes were attacked for over 30 minutes:
 | | Observation | State |
 |---|---|---|
 | 1 | After a restored state directory and a revocation, a newer key stated saves that it did not vouch for. Every fetch of that show exited 1 and blamed silent relays | Fixed by be71d656 |
-| 2 | A directory showed an unlisted run's title on the entry of the killed show before it, for up to 50 s | Fixed by be71d656 |
+| 2 | A directory showed an unlisted run's title on the entry of the killed show before it, for up to 50 s | Reduced by be71d656, from 227 of 2,766 entries to 2 of 471. It remains if that run starts within 5 s of the listed show's last header |
 | 3 | SRT lost video in an outage of 2 s. The handshake gave the encoder 120 ms to keep packets, not the documented 3 s | Fixed by 92e33d41. Seven outages then lost no picture |
 | 4 | A paused primary resumed beside its standby. Both waited 12 s, started within 0.2 s, and marked the channel. 3 of 192 if the primary misses two of ten relays while two restart, and 0 of 192 if it misses none | Fixed by abbeccbf: 0 of 288 (debug). A tie within a round trip remains a known issue |
 | 5 | A primary that begins a new show after a standby has run keeps the standby's title: 2 of 463 entries | Fixed by 2069a541 |
 | 6 | A show that ends within seconds of a pause stays in a running directory for up to 50 s, as after a crash | Open. It is late, and within the documented age of a header |
 | 7 | A fetch calls a sequence "never published" if its publisher was killed before the first receipt and another encoder has followed. A later run then saves it: 3 of 11,556 reasons | By design: no registered broadcast has it. The checker counts it as a limit |
 | 8 | After six restarts of all relays within 110 s, Chromium was still stalled 45 s later. After the first two it was live in 2 s, in another run | Open. The likely cause is its delay of failed WebTransport dials, a known issue that named only long outages |
+| 9 | After 40 short shows and a revocation, `gust fetch --show` of one before the newest 32 notes that the following sequences have no vouch. They have, and a fetch of the range returns them | Open. Only the newest 32 broadcasts get a new record, and the note relies on records alone |
 
 Findings 1 and 2 needed two events of one channel in a row, which fixed plans do not have. Finding 3 needed a real libsrt and an outage longer than its minimum of a second.
 
@@ -64,6 +65,16 @@ Findings 1 and 2 needed two events of one channel in a row, which fixed plans do
 
 Debug builds checked each fix as it came. With long parts (8bbf0fa3), `audit.shows` passed through outages, and `mixed` was safe. There 27 of 2,333 saves took just over 10 s,
 and one channel's viewers waited 15 s for a restarted publisher that saw a thief's links.
+
+A release build of e159984f then ran with the unseen seed 41. It lacks the last change of the product, 7b2d99a0, which bounds joined parts, and the player's last build.
+
+| Run | Result |
+|---|---|
+| `keys`, `loss_at_exit`, `audit.video` with SRT and WHIP | Passed |
+| `absent_fifth` | 90 of 90 right. The slowest status took 0.6 s, and the slowest fetch 1.1 s |
+| `resumptions`, on the seed that had failed | 0 of 96 marked |
+| `mixed` | Safe. 2 of 2,336 saves took up to 11.5 s, and 2 of 36 viewers missed their 5 s by under a second |
+| `audit.shows`, twice: 271 publisher runs, 1,434 saves, 747 fetches | **Failed.** No wrong byte and no lost segment, but finding 9, and the rest of finding 2. In 12 further entries a thief's show had the owner's title, which an older key cannot replace |
 
 ## Errors of the recorder
 

@@ -807,3 +807,4 @@ A model that wrote none of them read each change, and asked whether it checks th
 | `catch_up.rs` also waits for the leases on the disk that it keeps | Accepted. Without them the relays answer "unknown" until the next renewal, which costs time and no answer |
 | The input age of video comes from its timestamps, not from 200 ms for each part | Stricter. With 50 ms parts the old bound could not fail |
 | The input age test of bytes feeds for 30 s, not 24 | Looser, and accepted: the return to live has 19 s, not 13. The manual allows 20 s, and a test in virtual time bounds it. The 5 s of `live` stand |
+| The test of input above the signing rate uses a pipe of 1 MiB | Accepted, with a cost. Through a small pipe, a starved writer's backlog can look fresh. That is the documented limit on delay before the source's write, and no test shows it now |
