@@ -133,9 +133,9 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Unlike scenarios and paired sweeps](unlike-scenarios.md)
 - [Fuzzing](fuzzing.md)
 - [The duration of CI](ci-duration.md)
-- [Finding the races in the command-line tests](flaky-command-tests.md)
 - [The browser suite under load](browser-tests-under-load.md)
 - [Testing the tutorial](tutorial-test.md)
+- [Finding the races in the command-line tests](flaky-command-tests.md)
 
 ## Measurements
 
@@ -152,6 +152,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 
 ## Audits and reviews
 
+- [The audit before 0.6.0](audit-0.6.0.md)
 - [The release checks of 0.6.0](release-0.6.0.md)
 - [Independent audit](independent-audit.md)
 - [Black-box check of the promises](audit.md)

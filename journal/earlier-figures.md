@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-[docs/performance.md](../docs/performance.md) holds the current figures. These were measured with builds of 0.5.0 and 5733399f, and not again in the same way. They use
+[docs/performance.md](../docs/performance.md) holds the current figures. These were measured with 0.5.0 and later builds before 0.6.0, and not again in the same way. They use
 that page's conventions, with 200 ms parts on a shared 32-vCPU virtual machine.
 
 ## Outages and overload
@@ -54,3 +54,39 @@ links were **99.5**-100% live.
 
 The whole of `gusthaven-600` kept every property on one simulated seed, in a later build: 99.999% live, a worst cohort p99 of 958 ms and an overhead of 1.12.
 Its join p99 was **1,819 ms**, before the first relay served a join.
+
+## A small network
+
+Real, on an idle 32-core AMD EPYC: three alternating runs of `gust-lab bench`, with 10 relays, 30 channels and 2,000 verifying viewers.
+
+| | Latency p99, ms | Join p99, ms | Last part to saved p99, ms | Relay CPU-s/GB with storage and swarm; the goal is 1.9 |
+|---|---|---|---|---|
+| 0.5.0 | 215-219 | 18-23 | 12-16 | **3.10-3.36** |
+| 2699a12, before 5733399f | 215-217 | 19-23 | 14-18 | **3.15-3.39** |
+
+## Storage and catch-up
+
+| Real, with 0.5.0 | Result | `cargo bench -p gust --bench` |
+|---|---|---|
+| Last signed part to saved, p99 | 9 ms | `storage -- save` |
+| Start with 180,000 segments, warm cache | 111-156 ms, 52 MB | `storage -- index` |
+| `gust fetch` of 1 GB | 740-860 MB/s | `storage -- fetch` |
+| Emptied relay on one core, records of 30,000 channels | Ready in 3.0-3.8 s, or 5.3-5.5 s if all are compromised (d15174a) | `catch_up` |
+
+## The player
+
+Real, with 0.5.0, in headless Chromium: `npm --prefix web run bench-renditions`, with a 6 Mbit/s channel in three renditions.
+
+| | Result | Goal |
+|---|---|---|
+| Cold join at 1.5 Mbit/s | 2.5-**3.3** s | 3 s |
+| Longest freeze after a drop from 20 to 1.5 Mbit/s | 0.21-0.62 s in nine runs, **1.15** s in one | 1 s |
+| Full quality after the link returns | 5.4-8.8 s | 10 s |
+
+## One relay
+
+With 0.5.0, a relay took 3,300 to 3,800 cold joins per CPU-second (`gust-lab compare`).
+
+## The target
+
+Before 12aff010, `gusthaven` failed seed 303 by two of its 2 million sessions: a join took 10.4 s, and a rewind waited 13.5 s.
