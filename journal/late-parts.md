@@ -19,6 +19,6 @@ Simulated, one run each: `gusthaven-600.toml` for 13 s with 20 channels, 200 vie
 | Parts never played, %, before | 1.68 | 0.42 | 1.29 | 1.04 | 1.46 | 0.99 |
 | After | 1.88 | 0.57 | 0.83 | 1.06 | 1.58 | 1.01 |
 
-The flood occurred on the first three seeds, and the others do not change. The join p99 stays within 70 ms.
+The flood occurred on the first three seeds, and the others do not change. The join p99 stays within 70 ms. At full size the raiders' p99 was 1,245 ms before and 958 ms after, [on different seeds](where-the-time-goes.md#a-second-seed).
 
 **Not built.** A relay still fetches the hole behind a replayed header, which costs its own link 5 s of the stream. If that header is the first that it sees, its first subscribers get the backlog too.

@@ -72,12 +72,12 @@ Mean percentages over the honest relays. The first six columns divide their core
 - **The raider who waited 10.4 s** matches a fault that half of the relays colluding brought out at 200 relays, on one of six seeds. A viewer asked further introducers only after its move, and with a page it moved only once an answer confirmed the sample.
   Five colluders that contradicted each other therefore kept it for as long as they liked. It now asks a sixth while it is starved: that session plays after 2.6 s, in place of never. Asking also while it plays was tried first.
   One colluder that names lapsed relays then made it dial for ever.
-- **The rewind that waited 13.5 s** was session 551136 on channel 4, which stalls for 6.6 s in this run. Its cause is open, and other seeds may fail by it.
+- **The rewind that waited 13.5 s** was session 551136 on channel 4, which stalls for 6.6 s in this run. Its cause is open, and [the second seed](#a-second-seed) fails by it.
 
 ### What stands in the way
 
 - **The typical part** is 47% filling and 33% propagation. Only shorter parts and fewer hops change that. At 50 ms parts this scenario would not fit in the machine.
-- **The raiders' p99** needs 330,000 late parts in place of 527,000. The uplinks are 85% full during the raid, and all viewers of a channel get its large segments at the same moment.
+- **The p99 of parts** is 37% queues. The raiders needed 330,000 late parts in place of 527,000, which [a later run](#a-second-seed) reached. The uplinks are 85% full during the raid, and all viewers of a channel get its large segments at the same moment.
   Lower admission limits would shorten the queues, but the scenario leaves honest relays no capacity for that. A join slower than 800 ms also makes the parts of that time late, whatever the relays do.
 - **The join p99** is distance: [a viewer would have to know the homes](control-links.md#where-a-joins-time-goes) before its first dial.
 - **Rewinds do not scale with the audience.** A channel's recent segments have five plain holders, whatever its size, and their readers get what live viewers leave, or 3% of the uplink. Channel 14 had about 25 rewinding viewers (calculated).
@@ -88,6 +88,30 @@ The run took 43 minutes and 11.5 CPU-hours, since the hypervisor took a third of
 ### A second seed
 
 **Question.** Does the whole target keep every property on an unseen seed, with the changes to late parts, to introducers and to the publisher's failover? What do they gain at full size?
+
+**It fails, by two rewinds.** Seed 707 at 2069a541, one run of 24 minutes. They waited 15.1 and 13.3 s, on channels 54 and 2 (P4). In the trace of the second, both honest holders sent `Busy` every second.
+27 stalls of rewinds lasted over 5 s. Every other property holds, with 99.9996% live and an overhead of 1.11.
+
+| Phase, ms | Half | 90% | 99% | Last |
+|---|---|---|---|---|
+| Part, capture to verified | 422 | 582 | 889 | 4,522; 110,794 never |
+| The same for raiders | 444 | | 958 | |
+| The slowest part of a session | 725 | 1,270 | 2,146 | 4,522 |
+| Join | 639 | 1,036 | 1,622 | 3,736 |
+| Join of a raider | 643 | 967 | 1,376 | 3,031 |
+| Start of a rewind | 745 | 1,704 | 2,703 | 3,293 |
+| Cold fetch of a segment | 688 | 1,606 | 2,605 | 3,588 |
+| Save | 434 | 528 | 786 | 3,801 |
+| Spread of a proof | 159 | 206 | 243 | 705 |
+| Spread of a revocation | 142 | 206 | 311 | 733 |
+
+- **The raiders now meet 1 s.** 0.7% of their parts are later, against 1.6%, and in the raid's first 2 s 26% of the joiners' parts are, against 54%. The seed differs too, and its raided channel has fewer large segments, so this is not the change's gain alone.
+- **The worst cohort is now the most distant site,** at 1,012 ms. It had 1,004 ms on the first seed.
+- **The failures did not get cheaper.** 1,858 of the 1,928 outages over 3 s begin between 22 and 26 s.
+- The relays' shares of time are within 1.2 points of the first seed's, except that the uplinks are at 85% at 44 s.
+
+A tenth (`gusthaven-600`, weight 4, seed 412, with the changes to late parts and introducers) keeps every property, with a worst cohort of 1,163 ms and a join p99 of 1,712 ms. No further seed, no run with single viewers
+and none at 50 ms parts was finished, for lack of CPU time. Nor was the load raised on real machines.
 
 ## 3 million viewers on one channel
 
