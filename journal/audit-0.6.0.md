@@ -50,7 +50,7 @@ Four earlier fixes were attacked for over 30 minutes:
 | | Observation | State |
 |---|---|---|
 | 1 | After a restored state directory and a revocation, a newer key stated saves that it did not vouch for. Every fetch of that show exited 1 and blamed silent relays | Fixed by be71d656 |
-| 2 | A directory showed an unlisted run's title on the entry of the killed show before it, for up to 50 s | Reduced by be71d656, from 227 of 2,766 entries to 2 of 471. It remains if that run starts within 5 s of the listed show's last header |
+| 2 | A directory showed an unlisted run's title on the entry of the killed show before it, for up to 50 s | Reduced by be71d656, from 227 of 2,766 entries to 2 of 471. It remained if that run started within 5 s of the listed show's last header. That was fixed after the audit, and tested only in virtual time |
 | 3 | SRT lost video in an outage of 2 s. The handshake gave the encoder 120 ms to keep packets, not the documented 3 s | Fixed by 92e33d41. Seven outages then lost no picture |
 | 4 | A paused primary resumed beside its standby. Both waited 12 s, started within 0.2 s, and marked the channel. 3 of 192 if the primary misses two of ten relays while two restart, and 0 of 192 if it misses none | Fixed by abbeccbf: 0 of 288 (debug). A tie within a round trip remains a known issue |
 | 5 | A primary that begins a new show after a standby has run keeps the standby's title: 2 of 463 entries | Fixed by 2069a541 |

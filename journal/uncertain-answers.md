@@ -61,8 +61,9 @@ A pipe without such a link keeps the wrong answer, and an expected failure.
 their key was revoked, the newer key's record called them saved, and every fetch of the show exited 1 as "unreachable". The record now ends before them and stays open, so
 a fetch delivers the rest and exits 4. A reader could call such segments revoked instead, but would then skip video whose vouch is still on its way, and trust a thief's record for the reason.
 
-**A killed show's directory entry took the next run's title,** also an unlisted one's. A profile belongs to the channel, and names no show. It now counts once a head of the listed
-broadcast is at most 5 s older than it. Ending the entry at any later header would make each revocation look like the end and the start of a show.
+**A killed show's directory entry took the next run's title,** also an unlisted one's. A profile belongs to the channel, and names no show. It first counted once a head of the listed
+broadcast was at most 5 s older than it, which still leaked if one home reported the killed show's head and the next run began 2 or 3 s after it (12 of 12 simulated runs).
+The head must now reach the profile's sequence, and surveys repeat for 5 s so that a change during a show still appears at once. Ending the entry at any later header would make each revocation look like the end and the start of a show.
 
 **A resumed primary and its standby started together,** in 3 of 192 trials. If no claim was first at most homes, each waited by its index at its own highest-ranked home.
 Encoders that reached different homes both had index 0, and tied exactly. Others met by chance, since a link that had yet to claim delayed only the older claimant by 5 s.

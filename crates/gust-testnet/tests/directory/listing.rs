@@ -224,6 +224,47 @@ fn the_entry_of_a_killed_show_does_not_get_the_profile_of_the_unlisted_one_that_
 }
 
 #[test]
+fn an_unlisted_show_that_starts_within_seconds_of_a_kill_does_not_reveal_its_profile() {
+    for is_exported in [false, true] {
+        let mut network = start_network(RELAY_COUNT, 0);
+        let (directory, key) = (Directory::start(&mut network), export_key(&network));
+        let create_credentials = || match is_exported {
+            true => Credentials::Session(key.clone()),
+            false => Credentials::Identity(create_channel(0).0),
+        };
+        let config = configure_listed(&network, create_credentials());
+        let publisher = network.start_publisher_with(config, Spool::default());
+        network.run_for_seconds(15);
+        network.kill_process(publisher);
+        let head = get_last_header(&network, publisher);
+        let last_sequence = head.position.sequence;
+        // One home reports the killed show's head, as it does if the next run has not reached it.
+        let homes = network.get_storage_order(0, create_channel(0).1);
+        alter_answers(&mut network, &homes[..1], move |answer| {
+            if let DirectoryMessage::Reports { reports, .. } = answer {
+                (reports.iter_mut()).for_each(|report| report.head = Some(head.clone()));
+            }
+        });
+        let config = gust_publisher::PublisherConfig {
+            profile: ChannelProfile::new("Nobody", "Rehearsal").unwrap(),
+            listing: None,
+            ..configure_listed(&network, create_credentials())
+        };
+        let unlisted = network.start_publisher_with(config, Spool::default());
+        network.wait_until(60 * SECOND, |_| {
+            let live = directory.find(0);
+            if let Some(live) = &live {
+                let text = (live.name(), live.title());
+                assert_eq!(text, (Some("Gunnvor"), Some("Speedrun")));
+            }
+            live.is_none()
+        });
+        let first = network.get_client(unlisted).list_parts().remove(0);
+        assert!(first.header.position.sequence <= last_sequence + 5);
+    }
+}
+
+#[test]
 fn a_primary_that_begins_a_new_show_after_its_standby_has_its_own_title_again() {
     let mut network = start_network(RELAY_COUNT, 0);
     let directory = Directory::start(&mut network);
@@ -398,6 +439,26 @@ fn a_profile_that_is_set_during_a_show_stays_although_the_publisher_has_signed_n
     set_title(&mut network, "Last level");
     let live = directory.find(0).unwrap();
     assert_eq!((live.title(), live.show()), (Some("Last level"), show));
+}
+
+#[test]
+fn a_profile_that_is_ahead_of_the_head_is_shown_once_the_head_reaches_it() {
+    let mut network = start_network(RELAY_COUNT, 0);
+    let (directory, key) = (Directory::start(&mut network), export_key(&network));
+    start_exported(&mut network, &key);
+    directory.wait_for(&mut network, 0, true, 10 * SECOND);
+    for title in ["Second", "Third", "Fourth"] {
+        let profile = ChannelProfile::new("Gunnvor", title).unwrap();
+        let attribute = ChannelAttribute::sign(&key, network.now().unix_ms / 1000 + 2, &profile);
+        submit_record(&mut network, ControlRecord::ChannelAttribute(attribute));
+        network.run_for(SECOND / 2);
+        let config = network.get_network().clone();
+        let list = network.run_task(async move { list_channels(&config).await.unwrap() });
+        assert_eq!(list.channels[0].title(), Some(title));
+        network.wait_until(2 * SECOND, |_| {
+            directory.find(0).unwrap().title() == Some(title)
+        });
+    }
 }
 
 #[test]

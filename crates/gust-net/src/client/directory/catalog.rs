@@ -17,8 +17,8 @@ use super::survey::{Roster, SurveyResult, SurveyTarget};
 const MAX_HEAD_AGE_MS: u64 = 50_000;
 /// A head that is less than this ahead of the verified one is not worth its signature checks.
 const MIN_HEAD_ADVANCE_MS: u64 = 5_000;
-/// A live show's head is at most this many sequences older than a profile that is set during it.
-const MAX_PROFILE_LEAD: u64 = 5;
+/// A live show's head reaches the sequence of a profile that is set during it within this many seconds.
+pub(super) const PROFILE_WAIT_SECONDS: u64 = 5;
 /// A closed show is remembered until no head of it can count.
 const CLOSED_LIFETIME_MS: u64 = 2 * MAX_HEAD_AGE_MS;
 /// Three times the target, and about 350 MB. Further channels are ignored until others end.
@@ -36,8 +36,8 @@ pub(super) struct Catalog {
 struct Entry {
     records: Vec<VerifiedBroadcastRecord>,
     control: ChannelControl,
-    /// A verified profile that is newer than that of `control`. It may be an unlisted show's, so it counts only once a
-    /// listed one is seen to run at its time.
+    /// A verified profile that is newer than that of `control`. It may be an unlisted show's, so it counts only once the
+    /// head of a listed one has reached its sequence.
     pending_profile: Option<Delegated<ChannelAttribute>>,
     digests: VecDeque<u64>,
     head: Option<Head>,
@@ -150,12 +150,23 @@ impl Catalog {
         self.create_targets(self.channels.keys().copied().collect())
     }
 
-    pub fn take_urgent_targets(&mut self) -> Vec<SurveyTarget> {
-        let urgent = std::mem::take(&mut self.urgent);
+    pub fn take_urgent_targets(&mut self, now_ms: u64) -> Vec<SurveyTarget> {
+        let mut urgent = std::mem::take(&mut self.urgent);
+        urgent.extend(self.list_awaiting_profile(now_ms));
         self.create_targets(urgent)
     }
 
-    fn create_targets(&self, channels: BTreeSet<ChannelId>) -> Vec<SurveyTarget> {
+    /// Returns the live channels whose head is about to reach their pending profile, if that belongs to the listed show.
+    pub fn list_awaiting_profile(&self, now_ms: u64) -> BTreeSet<ChannelId> {
+        let awaiting = self.channels.iter().filter(|(_, entry)| {
+            (entry.pending_profile.as_ref())
+                .is_some_and(|it| it.sequence().abs_diff(now_ms / 1000) <= PROFILE_WAIT_SECONDS)
+                && entry.find_live_record(now_ms).is_some()
+        });
+        awaiting.map(|(&channel, _)| channel).collect()
+    }
+
+    pub fn create_targets(&self, channels: BTreeSet<ChannelId>) -> Vec<SurveyTarget> {
         let create_target = |channel| {
             let entry = self.channels.get(&channel)?;
             let open = (entry.records.iter()).filter_map(|it| entry.find_open_record(it.broadcast));
@@ -230,9 +241,8 @@ impl Entry {
         let is_advance = self.find_head().is_none_or(|known| {
             head.broadcast > known.broadcast || head.time_ms >= known.time_ms + MIN_HEAD_ADVANCE_MS
         });
-        let confirms_profile = self.pending_profile.as_ref().is_some_and(|profile| {
-            profile.sequence() <= header.position.sequence.saturating_add(MAX_PROFILE_LEAD)
-        });
+        let confirms_profile = (self.pending_profile.as_ref())
+            .is_some_and(|profile| profile.sequence() <= header.position.sequence);
         if (is_end || header.length > 0 && (is_advance || confirms_profile))
             && !self.control.is_revoked(head.serial)
             && self.find_open_record(head.broadcast).is_some()

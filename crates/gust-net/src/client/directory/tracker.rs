@@ -15,7 +15,7 @@ use gust_platform::generate_short_seed;
 use gust_transport::{Clock, SystemClock, sleep};
 use gust_wire::{Contact, Instant, MAX_CONTACT_COUNT, Network, Transport};
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, PROFILE_WAIT_SECONDS};
 use super::live_channel::{ChannelChange, LiveChannel};
 use super::source::Source;
 use super::survey::{Roster, SurveyTarget};
@@ -54,6 +54,7 @@ pub async fn list_channels(network: &Network) -> Result<ChannelList, DeliveryErr
             let mut targets = tracker.catalog.borrow().list_targets();
             targets.retain(|target| target.is_wide);
             tracker.survey_channels(&targets).await;
+            tracker.wait_for_profiles().await;
             let changes = tracker.take_changes().into_iter();
             let mut channels = Vec::from_iter(changes.filter_map(|change| match change {
                 ChannelChange::Live(channel) => Some(*channel),
@@ -218,9 +219,25 @@ impl<'a> Tracker<'a> {
             return Err(DeliveryError::Unsynchronized);
         }
         let is_confirmed = count_complete() * 2 > roster.relays().len().min(SOURCE_COUNT);
-        let targets = self.catalog.borrow_mut().take_urgent_targets();
+        let targets = self
+            .catalog
+            .borrow_mut()
+            .take_urgent_targets(self.get_unix_ms());
         self.survey_channels(&targets).await;
         Ok(is_confirmed)
+    }
+
+    /// Surveys the channels whose profile has just changed until their heads confirm it, or the wait times out.
+    async fn wait_for_profiles(&self) {
+        let list_awaiting = || (self.catalog.borrow()).list_awaiting_profile(self.get_unix_ms());
+        let deadline = get_instant() + Duration::from_secs(PROFILE_WAIT_SECONDS);
+        let mut channels = list_awaiting();
+        while !channels.is_empty() && get_instant() < deadline {
+            sleep(UPDATE_INTERVAL).await;
+            let targets = self.catalog.borrow().create_targets(channels.clone());
+            self.survey_channels(&targets).await;
+            channels = &channels & &list_awaiting();
+        }
     }
 
     async fn load_roster(&self) -> Result<(), DeliveryError> {
@@ -259,7 +276,10 @@ impl<'a> Tracker<'a> {
 
     async fn run_urgent_surveys(&self) -> Infallible {
         loop {
-            let targets = self.catalog.borrow_mut().take_urgent_targets();
+            let targets = self
+                .catalog
+                .borrow_mut()
+                .take_urgent_targets(self.get_unix_ms());
             self.survey_channels(&targets).await;
             sleep(UPDATE_INTERVAL).await;
         }
