@@ -57,7 +57,7 @@ Four earlier fixes were attacked for over 30 minutes:
 | 6 | A show that ends within seconds of a pause stays in a running directory for up to 50 s, as after a crash | Open. It is late, and within the documented age of a header |
 | 7 | A fetch calls a sequence "never published" if its publisher was killed before the first receipt and another encoder has followed. A later run then saves it: 3 of 11,556 reasons | By design: no registered broadcast has it. The checker counts it as a limit |
 | 8 | After six restarts of all relays within 110 s, Chromium was still stalled 45 s later. After the first two it was live in 2 s, in another run | Open. The likely cause is its delay of failed WebTransport dials, a known issue that named only long outages |
-| 9 | After 40 short shows and a revocation, `gust fetch --show` of one before the newest 32 notes that the following sequences have no vouch. They have, and a fetch of the range returns them | Open. Only the newest 32 broadcasts get a new record, and the note relies on records alone |
+| 9 | After 40 short shows and a revocation, `gust fetch --show` of one before the newest 32 notes that the following sequences have no vouch. They have, and a fetch of the range returns them | Fixed after the audit, and tested only in virtual time. A show with a revoked record called every sequence of a later show revoked, and now only those that it counts itself |
 
 Findings 1 and 2 needed two events of one channel in a row, which fixed plans do not have. Finding 3 needed a real libsrt and an outage longer than its minimum of a second.
 

@@ -409,6 +409,34 @@ fn a_vouch_or_a_restart_with_the_identity_key_restores_a_revoked_show() {
 }
 
 #[test]
+fn a_fetch_of_a_show_without_a_countersigned_record_calls_no_vouched_sequence_revoked() {
+    let mut network = start_network(5);
+    let key = create_session_key(&create_channel(0).0, 5, START_SECONDS..=START_SECONDS + 600);
+    let (mut spool, mut shows) = (Spool::default(), Vec::new());
+    // Only the newest 32 broadcasts get a countersigned record.
+    for _ in 0..35 {
+        let publisher = start_publisher(&mut network, Credentials::Session(key.clone()), spool);
+        network.run_for_seconds(5);
+        network.wait_until_saved(publisher);
+        shows.push(network.get_client(publisher).list_parts());
+        spool = copy_spool(&network, publisher);
+    }
+    revoke_keys(&mut network, 6);
+    let restarted = start_with_identity(&mut network, spool);
+    network.run_for_seconds(10);
+    network.wait_until_saved(restarted);
+    let listed = list_confirmed_shows(&mut network);
+    assert_eq!(listed.iter().filter(|show| show.is_revoked()).count(), 3);
+    for expected in &shows[..4] {
+        let bound = gust_viewer::fetch::Bound::Show(expected[0].header.broadcast);
+        let fetch = gust_testnet::run_fetch(network.configure_viewer(), get_channel(), bound, None);
+        let outcome = network.run_task(fetch);
+        assert_eq!((outcome.exit_code, &outcome.messages), (0, &Vec::new()));
+        assert!(outcome.list_parts() == *expected);
+    }
+}
+
+#[test]
 fn a_newer_key_calls_nothing_saved_that_its_restored_journal_lacks() {
     // The restored state directory runs with each of these keys, and the first key is revoked before the last run.
     for serials in [[5, 6], [6, 6]] {

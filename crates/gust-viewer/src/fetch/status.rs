@@ -110,8 +110,10 @@ impl Surroundings<'_> {
     pub fn explain_other_show(&self, sequence: u64) -> MissingReason {
         let mut broadcasts = self.show.into_iter().flat_map(Show::broadcasts);
         match broadcasts.rfind(|own| own.id().first_sequence <= sequence) {
-            Some(own) if own.is_revoked => self.require_denial(MissingReason::Revoked),
-            Some(own) if own.sequences().contains(&sequence) => MissingReason::Superseded,
+            Some(own) if own.sequences().contains(&sequence) => match own.is_revoked {
+                true => self.require_denial(MissingReason::Revoked),
+                false => MissingReason::Superseded,
+            },
             Some(own) if own.state == BroadcastState::Open => {
                 self.require_denial(MissingReason::Unclosed)
             }
