@@ -88,8 +88,8 @@ Only the first pair had an idle host: in the others its CPUs waited 15 to 548 s 
 | `gust-lab bench --duration 20s` | 3.37, 6.14, 8.23 | 3.06, 3.18, 4.25 |
 | Its join p99, ms | 17, 63, 520 | 13, 15, 21 |
 
-In the idle pair, a viewer with all its connections costs 47% more than before at 200 ms parts, and a browser 25% more. That is a regression, and the goal of three times nginx is
-further away than it was. The whole small network costs 9% less.
+In the idle pair, a viewer with all its connections costs 47% more than before at 200 ms parts, and a browser 25% more. Over 16 s instead of 4, the regression is
+3 to 11% ([relay-cost.md](relay-cost.md)). The whole small network costs 9% less.
 
 Recovery from a pause of 10 s, with 40 relays on 12 cores, 200 channels, 2,000 viewers and each build's default part length:
 
@@ -97,3 +97,28 @@ Recovery from a pause of 10 s, with 40 relays on 12 cores, 200 channels, 2,000 v
 |---|---|---|
 | 5733399f, 200 ms parts | 84, 60, 68% | Void (unhealthy before the pause), 3, 4 |
 | New, 50 ms parts and long parts | 65, 87, 71% | 4, 4, 3 |
+
+`raid.toml` on real processes with emulated links, seed 1, alternating on an idle 32-core AMD EPYC. All six runs passed, and in each a viewer exceeded its bound on dials.
+
+| | 5733399f, 200 ms parts | b65d20b6, 50 ms parts |
+|---|---|---|
+| Latency p50, ms | 350, 348, 350 | 170, 167, 168 |
+| Latency p99, ms | 885, 885, 860 | 389, 408, 397 |
+| Worst cohort p99, ms | 1,081, 1,090, 1,040 | 500, 528, 514 |
+| Join p99, ms | 1,704, 1,942, 1,597 | 946, 950, 1,024 |
+| Overhead | 1.233, 1.232, 1.232 | 1.249, 1.247, 1.247 |
+| Relay CPU-s/GB | 11.6, 10.5, 10.4 | 15.0, 15.7, 14.9 |
+
+Half the delay costs 44% more relay CPU and 1.2% more bytes.
+
+## 0.6.0 against the baseline
+
+`gust-lab bench` at 200 ms parts, alternating on an idle 32-core AMD EPYC:
+
+| | Baseline | ecb3b9fe |
+|---|---|---|
+| Relay CPU-s/GB | 3.68, 3.45, 3.23 | 3.20, 3.02, 2.93 |
+| Latency p99, ms | 215, 214, 214 | 217, 216, 216 |
+| Join p99, ms | 14.5, 12.2, 12.7 | 17.2, 16.0, 15.9 |
+
+CPU is 9 to 13% lower in each pair, which is less than the baseline's own range. Latency is 2 ms and joins are 3 ms worse. The save times do not compare, as above.

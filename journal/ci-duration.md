@@ -83,3 +83,6 @@ prevent that. It does not reach the hypervisor, the memory bus or the disk, and 
 
 One failure looked like load and was none. SRT's test with 10% loss failed whenever the stream's last packet was among the lost: no later packet shows that loss,
 and libsrt then exits after its linger time without a shutdown. Dropping that packet on purpose reproduced it. The test now loops its clip.
+
+The first whole run in this order, from a clean clone with six cores in other use, passed 2,334 tests in 692 s: the build 256, the CPU-bound tests 137, and the real-time stages 298.
+The linters lost their idle priority, because a run on a busy machine starved them until the real-time tests had begun.
