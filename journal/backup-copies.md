@@ -73,7 +73,24 @@ A probe of a silent source was worked through and not built. It needs a timeout 
 the viewers that lose both links. Dialling a substitute at the first unanswered ping is untried.
 
 `explore --kind diverse`, seeds 930000 to 930009, has no violation. Its worst cohorts have 623, 643, 684, 803, 889, 987, 1,196, 1,434 and 2,023 ms, and one is infinite. Three meet 700 ms,
-against two before and a goal of nine. They were not traced.
+against two before and a goal of nine. `--diagnose` divides the slowest 1% of each seed's parts, in milliseconds:
+
+| Seed | Faults beside the raid and clock steps | Worst cohort p99 | Slowest 1%, mean | Capture and propagation | Queues and slow start | Held until requested | Held for an earlier part |
+|---|---|---|---|---|---|---|---|
+| 930000 | malicious, pause, crash | 889 | 913 | 246 | 344 | 144 | 130 |
+| 930001 | malicious | 684 | 677 | 244 | 206 | 29 | 177 |
+| 930002 | crash | 987 | 946 | 244 | 496 | 93 | 88 |
+| 930003 | None | 643 | 707 | 338 | 202 | 26 | 118 |
+| 930004 | partition | 1434 | 2753 | 251 | 461 | 2029 | 0 |
+| 930005 | malicious | 623 | 536 | 229 | 169 | 22 | 88 |
+| 930006 | malicious, crash, pause | 1196 | 1179 | 225 | 414 | 180 | 309 |
+| 930007 | None | 803 | 672 | 218 | 302 | 22 | 90 |
+| 930008 | malicious, crash | 2023 | 1771 | 276 | 1024 | 296 | 100 |
+| 930009 | partition | infinite | 3528 | 255 | 1347 | 1830 | 49 |
+
+Capture and propagation take a third to a half of the goal. In both partitions, parts mostly wait about 2 s until a failover requests them.
+Queues and slow start are the largest remaining stage on the other eight seeds: 170 to 300 ms where no relay stops, and
+340 to 1,020 ms after a crash. Which of the queues fills was not traced.
 
 ## Shards on the same uplink
 
