@@ -73,14 +73,22 @@ Three fetches of seed 107 fail either way. The checker finds no honest relay tha
 
 With that change the whole scenario passes on seed 107, which had 12 such violations.
 
-**The outage of seed 105 is open.** Six viewers of one channel stall for 10 to 13 s. The publisher's trace shows its homes declining to spread blocks, so that it
+**Seed 105 had an outage.** Six viewers of one channel stalled for 10 to 13 s. The publisher's trace shows its homes declining to spread blocks, so that it
 uploaded shards itself, on an uplink of six times the stream. Then its push home left. For 15 s it changed the push home about once a second and sent parts to
 several homes, while its dials took seconds. That its own uplink was full is inferred from those delays, not measured.
 
-## Six more seeds
+## Ten more seeds
 
-Simulated, after shards came to [wait for an idle uplink](backup-copies.md#shards-on-the-same-uplink). That change removes the suspected cause of seed 105, which was not run again.
+Simulated, after shards came to [wait for an idle uplink](backup-copies.md#shards-on-the-same-uplink). That change removes the suspected cause of seed 105, which now passes with viewers live throughout.
 Seeds 201 to 204, 209 and 210 of `volunteers.toml` keep every property. Viewers are live 99.993 to 100% of the time, no audited segment is lost, and all 1,800 fetches succeed, with a p99 of 2.3 to 2.8 s.
-Ten seeds were planned. With 50 ms parts one takes about 15 minutes of CPU time, and the other four were not run.
+With 50 ms parts a seed takes about 15 minutes of CPU time. Seeds 205 to 208 ran later, at e159984f, and **the goal of ten clean seeds is missed:**
+
+| Seed | Result |
+|---|---|
+| 206, 208 | Every property holds, viewers are live throughout, and every fetch succeeds |
+| 207 | Every property holds, but 3 of 300 fetches fail or have not finished at the end. The checker counts them as lost outside the promise. Several of their holders had left or collude, and so had most of the clients' seeds |
+| 205 | Fails P5b and P8. From 695 s on, viewers of one channel stall for up to 47 s, and the live share is 99.79%. Two segments of that time were acknowledged only by three colluders each, and their fetches had not finished at the end |
+
+Neither was traced. The acknowledgements suggest that seed 205's publisher was left with colluding homes and did not get away from them. The reports do not show whether a disk or the publisher still held the five segments.
 
 `quarter-lost.toml`, seed 201: viewers are live throughout, and all 1,000 audited segments fetch, with a p99 of 1.4 s.

@@ -86,3 +86,4 @@ and libsrt then exits after its linger time without a shutdown. Dropping that pa
 
 The first whole run in this order, from a clean clone with six cores in other use, passed 2,334 tests in 692 s: the build 256, the CPU-bound tests 137, and the real-time stages 298.
 The linters lost their idle priority, because a run on a busy machine starved them until the real-time tests had begun.
+The next run passed 2,337 tests in 683 s, with ten cores in other use for part of it.
