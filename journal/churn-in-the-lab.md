@@ -89,6 +89,9 @@ With 50 ms parts a seed takes about 15 minutes of CPU time. Seeds 205 to 208 ran
 | 207 | Every property holds, but 3 of 300 fetches fail or have not finished at the end. The checker counts them as lost outside the promise. Several of their holders had left or collude, and so had most of the clients' seeds |
 | 205 | Fails P5b and P8. From 695 s on, viewers of one channel stall for up to 47 s, and the live share is 99.79%. Two segments of that time were acknowledged only by three colluders each, and their fetches had not finished at the end |
 
-Neither was traced. The acknowledgements suggest that seed 205's publisher was left with colluding homes and did not get away from them. The reports do not show whether a disk or the publisher still held the five segments.
+Seed 207 was not traced. In seed 205, `--trace streamer:20` shows the publisher pushing both segments to a colluder, which acknowledged them. After 2 s it stored each on two more
+homes, which also colluded, and so had receipts from three domains and reported `saved`. Its other homes kept asking it for the parts, and it answered `Unavailable`, since they had left its live buffer.
+It sent neither segment to any other relay in the remaining 35 s or more, although it should keep a segment until that has five copies and its shards. The trace does not show whether it
+still held them. This is open. The next step is to find why it offers such a segment to none of the homes that lack it.
 
 `quarter-lost.toml`, seed 201: viewers are live throughout, and all 1,000 audited segments fetch, with a p99 of 1.4 s.
