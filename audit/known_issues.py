@@ -20,8 +20,7 @@ CORES_PER_SCRIPT = 4
 DEFAULT_EXPECTED_SECONDS = 60
 ISOLATION_COMMAND = [
     *("timeout", "--signal=KILL", "15m"),
-    *("unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
-    *("sh", "-ec", 'ip link set lo up || exit 2; mount -t tmpfs none /dev/shm; "$@"; exit', "sh"),
+    str(SCRIPT_DIRECTORY.parent / "scripts/run-isolated"),
 ]
 
 
@@ -65,15 +64,19 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary_directory", type=Path, help="holds gust and gust-lab")
     parser.add_argument("pattern", nargs="?", default="", help="part of the scripts' names")
+    default_job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)
+    parser.add_argument("--jobs", type=int, default=default_job_count, help="scripts at once")
     arguments = parser.parse_args()
+    # Some scripts change the interfaces and kernel settings of their network namespace.
+    if subprocess.run(["unshare", "--net", "--pid", "--fork", "--mount-proc", "true"]).returncode:
+        parser.error("the scripts need root, to create namespaces")
     # The modules that the scripts import have no hyphen in their names.
     directories = [SCRIPT_DIRECTORY / "known_issues", SCRIPT_DIRECTORY / "regressions"]
     candidates = sorted(path for directory in directories for path in directory.glob("*-*.py"))
     scripts = [script for script in candidates if arguments.pattern in script.stem]
     # The longest scripts start first, since they bound the total time.
     scripts.sort(key=read_expected_seconds, reverse=True)
-    job_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)
-    with ThreadPoolExecutor(job_count) as executor:
+    with ThreadPoolExecutor(arguments.jobs) as executor:
         check = partial(check_script, arguments.binary_directory.resolve())
         results = list(executor.map(check, scripts))
     print(f"{results.count(True)} passed, {results.count(False)} failed")

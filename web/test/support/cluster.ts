@@ -1,11 +1,13 @@
 // Real relay, publisher and encoder processes in a temporary directory.
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { copyFile, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { waitUntil } from "./wait";
@@ -23,10 +25,13 @@ export const BARCODE = { bitCount: 16, indexBitCount: 12 };
 
 /** Longer than any test, and within the range of the barcode. */
 const DEFAULT_CLIP_SECONDS = 135;
-/** The paths of encoded clips by ffmpeg command. */
-const clipCache = new Map<string, Promise<string>>();
-const clipDirectory = mkdtempSync(path.join(tmpdir(), "gust-clips-"));
-process.on("exit", () => rmSync(clipDirectory, { recursive: true, force: true }));
+/** Caches encoded clips by ffmpeg command. The processes of one test run share it. */
+export const clipDirectory =
+  process.env.GUST_CLIP_DIRECTORY ?? mkdtempSync(path.join(tmpdir(), "gust-clips-"));
+if (!process.env.GUST_CLIP_DIRECTORY)
+  process.on("exit", () => rmSync(clipDirectory, { recursive: true, force: true }));
+/** Under a lock, runs the command in its further arguments to create the file `$0`, unless that exists. */
+const ENCODE_ONCE_SCRIPT = '[ -e "$0" ] || { "$@" -y "$0.${0##*.}" && mv "$0.${0##*.}" "$0"; }';
 
 export interface RelayEntry {
   pid: number;
@@ -118,6 +123,13 @@ export class Publisher extends BackgroundProcess {
     });
   }
 
+  /** Waits for `seconds`, and until the published media has advanced by as much. */
+  async waitForFurtherMedia(seconds: number): Promise<void> {
+    const events = await this.readMediaEvents();
+    const publishedSeconds = (events.at(-1)!.time_ms - events[0]!.time_ms) / 1000;
+    await Promise.all([sleep(seconds * 1000), this.waitForMedia(publishedSeconds + seconds)]);
+  }
+
   /** Waits until the publisher has read all input of `count` encoders. */
   async waitForDisconnects(count = 1): Promise<void> {
     await this.waitForLog(new RegExp(`(encoder disconnected[^]*){${count}}`));
@@ -168,7 +180,6 @@ export class Cluster {
       supervisor?.stop("SIGTERM"),
       ...clients.map((client) => client.stop("SIGKILL")),
     ]);
-    // Synchronous file operations would delay the proxies of every other test.
     await rm(this.directory, { recursive: true, force: true });
   }
 
@@ -251,12 +262,11 @@ export class Cluster {
       `testsrc2=s=${width}x${height}:r=${FRAME_RATE}:d=${seconds}[picture];[picture][barcode]overlay`,
     ].join("")} -f lavfi -i sine=r=48000:d=${seconds} -t ${seconds} -pix_fmt yuv420p -c:v libx264
       -threads 2 -preset veryfast -bf 2 -g 60 -sc_threshold 0 -c:a aac -aac_coder fast ${options}`;
-    if (!clipCache.has(command)) {
-      const cachedPath = path.join(clipDirectory, `${clipCache.size}-${file}`);
-      const encoding = this.runCommand(`${command} ${cachedPath}`).then(() => cachedPath);
-      clipCache.set(command, encoding);
-    }
-    await copyFile(await clipCache.get(command)!, path.join(this.directory, file));
+    const hash = createHash("sha256").update(command).digest("hex");
+    const cachedPath = path.join(clipDirectory, hash + path.extname(file));
+    const script = ["sh", "-c", ENCODE_ONCE_SCRIPT, cachedPath, ...command.trim().split(/\s+/)];
+    await promisify(execFile)("flock", [`${cachedPath}.lock`, ...script], { cwd: this.directory });
+    await copyFile(cachedPath, path.join(this.directory, file));
     return file;
   }
 

@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { availableParallelism } from "node:os";
 import { describe, test, type TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
 import type { BrowserContextOptions } from "playwright-core";
-import { Cluster } from "./cluster";
+import { clipDirectory, Cluster } from "./cluster";
 import { type BrowserName, launchBrowser, PlayerPage } from "./player-page";
 
 export interface Fixture {
@@ -22,6 +25,9 @@ export const IS_MSE_FORCED = process.env.PLAYER_DECODING === "mse";
 /** Over three times what one test's browser, encoder and relays use on average. */
 const CORES_PER_TEST = 2;
 const TEST_TIMEOUT_MS = 300_000;
+/** Lets a test that has timed out print its result before its process is killed. */
+const EXIT_TIMEOUT_MS = 30_000;
+const ISOLATION_SCRIPT = fileURLToPath(new URL("../../../scripts/run-isolated", import.meta.url));
 
 const definitions: { name: string; runTest: (context: TestContext) => Promise<void> }[] = [];
 let suiteName = "";
@@ -32,12 +38,44 @@ export function describeSuite(name: string, defineTests: () => void): void {
   defineTests();
 }
 
-/** Runs the defined tests whose name matches `pattern`, as many at once as the cores allow. */
-export function runBrowserTests(pattern: RegExp): void {
-  const concurrency = Math.ceil(availableParallelism() / CORES_PER_TEST);
+/** Returns the names of the tests that have been defined so far. */
+export function listBrowserTests(): string[] {
+  return definitions.map(({ name }) => name);
+}
+
+/** Runs the defined test `name` in this process. */
+export function runBrowserTest(name: string): void {
+  const { runTest } = definitions.find((definition) => definition.name === name)!;
+  void test(name, { timeout: TEST_TIMEOUT_MS }, runTest);
+}
+
+/**
+ * Runs each test of `fileByTest` in a process and namespaces of its own, so that it shares neither ports nor
+ * the event loop of its proxies. `BROWSER_TEST_JOBS` is the number of tests at once.
+ */
+export function spawnBrowserTests(fileByTest: [string, string][]): void {
+  const concurrency = Number(
+    process.env.BROWSER_TEST_JOBS ?? Math.ceil(availableParallelism() / CORES_PER_TEST),
+  );
+  const command = [process.execPath, ...process.execArgv, process.argv[1]!];
   void describe("browser", { concurrency }, () => {
-    for (const { name, runTest } of definitions)
-      if (pattern.test(name)) void test(name, { timeout: TEST_TIMEOUT_MS }, runTest);
+    for (const [name, file] of fileByTest)
+      void test(name, async () => {
+        const child = spawn(ISOLATION_SCRIPT, [...command, name, file], {
+          env: { ...process.env, GUST_CLIP_DIRECTORY: clipDirectory },
+          stdio: ["ignore", "pipe", "pipe"],
+          timeout: TEST_TIMEOUT_MS + EXIT_TIMEOUT_MS,
+          killSignal: "SIGKILL",
+        });
+        let output = "";
+        for (const stream of [child.stdout, child.stderr])
+          stream.setEncoding("utf8").on("data", (text: string) => (output += text));
+        await once(child, "close");
+        if (child.exitCode === 0 && output.includes(`✔ ${name} (`)) return;
+        console.error(output.replace(/^ℹ .*\n/gm, ""));
+        const failure = /failing tests:\s([^]*)/.exec(output)?.[1];
+        assert.fail(failure ?? `exited with ${child.exitCode ?? child.signalCode}`);
+      });
   });
 }
 
