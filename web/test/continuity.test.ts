@@ -60,6 +60,7 @@ describeSuite("continuity", () => {
       count: 6 * FRAME_RATE,
     });
     await player.page.keyboard.press("k");
+    await player.waitForState("paused");
     await sleep(30_000);
     await player.page.keyboard.press("k");
     await player.waitForIndex(index + 20 * FRAME_RATE);

@@ -162,7 +162,7 @@ describeSuite("files", () => {
       "gust publish --network network.toml --identity identity.key --state-directory state --synthetic",
     );
     await publisher.waitForLog(/Live from/);
-    await sleep(3000);
+    await Promise.all([sleep(3000), publisher.waitForLog(/Registered/)]);
     await publisher.stop("SIGINT");
     await fetchShow(fixture, await publisher.waitForLog(/gust:\/\/\S+(?=\s)/));
     await openFile(fixture, "show.gust");

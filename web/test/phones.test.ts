@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
 import { addCaptions } from "./support/captions";
 import { FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, IS_MSE_FORCED, testPlayer } from "./support/fixture";
@@ -96,7 +95,8 @@ describeSuite("phones", () => {
   testOnPhone("recovers after a locked screen and a change of network", async (fixture) => {
     const { cluster, player, openLink } = fixture;
     const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
-    await openLink((await cluster.startBroadcast()).link, `--only-relay ${await proxy.listen()}`);
+    const { link, publisher } = await cluster.startBroadcast();
+    await openLink(link, `--only-relay ${await proxy.listen()}`);
     const before = await player.waitForFrames();
     await waitForSound(fixture);
     // A locked phone suspends the page and its sound device, and loses its connections.
@@ -107,7 +107,7 @@ describeSuite("phones", () => {
     await devtools.send("Debugger.enable");
     await devtools.send("Debugger.pause");
     proxy.setOffline(true);
-    await sleep(6000);
+    await publisher.waitForFurtherMedia(6);
     proxy.setOffline(false);
     await devtools.send("Debugger.resume");
     const after = await player.waitForFrames();

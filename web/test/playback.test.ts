@@ -218,12 +218,13 @@ describeSuite("playback", () => {
   testPlayer(
     "returns to the live edge after the tab was frozen",
     async ({ cluster, player, openLink }) => {
-      await openLink((await cluster.startBroadcast()).link);
+      const { link, publisher } = await cluster.startBroadcast();
+      await openLink(link);
       const before = await player.waitForFrames();
       const devtools = await player.page.context().newCDPSession(player.page);
       await devtools.send("Debugger.enable");
       await devtools.send("Debugger.pause");
-      await sleep(8000);
+      await publisher.waitForFurtherMedia(8);
       await devtools.send("Debugger.resume");
       const after = await player.waitForFrames();
       assert.ok(after.index > before.index + 6 * FRAME_RATE, `${before.index} to ${after.index}`);

@@ -52,6 +52,7 @@ describeSuite("renditions", () => {
     await openLink(await startRenditions(fixture));
     await player.waitForFrames();
     await player.page.click("#pause");
+    await player.waitForState("paused");
     await player.page.selectOption("#quality", "audio");
     await sleep(5000);
     assert.equal((await player.readStatus()).state, "paused");

@@ -136,6 +136,7 @@ describeSuite("shows", () => {
       const broadcast = await cluster.startPublisher();
       if (clipFile) cluster.startEncoder(clipFile, broadcast.rtmpUrl);
       await (clipFile ? broadcast.publisher.waitForDisconnects() : sleep(3000));
+      await broadcast.publisher.waitForLog(/Registered/);
       await broadcast.publisher.stop("SIGINT");
       return broadcast.link;
     };
