@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,20 @@ from client_harness import IS_CONTROL, require, run_script, start_cluster
 
 SHOW_COUNT = 30
 MAX_DURATION_S = 5
+# A read quorum is 11 of a channel's 20 registrars. Without one, the fetch must exit 4.
+MAX_ABSENT_REGISTRAR_COUNT = 9
+
+
+def draw_absent_relays(relays: list[dict], channels: list[str]) -> list[dict]:
+    """Return 12 random relays that leave each of `channels` a read quorum, as 99.7% of the draws do."""
+    relay_by_certificate = {str(Path(relay["config"]).with_name("certificate.toml")): relay for relay in relays}
+    command = [os.environ.get("GUST_LAB", "gust-lab"), "registrars"]
+    registrar_sets = [set(subprocess.check_output([*command, channel, *relay_by_certificate], text=True).splitlines()) for channel in channels]
+    require(all(len(registrars) == 20 for registrars in registrar_sets), "expected 20 registrars for each channel")
+    while True:
+        absent = random.sample(list(relay_by_certificate), 12)
+        if all(len(registrars.intersection(absent)) <= MAX_ABSENT_REGISTRAR_COUNT for registrars in registrar_sets):
+            return [relay_by_certificate[certificate] for certificate in absent]
 
 
 def check_fetches() -> bool:
@@ -42,7 +57,7 @@ def check_fetches() -> bool:
 
         with ThreadPoolExecutor(6) as pool:
             shows = list(pool.map(publish_show, range(SHOW_COUNT)))
-        absent = [] if IS_CONTROL else random.sample(cluster.relays, 12)
+        absent = [] if IS_CONTROL else draw_absent_relays(cluster.relays, [channel for channel, _ in shows])
         has_failed = False
         for signal_number in (signal.SIGSTOP, signal.SIGKILL):
             cluster.signal_relays(absent, signal_number)

@@ -12,6 +12,10 @@ use gust_lab::run::{RunOptions, run_scenario};
 use gust_lab::scenario::Scenario;
 use gust_lab::workload::Plan;
 use gust_lab::{bench, process, recheck};
+use gust_log::{
+    ChannelId, REGISTRAR_COUNT, RankKey, RelayCertificate, Signed, compute_storage_order,
+};
+use gust_net::files::TomlFile;
 use tracing_subscriber::EnvFilter;
 
 #[cfg(not(feature = "heap-profile"))]
@@ -58,6 +62,13 @@ enum Command {
     Check(recheck::CheckOptions),
     #[command(hide = true)]
     RelayProcess { index: u32, directory: PathBuf },
+    /// Print the certificates of a channel's registrars, one path on each line.
+    #[command(hide = true)]
+    Registrars {
+        channel: ChannelId,
+        /// The certificate of every relay.
+        certificates: Vec<PathBuf>,
+    },
     /// Validate a scenario file and print the size of its workload.
     Validate {
         /// The scenario file.
@@ -104,9 +115,25 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             part_ms,
             directory,
         } => compare::serve_write_loop(address, part_ms, &directory)?,
+        Command::Registrars {
+            channel,
+            certificates,
+        } => print_registrars(channel, &certificates)?,
         Command::Validate { scenario } => println!("{}", Plan::new(Scenario::load(&scenario)?)),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_registrars(channel: ChannelId, certificates: &[PathBuf]) -> anyhow::Result<()> {
+    let mut keys = Vec::new();
+    for path in certificates {
+        let certificate = Signed::<RelayCertificate>::read_file(path)?;
+        keys.push(RankKey::from(certificate.content()));
+    }
+    for index in compute_storage_order(channel, &keys, REGISTRAR_COUNT) {
+        println!("{}", certificates[index].display());
+    }
+    Ok(())
 }
 
 fn print_report(report: &Report) -> ExitCode {
