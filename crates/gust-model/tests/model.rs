@@ -69,22 +69,39 @@ fn relays_that_lose_their_disks_in_a_partition_confirm_no_empty_list() {
     assert!(!is_denied);
 }
 
+/// Panics with "known issue" only if `seeds` have violations, and all are of `known_classes`.
 #[track_caller]
-fn assert_no_violation(seeds: &[u64]) {
-    let has_violation = |&seed: &u64| !run_seeds(seed..seed + 1, None).is_passed();
-    assert!(!seeds.iter().any(has_violation), "known issue");
+fn assert_no_violation(seeds: &[u64], known_classes: &[Class]) {
+    let mut has_violation = false;
+    for &seed in seeds {
+        let report = run_seeds(seed..seed + 1, None);
+        for class in report.list_seeds_by_class().keys() {
+            assert!(known_classes.contains(class), "{class:?}\n{report}");
+            has_violation = true;
+        }
+    }
+    assert!(!has_violation, "known issue");
 }
 
 #[test]
 #[ignore = "any change of timing can hide it in these seeds"]
 #[should_panic(expected = "known issue")]
 fn known_issue_gap_has_a_false_reason_if_a_partition_hides_the_records_of_a_revocation() {
-    assert_no_violation(&[801_744, 804_748, 806_258]);
+    assert_no_violation(
+        &[801_744, 804_748, 806_258],
+        &[Class::ViewerDeniesSavedVideo],
+    );
 }
 
 #[test]
 #[ignore = "any change of timing can hide it in these seeds"]
 #[should_panic(expected = "known issue")]
 fn known_issue_rewind_or_status_stays_unconfirmed_after_recovery() {
-    assert_no_violation(&[804_638, 805_922, 806_038]);
+    assert_no_violation(
+        &[804_638, 805_922, 806_038],
+        &[
+            Class::StatusFailsAfterRecovery,
+            Class::ViewerFailsAfterRecovery,
+        ],
+    );
 }

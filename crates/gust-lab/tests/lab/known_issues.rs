@@ -135,7 +135,14 @@ fn known_issue_colluders_delay_the_start_of_a_rewind() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_failover_on_a_slow_link_stalls_viewers() {
-    assert_promise("known-issues/slow-link-failover", |report| report.passed);
+    assert_promise("known-issues/slow-link-failover", |report| {
+        let mut violations = report.violations.iter();
+        assert!(
+            violations.all(|violation| violation.property == Property::P5b),
+            "{report}"
+        );
+        !is_violated(report, Property::P5b)
+    });
 }
 
 #[test]
