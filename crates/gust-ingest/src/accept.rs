@@ -46,7 +46,7 @@ pub async fn accept_connections<F: Future<Output = ()> + Send + 'static>(
         let _ = socket.set_nodelay(true);
         let task = tokio::spawn(timeout(
             AUTHENTICATION_TIMEOUT,
-            authenticate(socket, address),
+            gust_platform::catch_future_panic(authenticate(socket, address)),
         ));
         handshakes.push_back(task.abort_handle());
     }

@@ -53,7 +53,10 @@ pub async fn serve_datagrams(
             let Ok((length, source)) = socket.try_recv_from(&mut buffer) else {
                 break;
             };
-            lock_server(server).handle_datagram(source, &buffer[..length], Instant::now());
+            // Anyone can send one, so a panic in a protocol's library must not end the listener.
+            let _ = gust_platform::catch_panic(|| {
+                lock_server(server).handle_datagram(source, &buffer[..length], Instant::now())
+            });
         }
         let deadline = lock_server(server).poll_sessions(&mut output, Instant::now());
         for (destination, bytes) in output.drain(..) {

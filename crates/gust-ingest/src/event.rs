@@ -50,6 +50,9 @@ pub enum ConnectionError {
     /// The socket or pipe failed.
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    /// The code that handles this stream has panicked.
+    #[error(transparent)]
+    Panic(#[from] gust_platform::PanicError),
 }
 
 impl ConnectionError {

@@ -46,10 +46,15 @@ impl Pipeline {
         mut source: Box<dyn FrameSource>,
         stop: impl Future<Output = ()>,
     ) {
-        let error = self.transmux_until(&mut *source, stop).await.err();
-        self.drain_transcoders().await;
-        self.transmuxer.flush();
-        self.emit_chunks().await;
+        let transmux_stream = async {
+            let result = self.transmux_until(&mut *source, stop).await;
+            self.drain_transcoders().await;
+            self.transmuxer.flush();
+            self.emit_chunks().await;
+            result
+        };
+        let result = gust_platform::catch_future_panic(transmux_stream).await;
+        let error = result.map_err(ConnectionError::from).flatten().err();
         let reason = error.as_ref().map(ToString::to_string);
         self.emit_event(IngestEvent::Disconnected(error)).await;
         source.close(reason);
@@ -172,6 +177,32 @@ impl Pipeline {
 mod tests {
     use super::*;
     use gust_media::transmux::Tag;
+
+    #[tokio::test]
+    async fn a_panic_is_an_error_and_not_the_end_of_the_stream() {
+        struct FaultySource;
+        impl FrameSource for FaultySource {
+            fn read_frames<'a>(
+                &'a mut self,
+                _: &'a mut Vec<Input>,
+            ) -> futures_util::future::BoxFuture<'a, Result<StreamState, ConnectionError>>
+            {
+                panic!("a bug in a demultiplexer")
+            }
+        }
+        let config = MediaConfig {
+            fragment_duration: Duration::from_millis(200),
+            transcoded_heights: Vec::new(),
+            rendition_timeout: Duration::ZERO,
+        };
+        let (sender, mut events) = mpsc::channel(1);
+        let pipeline = Pipeline::new(&config, sender);
+        tokio::spawn(pipeline.forward_stream(Box::new(FaultySource), std::future::pending()));
+        assert!(matches!(
+            events.recv().await,
+            Some(IngestEvent::Disconnected(Some(ConnectionError::Panic(_))))
+        ));
+    }
 
     #[tokio::test]
     async fn a_transcoder_that_never_finishes_holds_back_no_chunk() {

@@ -4,6 +4,7 @@
 
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod panic;
 
 use std::fs::{DirBuilder, File, Permissions};
 use std::io;
@@ -13,6 +14,8 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use socket2::Socket;
+
+pub use panic::{PanicError, catch_future_panic, catch_panic, is_panic_caught};
 
 #[cfg(target_os = "linux")]
 const BOOT_CLOCK_ID: ClockId = ClockId::Boottime;

@@ -41,6 +41,6 @@ pub async fn serve_http_with_limit(
                 TokioIo::new(stream),
                 TowerToHyperService::new(router.clone()),
             );
-        connections.spawn(connection);
+        connections.spawn(gust_platform::catch_future_panic(connection));
     }
 }

@@ -90,7 +90,7 @@ impl RowFile {
             return read_rows(database);
         }
         let path = self.path.as_ref().ok_or(redb::Error::PreviousIo)?;
-        match std::panic::catch_unwind(|| read_rows(&open_memory_copy(path)?)) {
+        match gust_platform::catch_panic(|| read_rows(&open_memory_copy(path)?)) {
             Err(_) | Ok(Err(RowFileError::Database(_))) => {
                 tracing::warn!(
                     "{} is unreadable; its records will be fetched from other relays",
@@ -189,7 +189,7 @@ fn open_memory_copy(path: &Path) -> Result<Database, RowFileError> {
 
 fn open_or_replace_file(path: &Path) -> Result<Database, RowFileError> {
     // redb reports some corruption by panicking.
-    let database = match std::panic::catch_unwind(|| open_file(path)) {
+    let database = match gust_platform::catch_panic(|| open_file(path)) {
         Ok(result) if !result.as_ref().is_err_and(is_corruption) => result?,
         _ => {
             tracing::warn!(

@@ -109,6 +109,24 @@ pub fn start_writer() -> FlushGuard {
     FlushGuard(())
 }
 
+/// Makes a panic in any task or thread exit with code 1, unless [`gust_platform::catch_panic`] handles it.
+/// Otherwise the process would run on without that task, or take its closed channel for the end of input.
+pub fn install_panic_hook() {
+    std::panic::set_hook(Box::new(|panic| {
+        let backtrace = std::backtrace::Backtrace::capture();
+        let backtrace = match backtrace.status() {
+            std::backtrace::BacktraceStatus::Captured => format!("\n{backtrace}"),
+            _ => String::new(),
+        };
+        if gust_platform::is_panic_caught() {
+            return tracing::warn!("{panic}{backtrace}");
+        }
+        eprintln!("error: {panic}{backtrace}");
+        drop(FlushGuard(()));
+        std::process::exit(1);
+    }));
+}
+
 /// Queues `message` for standard error, or drops it if the queue is full.
 pub fn queue_message(message: Vec<u8>) {
     let mut queue = lock_queue();
@@ -137,4 +155,29 @@ fn lock_queue() -> MutexGuard<'static, Queue> {
 
 fn measure_message(message: &[u8]) -> usize {
     message.len() + size_of::<Vec<u8>>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "GUST_TEST_PANIC_CHILD";
+
+    #[tokio::test]
+    async fn a_panic_in_a_task_ends_the_process_unless_it_is_caught() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            let _flush_guard = start_writer();
+            install_panic_hook();
+            let caught = gust_platform::catch_future_panic(async { panic!("first task") });
+            assert!(tokio::spawn(caught).await.unwrap().is_err());
+            return drop(tokio::spawn(async { panic!("second task") }).await);
+        }
+        let output = std::process::Command::new(std::env::current_exe().unwrap())
+            .args(["a_panic_in_a_task_ends_the_process", "--nocapture"])
+            .env(CHILD_VARIABLE, "1")
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("second task"));
+    }
 }

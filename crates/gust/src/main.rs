@@ -85,6 +85,7 @@ enum Command {
 async fn main() {
     let cli = Cli::parse();
     let flush_guard = diagnostics::start_writer();
+    diagnostics::install_panic_hook();
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_env("GUST_LOG").unwrap_or_else(|_| "warn,gust=info".into()),

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use gust_platform::catch_panic;
 use srt_protocol::connection::Connection;
 use srt_protocol::options::{KeySize, PacketCount, SocketOptions};
 use srt_protocol::packet::{
@@ -83,12 +84,16 @@ impl DatagramServer for SrtServer {
         output.append(&mut self.replies);
         let mut deadlines = Vec::new();
         for mut session in std::mem::take(&mut self.sessions) {
-            match session.poll_output(output, now) {
-                Some(deadline) => {
+            match catch_panic(|| session.poll_output(output, now)) {
+                Ok(Some(deadline)) => {
                     deadlines.push(deadline);
                     self.sessions.push(session);
                 }
-                None => session.finish(output),
+                Ok(None) => session.finish(output),
+                Err(error) => {
+                    session.end_stream(Err(error.into()));
+                    session.finish(output);
+                }
             }
         }
         deadlines.into_iter().min()
@@ -140,7 +145,10 @@ impl SrtServer {
         }
         let reply = match result {
             ConnectionResult::SendPacket(reply) => Some(reply),
-            ConnectionResult::Reject(reply, reason) => {
+            ConnectionResult::Reject(mut reply, reason) => {
+                reply
+                    .iter_mut()
+                    .for_each(|(packet, _)| remove_extensions(packet));
                 self.admission.report_refusal(
                     source,
                     ConnectionError::from_protocol(self.explain_rejection(reason)),
@@ -227,6 +235,16 @@ fn negotiate_latency(connection: &mut Connection, reply: Option<&mut Packet>) {
     }
 }
 
+/// The library's rejection repeats the caller's extensions, and it cannot encode all that it can parse.
+fn remove_extensions(packet: &mut Packet) {
+    if let Packet::Control(control) = packet
+        && let ControlTypes::Handshake(handshake) = &mut control.control_type
+        && let HandshakeVsInfo::V5(info) = &mut handshake.info
+    {
+        *info = Default::default();
+    }
+}
+
 /// Returns the key and the mode of `KEY`, `live/KEY`, or `#!::r=KEY,m=publish` of SRT's access control syntax.
 fn parse_stream_id(stream_id: &str) -> (&str, Option<&str>) {
     let find_value = |name: &str| {
@@ -268,20 +286,49 @@ mod tests {
         reply.iter().map(|&word| u32::from_be_bytes(word)).collect()
     }
 
+    /// Returns a server that has answered an induction, its queue of encoders, and a conclusion without extensions.
+    fn start_handshake() -> (SrtServer, impl Sized, Vec<u32>) {
+        let ((encoders, receiver), events) = (mpsc::channel(1), mpsc::channel(1).0);
+        let admission = Admission {
+            stream_key: "key".into(),
+            encoders,
+            events: events.downgrade(),
+        };
+        let mut server = SrtServer::new(None, admission);
+        let induction = [1 << 31, 0, 0, 0, 4, 2, 100, 1500, 8192, 1, 7, 0, 0, 0, 0, 0];
+        let mut conclusion = induction.to_vec();
+        conclusion[COOKIE_INDEX] = exchange_words(&mut server, &induction)[COOKIE_INDEX];
+        (conclusion[4], conclusion[5], conclusion[9]) = (5, 5, u32::MAX);
+        (server, receiver, conclusion)
+    }
+
+    #[test]
+    fn key_material_that_names_no_key_is_rejected() {
+        let (mut server, _encoders, mut conclusion) = start_handshake();
+        conclusion[5] = 2 << 16 | 7;
+        conclusion.extend([0x1_0003, 0x1_0500, 0x3f, 120 << 16]);
+        conclusion.extend([
+            0x3_000a,
+            0x1220_2900,
+            0,
+            0x0200_0200,
+            0x404,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+        ]);
+        conclusion.extend([0x5_0001, u32::from_le_bytes(*b"none")]);
+        // The handshake type of a rejection is 1000 plus its reason, which is 1401 for "unauthorized".
+        assert_eq!(exchange_words(&mut server, &conclusion)[9], 2401);
+    }
+
     #[test]
     fn each_handshake_response_tells_the_encoder_how_long_to_keep_a_packet() {
         for (requested, expected_ms) in [(120 << 16, 3000), (120 << 16 | 8000, 8000)] {
-            let ((encoders, _receiver), events) = (mpsc::channel(1), mpsc::channel(1).0);
-            let admission = Admission {
-                stream_key: "key".into(),
-                encoders,
-                events: events.downgrade(),
-            };
-            let mut server = SrtServer::new(None, admission);
-            let induction = [1 << 31, 0, 0, 0, 4, 2, 100, 1500, 8192, 1, 7, 0, 0, 0, 0, 0];
-            let mut conclusion = induction.to_vec();
-            conclusion[COOKIE_INDEX] = exchange_words(&mut server, &induction)[COOKIE_INDEX];
-            (conclusion[4], conclusion[5], conclusion[9]) = (5, 5, u32::MAX);
+            let (mut server, _encoders, mut conclusion) = start_handshake();
             let stream_id = u32::from_le_bytes(*b"key\0");
             conclusion.extend([0x1_0003, 0x1_0500, 0x3f, requested, 0x5_0001, stream_id]);
             for _ in 0..2 {

@@ -182,7 +182,7 @@ impl Session {
         );
     }
 
-    fn end_stream(&mut self, result: Result<(), ConnectionError>) {
+    pub fn end_stream(&mut self, result: Result<(), ConnectionError>) {
         self.result.get_or_insert(result);
     }
 

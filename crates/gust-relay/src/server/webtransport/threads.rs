@@ -84,8 +84,9 @@ impl QuicThread {
             }),
             Err(error) => drop(runtime_sender.send(Err(error))),
         };
-        let handle =
-            (thread::Builder::new().name(format!("gust-quic-{index}"))).spawn(run_tasks)?;
+        // A panic in the libraries' tasks ends one session. `accept_stream` reports the end of the endpoint's task.
+        let handle = (thread::Builder::new().name(format!("gust-quic-{index}")))
+            .spawn(|| gust_platform::catch_panic(run_tasks).unwrap_or_default())?;
         Ok(Self {
             runtime: Arc::new(runtime_receiver.recv().map_err(io::Error::other)??),
             load: LoadGauge::default(),

@@ -6,7 +6,6 @@ mod page;
 mod site;
 mod thumbnails;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -90,12 +89,7 @@ pub async fn spawn_directory(
     };
     // Signature checks on the server's thread would delay pages.
     let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
-    std::thread::spawn(move || {
-        // Otherwise the site would show its last channels as live for ever.
-        if catch_unwind(AssertUnwindSafe(|| runtime.block_on(track_channels()))).is_err() {
-            std::process::exit(1);
-        }
-    });
+    std::thread::spawn(move || runtime.block_on(track_channels()));
     let channel_count = start.await.context("the directory's thread has failed")??;
     let url = format!("http://{}/", get_local_address(&listener)?);
     let router = (page::create_router().merge(api::create_router()))
