@@ -77,7 +77,7 @@ async fn measure_protocol(protocol: &str, clip: Bytes) {
         .await
         .filter(|event| !matches!(event, IngestEvent::Disconnected(_)))
     {
-        if let IngestEvent::Chunk(chunk, _) = event {
+        if let IngestEvent::Chunk(chunk, ..) = event {
             samples.push((chunk.media_time, Instant::now(), read_cpu_time()));
         }
     }

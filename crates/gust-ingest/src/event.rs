@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use gust_media::transmux::{MediaChunk, StreamFormat, TransmuxError, TransmuxWarning};
 
+use crate::arrival::Arrival;
+
 /// Two to three seconds of chunks of the default length. A full queue applies back-pressure to the encoder.
 pub(crate) const EVENT_QUEUE_CAPACITY: usize = 64;
 
@@ -25,8 +27,8 @@ pub struct MediaConfig {
 pub enum IngestEvent {
     /// An encoder at this address presented the stream key.
     Connected(SocketAddr),
-    /// The next fragment, and the format of its stream.
-    Chunk(MediaChunk, StreamFormat),
+    /// The next fragment, the format of its stream, and its arrival.
+    Chunk(MediaChunk, StreamFormat, Arrival),
     /// The stream is carried, but has this property that viewers will notice.
     Warning(TransmuxWarning),
     /// The encoder left or was replaced, or its stream failed with this error.

@@ -11,6 +11,7 @@
 //! newer encoder and the end of a stream are the same for all.
 
 mod accept;
+mod arrival;
 mod container;
 mod datagram;
 mod event;
@@ -25,6 +26,7 @@ mod srt;
 mod transcoder;
 mod whip;
 
+pub use arrival::Arrival;
 pub use container::ContainerDemuxer;
 pub use event::{ConnectionError, IngestEvent, MediaConfig};
 pub use pipe::spawn_repackager;

@@ -7,6 +7,7 @@ use gust_media::transmux::{PROCESS_TIMEOUT_FACTOR, STILL_TIMEOUT, Transmuxer};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::arrival::ArrivalLog;
 use crate::event::{ConnectionError, IngestEvent, MediaConfig};
 use crate::source::{FrameSource, Input, StreamState};
 use crate::transcoder::Transcoders;
@@ -20,6 +21,7 @@ pub struct Pipeline {
     /// Bounds the wait for the transcoders' last pictures.
     drain_timeout: Duration,
     events: mpsc::Sender<IngestEvent>,
+    arrivals: ArrivalLog,
 }
 
 /// What may still be spent on a stopped source, which may hold the end of a stream that the encoder has delivered.
@@ -37,7 +39,13 @@ impl Pipeline {
             transcoders: Transcoders::new(config.fragment_duration),
             drain_timeout: config.rendition_timeout * PROCESS_TIMEOUT_FACTOR,
             events,
+            arrivals: ArrivalLog::default(),
         }
+    }
+
+    /// Notes that the source has been waiting for this pipeline for `duration`.
+    pub fn set_unread_duration(&mut self, duration: Duration) {
+        self.arrivals = ArrivalLog::new(duration);
     }
 
     /// Emits the chunks of `source` until it ends or `stop` completes, and then closes it.
@@ -96,7 +104,7 @@ impl Pipeline {
                         budget.idle_duration.saturating_sub(started_at.elapsed());
                 }
             }
-            let byte_count = self.push_inputs(inputs.drain(..))?;
+            let byte_count = self.push_inputs(source, inputs.drain(..))?;
             if let Some(StreamState::Ended) = state.transpose()? {
                 return Ok(());
             }
@@ -115,13 +123,16 @@ impl Pipeline {
     /// Returns the size of `inputs`.
     fn push_inputs(
         &mut self,
+        source: &mut dyn FrameSource,
         inputs: impl Iterator<Item = Input>,
     ) -> Result<usize, ConnectionError> {
         let mut byte_count = 0;
         for input in inputs {
-            byte_count += input.measure_size();
+            let (now, size) = (Instant::now(), input.measure_size());
+            byte_count += size;
+            (self.arrivals).record_input(now, source.take_arrival_time(), size);
             match input {
-                Input::Frame(frame) => self.transmuxer.push_frame(frame, Instant::now())?,
+                Input::Frame(frame) => self.transmuxer.push_frame(frame, now)?,
                 Input::Warning(warning) => self.transmuxer.add_warning(warning),
                 Input::SharedClock => self.transmuxer.declare_shared_clock(),
             }
@@ -161,8 +172,13 @@ impl Pipeline {
             self.emit_event(IngestEvent::Warning(warning)).await;
         }
         while let Some(chunk) = self.transmuxer.poll_chunk() {
-            self.emit_event(IngestEvent::Chunk(chunk, self.transmuxer.get_format()))
-                .await;
+            let arrival = self.arrivals.take_arrival(chunk.captured_at);
+            self.emit_event(IngestEvent::Chunk(
+                chunk,
+                self.transmuxer.get_format(),
+                arrival,
+            ))
+            .await;
         }
         self.transmuxer.excuse_delay(started_at.elapsed());
     }

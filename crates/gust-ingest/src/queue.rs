@@ -1,7 +1,9 @@
 //! Carries the frames of a protocol over UDP, which cannot hold its encoder back, to the pipeline.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Instant;
 
 use futures_util::future::BoxFuture;
 use tokio::sync::{Notify, mpsc};
@@ -16,15 +18,17 @@ const MAX_READ_COUNT: usize = 64;
 
 /// Dropping it ends the stream.
 pub struct FrameSender {
-    inputs: mpsc::UnboundedSender<Result<Input, ConnectionError>>,
+    inputs: mpsc::UnboundedSender<Result<(Input, Instant), ConnectionError>>,
     shared: Arc<Shared>,
     /// By track kind and ID: the tracks whose last frame was dropped.
     lossy_tracks: Vec<(usize, u8)>,
 }
 
 pub struct QueuedSource {
-    inputs: mpsc::UnboundedReceiver<Result<Input, ConnectionError>>,
+    inputs: mpsc::UnboundedReceiver<Result<(Input, Instant), ConnectionError>>,
     shared: Arc<Shared>,
+    /// Those of the inputs that have been read.
+    arrival_times: VecDeque<Instant>,
 }
 
 struct Shared {
@@ -50,6 +54,7 @@ pub fn create_queue(waker: Arc<Notify>) -> (FrameSender, QueuedSource) {
         QueuedSource {
             inputs: receiver,
             shared,
+            arrival_times: VecDeque::new(),
         },
     )
 }
@@ -69,7 +74,7 @@ impl FrameSender {
         }
         if !is_full {
             self.shared.queued_size.fetch_add(size, Ordering::Relaxed);
-            let _ = self.inputs.send(Ok(input));
+            let _ = self.inputs.send(Ok((input, Instant::now())));
         }
     }
 
@@ -101,7 +106,8 @@ impl FrameSource for QueuedSource {
                 return Ok(StreamState::Ended);
             }
             for result in results {
-                let input = result?;
+                let (input, arrived_at) = result?;
+                self.arrival_times.push_back(arrived_at);
                 self.shared
                     .queued_size
                     .fetch_sub(input.measure_size(), Ordering::Relaxed);
@@ -109,6 +115,10 @@ impl FrameSource for QueuedSource {
             }
             Ok(StreamState::Open)
         })
+    }
+
+    fn take_arrival_time(&mut self) -> Option<Instant> {
+        self.arrival_times.pop_front()
     }
 
     fn request_keyframe(&mut self) {

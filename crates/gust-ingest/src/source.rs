@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use gust_media::transmux::{Frame, Tag, TransmuxError, TransmuxWarning, parse_tag};
@@ -18,6 +18,12 @@ pub trait FrameSource: Send {
         &'a mut self,
         inputs: &'a mut Vec<Input>,
     ) -> BoxFuture<'a, Result<StreamState, ConnectionError>>;
+
+    /// Returns when the oldest input that was read, and not yet asked about, arrived in this process. `None` if
+    /// the source leaves its data in a socket or pipe until it is read.
+    fn take_arrival_time(&mut self) -> Option<Instant> {
+        None
+    }
 
     /// Asks the encoder for a keyframe, if the protocol can.
     fn request_keyframe(&mut self) {}

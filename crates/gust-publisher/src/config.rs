@@ -64,6 +64,9 @@ pub struct Chunk {
     pub is_keyframe: bool,
     /// The media timeline restarts here. The chunk waits for the next segment, at most 1 s.
     pub is_discontinuity: bool,
+    /// The source captures in real time. While another encoder has the channel, the input up to this chunk that
+    /// is older than that encoder's newest part is discarded, so that a takeover starts with current video.
+    pub is_live: bool,
     /// The codec init that decodes `data`, at most [`MAX_INIT_LENGTH`] bytes.
     pub init: Option<Bytes>,
     /// When the first byte was captured.
@@ -133,6 +136,7 @@ impl Chunk {
             renditions: Vec::new(),
             is_keyframe: true,
             is_discontinuity: false,
+            is_live: false,
             init: None,
             captured_at,
             segment_hint: SegmentHint::None,

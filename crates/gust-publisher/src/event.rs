@@ -116,10 +116,14 @@ pub enum PublisherWarning {
     #[error("the spool is full; input is paused until relays store its segments")]
     SpoolFull,
     #[error(
-        "the input is {age_seconds} s old, so viewers do not show it as live; if this lasts, lower the bitrate below the uplink's rate and {} Mbit/s",
+        "the input is {age_seconds} s old, so viewers do not show it as live until it has caught up; if this lasts, reconnect the encoder, or lower the bitrate below the uplink's rate and {} Mbit/s",
         crate::MAX_BYTES_PER_SECOND * 8 / 1_000_000
     )]
     InputDelayed { age_seconds: u64 },
+    #[error(
+        "while another encoder has the channel, live input that is older than its newest part is discarded"
+    )]
+    InputSuperseded,
     #[error(
         "the relays' clocks differ from this machine's by {offset_ms} ms; using the relays' time"
     )]

@@ -6,6 +6,9 @@ use std::process::Stdio;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::process::Command;
 
+/// The running program, even after an upgrade has replaced its file.
+pub const OWN_PROGRAM: &str = "/proc/self/exe";
+
 /// Creates a command whose process is killed on drop and when this process dies. It runs in its
 /// own process group, so Ctrl-C reaches only this process, which stops its children in order.
 #[allow(

@@ -30,7 +30,7 @@ async fn repackage_with(
     let (mut chunks, mut warnings) = (Vec::new(), String::new());
     loop {
         match events.recv().await.unwrap() {
-            IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
+            IngestEvent::Chunk(chunk, ..) => chunks.push(chunk),
             IngestEvent::Warning(warning) => warnings += &format!("{warning}\n"),
             IngestEvent::Disconnected(None) => return Ok((chunks, warnings)),
             IngestEvent::Disconnected(Some(error)) => return Err(error.to_string()),

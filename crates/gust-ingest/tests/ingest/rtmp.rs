@@ -39,7 +39,7 @@ async fn an_encoder_that_sends_faster_than_real_time_loses_no_frame() {
     let mut chunks = Vec::new();
     loop {
         match server.receive_event().await {
-            IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
+            IngestEvent::Chunk(chunk, ..) => chunks.push(chunk),
             IngestEvent::Disconnected(_) => break,
             _ => {}
         }

@@ -85,7 +85,7 @@ impl Server {
         loop {
             match self.receive_event().await {
                 IngestEvent::Connected(_) | IngestEvent::Warning(_) => {}
-                IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
+                IngestEvent::Chunk(chunk, ..) => chunks.push(chunk),
                 IngestEvent::Disconnected(None) => return Ok(chunks),
                 IngestEvent::Disconnected(Some(error)) | IngestEvent::Refused(_, error) => {
                     return Err(error.to_string());

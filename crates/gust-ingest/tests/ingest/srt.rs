@@ -62,7 +62,7 @@ async fn receive_looped_clip(
     while chunks.is_empty() || chunks[chunks.len() - 1].media_time < chunks[0].media_time + duration
     {
         match server.receive_event().await {
-            IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
+            IngestEvent::Chunk(chunk, ..) => chunks.push(chunk),
             IngestEvent::Connected(_) | IngestEvent::Warning(_) => {}
             event => panic!("{event:?}"),
         }

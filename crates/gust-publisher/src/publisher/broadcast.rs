@@ -51,9 +51,11 @@ impl Publisher {
     }
 
     pub(super) fn try_start_broadcast(&mut self, now: Now) {
+        let clock = self.find_clock();
         let Phase::Starting(startup) = &mut self.phase else {
             return;
         };
+        startup.discard_superseded(&mut self.segmenter, clock, &mut self.output);
         startup.replace_uninformed_homes(now.instant, &mut self.homes, &mut self.output);
         let plan = startup.create_plan(
             now,

@@ -64,6 +64,8 @@ pub(super) struct Segmenter {
     is_byte_stream: Option<bool>,
     /// The next part follows that of another encoder.
     is_discontinuity_pending: bool,
+    /// Input was discarded, and the keyframe from which it resumes has not been queued.
+    needs_keyframe: bool,
 }
 
 impl Segmenter {
@@ -81,6 +83,7 @@ impl Segmenter {
             is_finishing: false,
             is_byte_stream: None,
             is_discontinuity_pending: false,
+            needs_keyframe: false,
         }
     }
 
@@ -126,8 +129,47 @@ impl Segmenter {
                 self.queued_bytes += chunk.byte_count();
                 self.chunks.push_back(chunk);
                 self.push_interval = now - std::mem::replace(&mut self.pushed_at, now);
+                self.skip_to_keyframe();
                 Ok(())
             }
+        }
+    }
+
+    /// Discards the live input that another encoder has covered with its part of `capture_time_ms`, except what is
+    /// needed to decode the rest. Returns whether there was any.
+    pub fn discard_superseded(&mut self, clock: BroadcastClock, capture_time_ms: u64) -> bool {
+        let live_count =
+            (self.chunks.iter().rposition(|chunk| chunk.is_live)).map_or(0, |index| index + 1);
+        let superseded = (self.chunks.range(..live_count))
+            .take_while(|chunk| clock.to_unix_ms(chunk.captured_at) <= capture_time_ms);
+        let (mut count, mut keyframe_index) = (0, 0);
+        for chunk in superseded {
+            if chunk.is_keyframe {
+                keyframe_index = count;
+            }
+            count += 1;
+        }
+        // A keyframe interval that fills the queue would hold the source back for as long as the wait lasts.
+        if keyframe_index > 0 || self.has_room() || self.is_finishing {
+            count = keyframe_index;
+        }
+        for chunk in self.chunks.drain(..count) {
+            self.queued_bytes -= chunk.byte_count();
+        }
+        self.needs_keyframe |= count > 0;
+        self.skip_to_keyframe();
+        count > 0
+    }
+
+    fn skip_to_keyframe(&mut self) {
+        if !self.needs_keyframe {
+            return;
+        }
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| !chunk.is_keyframe) {
+            self.queued_bytes -= chunk.byte_count();
+        }
+        if let Some(keyframe) = self.chunks.front_mut() {
+            (keyframe.is_discontinuity, self.needs_keyframe) = (true, false);
         }
     }
 

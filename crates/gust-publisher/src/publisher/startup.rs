@@ -19,6 +19,7 @@ use super::head_answers::{HeadAnswers, UNKNOWN_TIMEOUT};
 use super::homes::Homes;
 use super::open_record::OpenRecord;
 use super::output::Output;
+use super::segmenter::Segmenter;
 use crate::clock::BroadcastClock;
 use crate::discovery::{Discovery, REQUEST_TIMEOUT};
 use crate::{PublisherState, PublisherWarning};
@@ -296,6 +297,21 @@ impl Startup {
             }
         }
         is_connected == Some(false) && self.claims.allows_start(now, homes, follows_standby)
+    }
+
+    /// Keeps only the live input that a running encoder cannot have published.
+    pub fn discard_superseded(
+        &mut self,
+        segmenter: &mut Segmenter,
+        clock: Option<BroadcastClock>,
+        output: &mut Output,
+    ) {
+        if let Some((head, clock)) = self.head.as_ref().zip(clock)
+            && self.head_signer == Signer::Other
+            && segmenter.discard_superseded(clock, head.capture_time_ms)
+        {
+            self.warn_once(PublisherWarning::InputSuperseded, output);
+        }
     }
 
     /// Returns whether the start waits for another encoder.

@@ -14,5 +14,6 @@ mod restart;
 mod saving;
 mod segments;
 mod standby;
+mod standby_input;
 mod submit;
 mod vouches;

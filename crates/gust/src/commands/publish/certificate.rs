@@ -54,13 +54,17 @@ pub fn load_self_signed(
     // Nothing that follows the certificate is copied, since it may be the key.
     let end = certificate.find("-----BEGIN").unwrap_or(certificate.len());
     let certificate = format!("{CERTIFICATE_MARKER}{}", &certificate[..end]);
-    write_atomically(
-        &certificate_path,
-        certificate.as_bytes(),
-        0o644,
-        Overwrite::Allow,
-    )
-    .with_context(|| describe_failure(&certificate_path))?;
+    // Only encoders read this copy, so the listener works without it.
+    if std::fs::read(&certificate_path).ok().as_deref() != Some(certificate.as_bytes())
+        && let Err(error) = write_atomically(
+            &certificate_path,
+            certificate.as_bytes(),
+            0o644,
+            Overwrite::Allow,
+        )
+    {
+        tracing::warn!("{}: {error}", describe_failure(&certificate_path));
+    }
     Ok((identity, certificate_path))
 }
 

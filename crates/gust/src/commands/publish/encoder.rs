@@ -10,7 +10,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use super::capture_time::{
-    MediaClock, POLL_INTERVAL, PauseTracker, read_input_clock, to_publisher_instant,
+    Arrival, MediaClock, POLL_INTERVAL, PaceDetector, PauseTracker, read_input_clock,
+    to_publisher_instant,
 };
 use super::source::{Source, SourceSender};
 
@@ -45,33 +46,15 @@ pub fn start_encoder_source(
                     }| {
             let mut events = spawn_ingest(stop);
             let mut reporter = EncoderReporter::new(detail);
-            let mut clock = MediaClock::default();
-            // The time before a pipe was opened counts as a pause of this reader.
-            let mut pauses = PauseTracker::new(match origin {
-                Origin::Pipe(Some(kept_up_at)) => kept_up_at,
-                _ => read_input_clock(),
-            });
+            let mut dating = ChunkDating::new(origin);
             loop {
-                let result = timeout(POLL_INTERVAL, events.recv()).await;
-                let blocked_duration = pauses.record_poll(read_input_clock());
-                let event = match result {
-                    Ok(Some(event)) => event,
-                    Ok(None) => return,
-                    Err(_) => continue,
+                let Some(event) = dating.wait_for(events.recv()).await else {
+                    return;
                 };
                 let output = match (event, origin) {
-                    (IngestEvent::Chunk(chunk, format), _) => {
+                    (IngestEvent::Chunk(chunk, format, arrival), _) => {
                         reporter.report_format(&format, chunk.is_keyframe);
-                        let is_blocking = chunks.capacity() == 0;
-                        if let Origin::Pipe(None) = origin {
-                            clock = MediaClock::default();
-                        }
-                        Ok(convert_chunk(
-                            chunk,
-                            &mut clock,
-                            is_blocking,
-                            blocked_duration,
-                        ))
+                        Ok(dating.convert_chunk(chunk, arrival, chunks.capacity() == 0))
                     }
                     (
                         IngestEvent::Disconnected(None | Some(ConnectionError::Discarded)),
@@ -85,7 +68,7 @@ pub fn start_encoder_source(
                         continue;
                     }
                 };
-                if chunks.send(output).await.is_err() {
+                if dating.wait_for(chunks.send(output)).await.is_err() {
                     return;
                 }
             }
@@ -93,24 +76,69 @@ pub fn start_encoder_source(
     )
 }
 
-/// The first chunk of a connection has no earlier frame to show that it waited for `blocked_duration`.
-fn convert_chunk(
-    chunk: MediaChunk,
-    clock: &mut MediaClock,
-    is_blocking: bool,
-    blocked_duration: Duration,
-) -> Chunk {
-    let arrived_at = read_input_clock() - chunk.captured_at.elapsed();
-    if chunk.is_discontinuity {
-        *clock = MediaClock::with_reference(arrived_at - blocked_duration, chunk.media_time);
+/// Gives the chunks of consecutive connections their capture times.
+struct ChunkDating {
+    is_file: bool,
+    clock: MediaClock,
+    pace: PaceDetector,
+    pauses: PauseTracker,
+}
+
+impl ChunkDating {
+    fn new(origin: Origin) -> Self {
+        Self {
+            is_file: matches!(origin, Origin::Pipe(None)),
+            clock: MediaClock::default(),
+            pace: PaceDetector::default(),
+            // The time before a pipe was opened counts as a pause of this reader.
+            pauses: PauseTracker::new(match origin {
+                Origin::Pipe(Some(kept_up_at)) => kept_up_at,
+                _ => read_input_clock(),
+            }),
+        }
     }
-    let captured_at = clock.record_frame(arrived_at, chunk.media_time, is_blocking);
-    Chunk {
-        is_keyframe: chunk.is_keyframe,
-        is_discontinuity: chunk.is_discontinuity,
-        init: Some(chunk.init),
-        renditions: chunk.renditions,
-        ..Chunk::from_bytes(chunk.data, to_publisher_instant(captured_at))
+
+    /// Awaits `future`, and measures the pauses of this process meanwhile.
+    async fn wait_for<T>(&mut self, future: impl Future<Output = T>) -> T {
+        tokio::pin!(future);
+        loop {
+            let result = timeout(POLL_INTERVAL, &mut future).await;
+            self.pauses.record_poll(read_input_clock());
+            if let Ok(output) = result {
+                return output;
+            }
+        }
+    }
+
+    fn convert_chunk(
+        &mut self,
+        chunk: MediaChunk,
+        arrival: gust_ingest::Arrival,
+        is_blocking: bool,
+    ) -> Chunk {
+        let frame = Arrival {
+            instant: read_input_clock() - arrival.instant.elapsed(),
+            media_time: chunk.media_time,
+            byte_count: Some(arrival.byte_count),
+        };
+        if self.is_file {
+            self.clock = MediaClock::default();
+        } else if chunk.is_discontinuity {
+            // The first chunk of a connection has no earlier frame to show that it waited.
+            let admitted_at = frame.instant - arrival.unread_duration;
+            let captured_at = admitted_at - self.pauses.measure_wait(admitted_at);
+            self.clock = MediaClock::with_reference(captured_at, chunk.media_time);
+            self.pace = PaceDetector::default();
+        }
+        let captured_at = self.clock.record_frame(frame, is_blocking);
+        Chunk {
+            is_keyframe: chunk.is_keyframe,
+            is_discontinuity: chunk.is_discontinuity,
+            is_live: !self.is_file && self.pace.record_frame(frame, is_blocking),
+            init: Some(chunk.init),
+            renditions: chunk.renditions,
+            ..Chunk::from_bytes(chunk.data, to_publisher_instant(captured_at))
+        }
     }
 }
 
@@ -143,7 +171,9 @@ impl EncoderReporter {
                 match error {
                     Some(error) => tracing::warn!("encoder disconnected: {error}"),
                     None => {
-                        tracing::info!("encoder disconnected; reconnect it, or press Ctrl-C to end")
+                        tracing::info!(
+                            "encoder disconnected; unless the show is ending, it waits for a new connection"
+                        )
                     }
                 }
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use gust_wire::Instant;
 
 use super::container::ContainerClock;
-use super::{MediaClock, POLL_INTERVAL};
+use super::{Arrival, MediaClock, POLL_INTERVAL};
 
 /// Period over which the reader is judged to keep up.
 const DRAIN_WINDOW: Duration = Duration::from_millis(250);
@@ -101,10 +101,15 @@ impl ByteStreamClock {
                 None => self.media_clock = MediaClock::with_reference(estimate, Duration::ZERO),
                 Some(previous) => estimate = estimate.max(previous.captured_at),
             }
+            let frame = Arrival {
+                instant: now,
+                media_time,
+                byte_count: None,
+            };
             self.timestamp = Some(Timestamp {
                 media_time,
                 read_at: now,
-                captured_at: self.media_clock.record_frame(now, media_time, is_blocked),
+                captured_at: self.media_clock.record_frame(frame, is_blocked),
             });
         }
         if now - self.window_start >= DRAIN_WINDOW {

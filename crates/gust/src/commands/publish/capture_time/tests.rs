@@ -4,6 +4,15 @@ fn to_instant(millis: u64) -> Instant {
     Instant::from_micros((1_000_000 + millis) * 1000)
 }
 
+/// Returns a frame of 2 Mbit/s with a keyframe of a tenth of those bytes in each second.
+fn create_frame(instant: Instant, media_ms: u64) -> Arrival {
+    Arrival {
+        instant,
+        media_time: Duration::from_millis(media_ms),
+        byte_count: Some(media_ms * 225 + media_ms / 1000 * 25_000),
+    }
+}
+
 /// Returns `(read_ms, true_age_ms, estimated_age_ms)` for a source that captures a unit every 20 ms
 /// for 60 s. The reader stops from 10 s to 20 s, and a backlog leaves at one unit per `step_ms`.
 fn replay_pause(
@@ -49,7 +58,7 @@ fn frames_are_never_dated_after_their_capture_whether_the_encoder_catches_up_fas
     for step_ms in [0, 1, 5, 14] {
         let mut clock = MediaClock::default();
         assert_safe_and_recovered(&replay_pause(step_ms, |_, now, media_time| {
-            clock.record_frame(now, media_time, false)
+            clock.record_frame(create_frame(now, media_time.as_millis() as u64), false)
         }));
     }
 }
@@ -90,7 +99,7 @@ fn a_steady_delay_is_forgotten_only_if_the_encoder_is_not_blocked() {
         let mut clock = MediaClock::default();
         let ages = (0..10_000).step_by(200).map(|media_ms| {
             let now = to_instant(media_ms + if media_ms < 2000 { 0 } else { 10_000 });
-            now - clock.record_frame(now, Duration::from_millis(media_ms), is_blocking)
+            now - clock.record_frame(create_frame(now, media_ms), is_blocking)
         });
         let ages: Vec<_> = ages.collect();
         assert_eq!(ages.last(), Some(&Duration::from_secs(expected_seconds)));
@@ -216,8 +225,7 @@ fn random_bytes_are_not_taken_for_a_transport_stream() {
 fn frames_that_waited_before_the_first_was_read_are_dated_before_the_wait() {
     let mut clock = MediaClock::with_reference(to_instant(0), Duration::ZERO);
     for media_ms in (0..10_000).step_by(200) {
-        let captured_at =
-            clock.record_frame(to_instant(10_000), Duration::from_millis(media_ms), false);
+        let captured_at = clock.record_frame(create_frame(to_instant(10_000), media_ms), false);
         assert_eq!(captured_at, to_instant(media_ms));
     }
 }
@@ -234,9 +242,12 @@ fn consecutive_pauses_add_up_and_are_forgotten_once_the_reader_has_run_for_a_sec
         (26_100, 25_000),
         (26_200, 0),
     ] {
-        let duration = pauses.record_poll(to_instant(poll_ms));
+        pauses.record_poll(to_instant(poll_ms));
+        let duration = pauses.measure_wait(to_instant(poll_ms));
         assert_eq!(duration.as_millis(), expected_ms, "poll_ms {poll_ms}");
     }
+    // A chunk that was read just after the pause may wait for its transcoder.
+    assert_eq!(pauses.measure_wait(to_instant(25_200)).as_millis(), 25_000);
 }
 
 #[test]
@@ -250,7 +261,7 @@ fn a_short_stop_of_a_slow_catch_up_is_no_steady_delay() {
     let mut clock = MediaClock::with_reference(to_instant(0), Duration::ZERO);
     for media_ms in (0..60_000).step_by(40) {
         let now = to_instant(15_000 + media_ms * 100 / 105 + media_ms / 7000 * 80);
-        let age = now - clock.record_frame(now, Duration::from_millis(media_ms), false);
+        let age = now - clock.record_frame(create_frame(now, media_ms), false);
         assert!(age > Duration::from_secs(10), "{age:?} at {media_ms} ms");
     }
 }
@@ -340,5 +351,85 @@ fn the_time_of_an_flv_stream_continues_after_its_timestamps_wrap() {
             let tag = [&[9, 0, 0, 0][..], &timestamp, &[0; 7]].concat();
             assert_eq!(clock.read_clock(&tag), Some(Duration::from_millis(time_ms)));
         }
+    }
+}
+
+/// Sends 200 s of frames through a link of `rate_factor` times their bitrate, in packets with up to `jitter_ms` of
+/// delay. The link is down from 10 s to 20 s. Returns the true and the estimated age of each frame in milliseconds.
+fn replay_link(rate_factor: f64, jitter_ms: u64, keyframe_size: u64, seed: u64) -> Vec<(u64, u64)> {
+    let (mut clock, mut rng) = (MediaClock::default(), fastrand::Rng::with_seed(seed));
+    let bytes_per_ms = (keyframe_size + 24 * 9000) as f64 / 1000.0 * rate_factor;
+    let (mut byte_count, mut sent_ms, mut read_ms) = (0, 0.0_f64, 0);
+    let read_frame = |media_ms: u64| {
+        let size = if media_ms.is_multiple_of(1000) {
+            keyframe_size
+        } else {
+            rng.u64(8800..=9200)
+        };
+        byte_count += size;
+        sent_ms = sent_ms.max(media_ms as f64) + size as f64 / bytes_per_ms;
+        if (10_000.0..20_000.0).contains(&sent_ms) {
+            sent_ms = 20_000.0;
+        }
+        read_ms = read_ms.max(sent_ms as u64 + rng.u64(..=jitter_ms));
+        let frame = Arrival {
+            byte_count: Some(byte_count),
+            ..create_frame(to_instant(read_ms), media_ms)
+        };
+        let age = frame.instant - clock.record_frame(frame, false);
+        (read_ms - media_ms, age.as_millis() as u64)
+    };
+    (0..200_000).step_by(40).map(read_frame).collect()
+}
+
+#[test]
+fn a_backlog_behind_a_link_without_spare_capacity_never_looks_live() {
+    let mut seed = 0;
+    for rate_factor in [0.99, 0.998, 1.0, 1.005, 1.02, 1.03, 1.1] {
+        for (jitter_ms, keyframe_size) in [
+            (0, 9000),
+            (5, 12_000),
+            (30, 9000),
+            (30, 60_000),
+            (200, 60_000),
+        ] {
+            seed += 1;
+            for (age_ms, estimated_ms) in replay_link(rate_factor, jitter_ms, keyframe_size, seed) {
+                assert!(
+                    estimated_ms + 600 >= age_ms,
+                    "seed {seed}: {estimated_ms} for {age_ms} ms"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_slow_clock_ages_no_frame_even_if_all_have_one_size() {
+    let mut clock = MediaClock::default();
+    for media_ms in (0..36_000_000).step_by(50) {
+        let frame = Arrival {
+            byte_count: Some(media_ms),
+            ..create_frame(to_instant(media_ms + media_ms / 1100), media_ms)
+        };
+        assert!(frame.instant - clock.record_frame(frame, false) < Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn only_a_source_that_keeps_to_real_time_by_itself_is_live() {
+    for (speed, is_blocking, expected) in [(1, false, true), (2, false, false), (1, true, false)] {
+        let mut detector = PaceDetector::default();
+        // The first 5 s arrive at once, as after an encoder's probe of its input.
+        let frames = (0..8000_u64).step_by(50).map(|media_ms| {
+            create_frame(to_instant(media_ms.saturating_sub(5000) / speed), media_ms)
+        });
+        let verdicts =
+            Vec::from_iter(frames.map(|frame| detector.record_frame(frame, is_blocking)));
+        assert_eq!(
+            [verdicts[100], verdicts[159]],
+            [false, expected],
+            "speed {speed}"
+        );
     }
 }

@@ -34,9 +34,8 @@ pub async fn run_action(
     Json(action): Json<Action>,
 ) -> Result<(), (StatusCode, String)> {
     let to_error = |message| (StatusCode::UNPROCESSABLE_ENTITY, message);
-    let program = std::env::current_exe().map_err(|error| to_error(error.to_string()))?;
     // Neither a closed page nor the end of the show may stop a revocation halfway.
-    let mut command = tokio::process::Command::new(program);
+    let mut command = tokio::process::Command::new(crate::process::OWN_PROGRAM);
     let options = &dashboard.options;
     match action {
         Action::Profile { name, title } => (command.arg("profile").args(&options.arguments))
