@@ -34,3 +34,27 @@ That alone would call a stream stale for ever after a camera freezes without a j
 ## Result
 
 The three tests in `crates/gust/tests/cli/input_age.rs` (real processes) fail on 0.4.0 and pass now.
+
+## A steady delay is no evidence
+
+"A real backlog grows or shrinks" was wrong. A model tester put an RTMP encoder behind a link of 1.005 times its bitrate. After an outage of 10 s the delay stayed steady, was forgotten, and 1,073 of 1,284 live pictures were 10 s old.
+
+| Option | Outcome |
+|---|---|
+| Never forget a delay | Safe, but each gap between the files of a playlist adds to it, and the stream stalls for good |
+| Forget at the rate of clock drift only | The same: 200 ms take over three minutes |
+| Require an idle socket between messages | Only RTMP has message boundaries to look at |
+| **Forget only if timestamps predict the arrivals at least twice as well as sizes do** | Chosen. Behind a backlog a frame arrives when the link has carried its bytes, so a keyframe comes late. It needs no protocol's help |
+
+The comparison is of squared errors of the intervals over 4.5 s. A steady delay under 1.5 s also shrinks by 0.1%, for drift. In 35 simulated links of 0.99 to 1.1 times the bitrate, with up to 200 ms of jitter, no age is understated by over 600 ms. On real processes the tester's case has no stale picture.
+
+Cost: a source whose frames all have one size, such as audio alone at a constant rate, cannot show that it is not queued. If it pauses for over 5 s without a step in its timestamps, it stays stalled until it reconnects. The warning says so.
+
+SRT and WHIP frames now keep the time at which they were queued, and an RTMP connection that of its admission. Before, the second connection of a blocked publisher was dated when the first had drained: 833 live pictures were 6 to 29 s old.
+
+## The two looser tests
+
+Both feed bytes without timestamps, and stay as they are.
+
+- **The pipe of 1 MiB.** At 30 MB/s a pipe of 64 KiB is empty 2 ms after its writer loses its CPU. An empty pipe is all that a reader of opaque bytes can observe, and it looks the same as a source that has nothing to send. That is delay before the source writes, which cannot be seen.
+- **19 s for the return to live.** Without a known rate, only 10 s without progress show that a backlog is over. A shorter period is less than one long keyframe interval, and takes a slow catch-up for live. The 5 s of `live` are asserted unchanged.

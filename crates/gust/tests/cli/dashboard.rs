@@ -65,6 +65,38 @@ fn the_dashboard_needs_its_secret_path_a_local_host_and_its_own_origin() {
 }
 
 #[test]
+fn the_dashboard_revokes_after_its_program_file_was_deleted() {
+    let cluster = Cluster::start(3, 3);
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = directory.path().join("gust");
+    std::fs::hard_link(env!("CARGO_BIN_EXE_gust"), &program).unwrap();
+    let arguments =
+        "publish --identity identity.key --network network.toml --synthetic --dashboard";
+    let original = create_command_in(&cluster.path(""), &Vec::from_iter(arguments.split(' ')));
+    let mut command = std::process::Command::new(&program);
+    command
+        .args(original.get_args())
+        .current_dir(cluster.path(""));
+    command.envs(
+        original
+            .get_envs()
+            .map(|(name, value)| (name, value.unwrap())),
+    );
+    let publisher = Process::spawn_command(command, &cluster.path(""), "publisher");
+    let url = wait_for_setting(&publisher, "Dashboard:");
+    std::fs::remove_file(program).unwrap();
+    let (address, path) = url["http://".len()..].split_once('/').unwrap();
+    let request = format!(
+        "POST /{path}action HTTP/1.0\r\nHost: {address}\r\nOrigin: http://{address}\r\n\
+         Content-Type: application/json\r\nContent-Length: 19\r\n\r\n{{\"action\":\"revoke\"}}"
+    );
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(request.as_bytes()).unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    assert_eq!(&response[9..12], "200", "{response}");
+}
+
+#[test]
 fn retiring_a_channel_on_a_terminal_needs_a_confirmation() {
     use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
     let cluster = Cluster::start(3, 3);

@@ -173,10 +173,14 @@ pub struct Process {
 impl Process {
     /// Starts `gust` with piped standard input, and standard output in `NAME.out`.
     pub fn spawn(directory: &Path, name: &str, arguments: &[&str]) -> Self {
+        Self::spawn_command(create_command_in(directory, arguments), directory, name)
+    }
+
+    pub fn spawn_command(mut command: Command, directory: &Path, name: &str) -> Self {
         let path_stem = directory.join(name);
         let [stdout, stderr] = ["out", "log"]
             .map(|extension| File::create(path_stem.with_extension(extension)).unwrap());
-        let child = create_command_in(directory, arguments)
+        let child = command
             .stdin(Stdio::piped())
             .stdout(stdout)
             .stderr(stderr)

@@ -98,3 +98,17 @@ fn read_pem(path: &Path) -> anyhow::Result<String> {
         .trim_start_matches('\u{feff}')
         .into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_that_cannot_be_written_does_not_stop_the_listener() {
+        let (directory, address) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 1).into());
+        let (_, path) = load_self_signed(directory.path(), address).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        std::fs::create_dir(&path).unwrap();
+        assert!(load_self_signed(directory.path(), address).is_ok());
+    }
+}
