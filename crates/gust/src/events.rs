@@ -15,7 +15,7 @@ use gust_log::ControlRecord;
 use serde_json::{Value, json};
 
 use crate::options::get_unix_ms;
-use crate::output_file::create_output_file;
+use crate::output_file::{OutputKind, check_replaceable, create_output_file};
 
 /// Unwritten events: over three hours of playback. Further ones are dropped, and counted in an
 /// `overflow` event.
@@ -34,13 +34,25 @@ pub struct EventWriter {
 impl EventWriter {
     /// Creates or truncates the file at `path`.
     pub fn create(path: Option<&Path>) -> anyhow::Result<Self> {
+        Self::open(path, create_output_file)
+    }
+
+    /// Like [`Self::create`], and keeps the events of earlier runs.
+    pub fn append(path: Option<&Path>) -> anyhow::Result<Self> {
+        Self::open(path, |path| {
+            check_replaceable(path, OutputKind::Unsigned)?;
+            File::options().create(true).append(true).open(path)
+        })
+    }
+
+    fn open(path: Option<&Path>, open_file: fn(&Path) -> io::Result<File>) -> anyhow::Result<Self> {
         let Some(path) = path.map(Path::to_owned) else {
             return Ok(Self::default());
         };
         // Opening a named pipe blocks until it has a reader.
         let is_pipe = fs::metadata(&path).is_ok_and(|metadata| metadata.file_type().is_fifo());
         let file = (!is_pipe)
-            .then(|| create_output_file(&path))
+            .then(|| open_file(&path))
             .transpose()
             .with_context(|| format!("cannot create the events file {}", path.display()))?;
         let (sender, lines) = mpsc::sync_channel::<String>(MAX_QUEUED_COUNT);
@@ -117,4 +129,22 @@ fn format_event(name: &str, mut fields: Value) -> String {
     fields["event"] = name.into();
     fields["time_ms"] = get_unix_ms().into();
     format!("{fields}\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn append_keeps_the_events_of_an_earlier_run() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for name in ["first", "second"] {
+            let mut events = EventWriter::append(Some(file.path())).unwrap();
+            events.write_event(name, json!({}));
+            events.close().unwrap();
+        }
+        let text = fs::read_to_string(file.path()).unwrap();
+        let names = (text.lines()).map(|line| line.parse::<Value>().unwrap()["event"].clone());
+        assert_eq!(Vec::from_iter(names), ["first", "second"]);
+    }
 }

@@ -112,22 +112,14 @@ impl Publisher {
         self.handle_key_expiry(now);
     }
 
-    /// Continues under a new key if the current one is revoked. Relays drop the revoked parts, so
-    /// a backlink to them could not be checked; a new broadcast needs none.
-    pub(super) fn replace_revoked_broadcast(&mut self, now: Instant) {
-        if let Phase::Live(Broadcast { clock, .. }) = self.phase
-            && let Some(head) = self
-                .head
-                .as_ref()
-                .filter(|head| self.control.is_revoked(head.serial()))
+    /// Returns to the checks of a start if the current key is revoked, since every encoder with the identity key continues.
+    pub(super) fn interrupt_revoked_broadcast(&mut self, now: Instant) {
+        if matches!(self.phase, Phase::Live(_))
+            && let Some(head) = &self.head
+            && self.control.is_revoked(head.serial())
         {
-            let first_sequence = clock.to_sequence(now).max(head.position.sequence + 1);
-            self.start_broadcast(StartPlan {
-                clock,
-                first_sequence,
-                previous: None,
-                is_takeover: false,
-            });
+            self.phase = Phase::Starting(Startup::after_revocation(now, head.position.sequence));
+            self.request_tick(now);
         }
     }
 

@@ -381,7 +381,7 @@ impl Publisher {
         if let Phase::Starting(startup) = &mut self.phase {
             startup.remove_revoked(floor);
         }
-        self.replace_revoked_broadcast(now);
+        self.interrupt_revoked_broadcast(now);
         Ok(())
     }
 

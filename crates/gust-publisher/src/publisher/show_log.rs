@@ -34,7 +34,7 @@ pub(super) struct ShowLog {
     entries: VecDeque<Entry>,
     /// The highest key serial of an earlier run.
     recovered_serial: u64,
-    /// See [`crate::Journal::find_vouch_end`].
+    /// See [`crate::Journal::find_vouch_end`]. It grows with the recovered segments that this run journals and saves.
     vouch_end: Option<u64>,
     /// The first sequence of an encoder that took over from an earlier run, or this one.
     successor_sequence: Option<u64>,
@@ -240,6 +240,9 @@ impl ShowLog {
         for entry in &mut self.entries {
             if entry.awaited.remove(&sequence) {
                 entry.raise_state(sequence, state);
+                if entry.is_recovered && state == SaveState::Saved {
+                    self.vouch_end = self.vouch_end.map(|end| end.max(sequence + 1));
+                }
                 self.has_unstored_loss |= state == SaveState::Abandoned;
                 if entry.is_complete() {
                     entry.schedule_version(now);

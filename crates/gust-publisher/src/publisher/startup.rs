@@ -76,12 +76,16 @@ pub(super) struct Startup {
     /// The highest verified header of an unrevoked key.
     head: Option<SignedHeader>,
     head_signer: Signer,
+    /// The last sequence of this run's broadcast, if a revocation has just ended it.
+    revoked_sequence: Option<u64>,
     /// When the homes last could not have shown another encoder's parts.
     cut_off_at: Option<Instant>,
     /// The relays that were informed when the head last advanced.
     observers: Vec<RelayId>,
     /// When a head was first seen, and when it last advanced.
     head_times: Option<(Instant, Instant)>,
+    /// The head is an end marker that arrived late or preceded an outage, so a later show may be on its way too.
+    is_end_late: bool,
     /// Only the open links of another encoder prevented the start at the last check.
     is_awaiting_disconnection: bool,
     next_poll_at: Instant,
@@ -98,19 +102,29 @@ impl Startup {
             started_at: now,
             head: None,
             head_signer: Signer::Other,
+            revoked_sequence: None,
             cut_off_at: None,
             observers: Vec::new(),
             head_times: None,
+            is_end_late: false,
             is_awaiting_disconnection: false,
             next_poll_at: now,
             reported_warnings: Vec::new(),
         }
     }
 
+    /// Begins the start that follows the revocation of this publisher's own head, which has `sequence`.
+    pub fn after_revocation(now: Instant, sequence: u64) -> Self {
+        Self {
+            revoked_sequence: Some(sequence),
+            ..Self::new(now)
+        }
+    }
+
     /// Starts over after a pause, without forgetting another encoder.
     pub fn repeat_checks(&mut self, now: Instant) {
         (self.started_at, self.cut_off_at) = (now, Some(now));
-        self.claims = Claims::default();
+        (self.claims, self.revoked_sequence) = (Claims::default(), None);
     }
 
     pub fn is_new_head(&self, header: &SignedHeader) -> bool {
@@ -211,7 +225,7 @@ impl Startup {
                 .map(|home| home.relay.id())
                 .collect();
         }
-        if self.has_seen_running_encoder()
+        if self.has_running_encoder()
             && let Some(serial) = self.head.as_ref().map(SignedHeader::serial)
         {
             self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
@@ -222,11 +236,10 @@ impl Startup {
             }
             return None;
         }
-        let connected_for = now.instant
-            - homes
-                .iter_responsive(now.instant)
-                .filter_map(|home| home.accepted_at())
-                .min()?;
+        let accepted_at = (homes.iter_responsive(now.instant))
+            .filter_map(|home| home.accepted_at())
+            .min()?;
+        let connected_for = now.instant - accepted_at.max(self.started_at);
         let quorum = SAVED_DOMAIN_COUNT.min(discovery.directory.order().len());
         let quorum = discovery.is_complete().then_some(quorum);
         if !(self.answers).are_sufficient(now.instant, homes, quorum, connected_for) {
@@ -240,11 +253,10 @@ impl Startup {
         }
         let current_sequence = clock.to_sequence(now.instant);
         let previous = self.head.as_ref().map(|head| head.link());
-        let used_sequence = discovery
-            .clock_check
-            .compute_upper_bound(clock)
-            .to_sequence(self.started_at)
-            .max(state.high_water_sequence)
+        let fastest_clock = discovery.clock_check.compute_upper_bound(clock);
+        let reserved_sequence =
+            (fastest_clock.to_sequence(self.started_at)).max(state.high_water_sequence);
+        let used_sequence = (self.revoked_sequence.unwrap_or(reserved_sequence))
             .max(previous.map_or(0, |link| link.position.sequence));
         let first_sequence = current_sequence.max(used_sequence.saturating_add(1));
         let wait_seconds = first_sequence - current_sequence;
@@ -272,8 +284,10 @@ impl Startup {
     ) -> bool {
         // Relays drop a revoked head, but an encoder with the identity key continues under a new key.
         let last_seen_at = (self.head_times).map_or(self.started_at, |(_, instant)| instant);
+        let is_recent = now < last_seen_at + CONNECTED_ENCODER_TIMEOUT;
         let may_be_revoked =
-            self.head.is_none() && floor > 0 && now < last_seen_at + CONNECTED_ENCODER_TIMEOUT;
+            self.head.is_none() && self.revoked_sequence.is_none() && floor > 0 && is_recent;
+        let may_be_hidden = may_be_revoked || self.is_end_late && is_recent;
         let may_be_running = |head: &SignedHeader| {
             !head.flags.is_end
                 && now < clock.to_instant(head.position.sequence) + CONNECTED_ENCODER_TIMEOUT
@@ -281,9 +295,9 @@ impl Startup {
         let foreign_head = self.get_foreign_head().filter(|head| may_be_running(head));
         let serial = foreign_head.map(SignedHeader::serial);
         // An older claimant waits for the links of the head's encoder, even if that is this one.
-        let follows_standby = (may_be_revoked || self.head.as_ref().is_some_and(may_be_running))
+        let follows_standby = (may_be_hidden || self.head.as_ref().is_some_and(may_be_running))
             && self.claims.is_queued(now, homes);
-        let is_connected = match serial.is_some() || may_be_revoked || follows_standby {
+        let is_connected = match serial.is_some() || may_be_hidden || follows_standby {
             true => self.claims.is_other_encoder_connected(now, homes),
             false => Some(false),
         };
@@ -292,7 +306,7 @@ impl Startup {
             self.claims.restart_turn(now);
             if let Some(serial) = serial {
                 self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
-            } else if may_be_revoked {
+            } else if may_be_hidden {
                 self.warn_once(PublisherWarning::OtherEncoderConnected, output);
             }
         }
@@ -316,7 +330,7 @@ impl Startup {
 
     /// Returns whether the start waits for another encoder.
     pub fn has_other_encoder(&self) -> bool {
-        self.has_seen_running_encoder() || self.is_awaiting_disconnection
+        self.has_running_encoder() || self.is_awaiting_disconnection
     }
 
     /// Returns the highest sequence that relays and viewers accept now. Only a stolen key signs a
@@ -363,7 +377,12 @@ impl Startup {
     fn has_seen_running_encoder(&self) -> bool {
         self.head_times.is_some_and(|(first_seen_at, advanced_at)| {
             advanced_at - first_seen_at >= HEAD_SETTLING_TIME
-        }) && !self.head.as_ref().is_some_and(|head| head.flags.is_end)
+        })
+    }
+
+    /// Returns whether an encoder was seen running, and has not ended.
+    fn has_running_encoder(&self) -> bool {
+        self.has_seen_running_encoder() && !self.head.as_ref().is_some_and(|head| head.flags.is_end)
     }
 
     /// New substitutes get nothing from an encoder beyond a partition. Only most of the homes, of those in its record, or of the
@@ -425,7 +444,13 @@ impl Startup {
                 .is_some_and(|instant| now - instant < duration)
         };
         if self.has_seen_running_encoder() {
-            return now - advanced_at < RUNNING_ENCODER_TIMEOUT
+            // An end marker says nothing about later shows, unless it has only just been signed.
+            self.is_end_late = self.head.as_ref().is_some_and(|head| {
+                let due_at = clock.to_instant(head.position.sequence + MAX_SEQUENCE_LAG);
+                head.flags.is_end && Some(due_at) < self.cut_off_at.max(Some(advanced_at))
+            });
+            return (self.has_running_encoder() || self.is_end_late)
+                && now - advanced_at < RUNNING_ENCODER_TIMEOUT
                 || was_cut_off_within(2 * RUNNING_ENCODER_TIMEOUT);
         }
         self.get_foreign_head().is_some_and(|head| {

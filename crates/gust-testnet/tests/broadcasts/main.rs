@@ -7,6 +7,7 @@ mod partitions;
 mod publishing;
 mod reading;
 mod relays;
+mod restarts;
 mod rounds;
 mod takeover;
 

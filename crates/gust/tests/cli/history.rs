@@ -369,8 +369,6 @@ fn dead_publishers_show_is_fetched_recorded_and_survives_a_revocation() {
     .kill();
     let (first, last) = show.get_sequences("published").into_inner();
     assert!(verify_file(&cluster, "show", "").starts_with(show.get_input(last - 1)));
-    let restart = format!("publish {IDENTITY} {NETWORK} --synthetic --record show");
-    assert_failure(run_line(&cluster, &restart), 1, "exists");
 
     cluster.kill_relay(0);
     let range = format!("--from {} --to {}", first - 9000, last + 100);
@@ -395,13 +393,17 @@ fn dead_publishers_show_is_fetched_recorded_and_survives_a_revocation() {
     assert!(fetch_with_exit_code(&cluster, &format!("--from {time}"), 4).0 == payload);
 
     // Only the publisher can seal its last segment.
+    let killed_recording = fs::read(cluster.path("show")).unwrap();
     let next = Show::start(
         &cluster,
         "streamer",
-        &format!("{IDENTITY} --record next"),
+        &format!("{IDENTITY} --record show"),
         2,
     )
     .finish();
+    assert!(fs::read(cluster.path("show")).unwrap() == killed_recording);
+    let repeat = format!("publish {IDENTITY} {NETWORK} --synthetic --record show.restart-1");
+    assert_failure(run_line(&cluster, &repeat), 1, "exists");
     let (payload, notes) = fetch_payload(&cluster, "--from -10m");
     let restored = payload.strip_suffix(&next.input[..]).unwrap();
     assert!(
@@ -410,7 +412,7 @@ fn dead_publishers_show_is_fetched_recorded_and_survives_a_revocation() {
     );
     assert!(fetch_payload(&cluster, "--from last").0 == next.input);
     assert_success(cluster.run(REVOKE));
-    assert!(verify_file(&cluster, "next", NETWORK) == next.input);
+    assert!(verify_file(&cluster, "show.restart-1", NETWORK) == next.input);
 }
 
 #[test]

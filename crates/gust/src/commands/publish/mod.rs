@@ -90,7 +90,7 @@ pub struct PublishArgs {
     /// Also write the whole broadcast to this new file, as a signed recording
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
-    /// Write events to this file as JSON Lines
+    /// Append events to this file as JSON Lines
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
 }
@@ -150,7 +150,7 @@ pub async fn run_publish(mut args: PublishArgs) -> anyhow::Result<()> {
             UsageError("--events would overwrite the --input file".into())
         );
     }
-    let mut reporter = Reporter::new(EventWriter::create(args.events.as_deref())?)?;
+    let mut reporter = Reporter::new(EventWriter::append(args.events.as_deref())?)?;
     let mut encoders = Vec::new();
     // Both steps can wait: for the writer of a named pipe, and for another encoder.
     let open_both = async {

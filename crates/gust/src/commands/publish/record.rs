@@ -4,8 +4,8 @@
 //! after a kill or a power loss. Its lock keeps other commands from replacing it meanwhile.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Seek};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
@@ -30,18 +30,30 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Fails if `path` exists, since it may be the only copy of an earlier show.
-    pub fn create(path: &Path) -> anyhow::Result<Self> {
-        let file = File::create_new(path)
+    /// Never replaces `first_path`, since it may be the only copy of an earlier show. If a crash has left it
+    /// unfinished, the recording goes to a new file beside it.
+    pub fn create(first_path: &Path) -> anyhow::Result<Self> {
+        let mut path = first_path.to_owned();
+        if is_left_by_crash(first_path).unwrap_or(false) {
+            path = (1_u64..)
+                .map(|index| first_path.with_added_extension(format!("restart-{index}")))
+                .find(|path| path.symlink_metadata().is_err())
+                .unwrap_or(path);
+            tracing::warn!(
+                "{} is the unfinished recording of an earlier run; this run records to {}",
+                first_path.display(),
+                path.display()
+            );
+        }
+        let file = File::create_new(&path)
             .with_context(|| format!("cannot create the recording {}", path.display()))?;
         // A file system without locks can still hold a recording.
         let _ = file.try_lock();
         let (sender, receiver) = sync_channel(QUEUE_LENGTH);
-        let first_path = path.to_owned();
         Ok(Self {
-            path: path.to_owned(),
+            path: path.clone(),
             events: Some(sender),
-            thread: std::thread::spawn(move || write_files(file, &first_path, &receiver)),
+            thread: std::thread::spawn(move || write_files(file, &path, &receiver)),
         })
     }
 
@@ -82,6 +94,17 @@ impl Recorder {
         });
         result.with_context(|| format!("the recording {} is incomplete", self.path.display()))
     }
+}
+
+/// Returns whether `path` is an empty or unfinished recording that no publisher is writing.
+fn is_left_by_crash(path: &Path) -> io::Result<bool> {
+    if !fs::metadata(path)?.is_file() {
+        return Ok(false);
+    }
+    let (file, mut header, mut prefix) = (File::open(path)?, Vec::new(), Vec::new());
+    RecordingWriter::new_unfinished(&mut header)?;
+    (&file).take(header.len() as u64).read_to_end(&mut prefix)?;
+    Ok(header.starts_with(&prefix) && !matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
 /// Writes `file`, which is at `first_path`, and a further file for what follows each takeover.
@@ -161,4 +184,31 @@ fn write_events(mut file: &File, events: &Receiver<PublisherEvent>) -> io::Resul
     writer.finish(Vec::new())?.sync_data()?;
     RecordingWriter::mark_finished(file)?;
     file.sync_all().map(|()| None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_recording_that_a_crash_has_left_gets_a_successor() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("show.gust");
+        let mut header = Vec::new();
+        RecordingWriter::new_unfinished(&mut header).unwrap();
+        for (index, content) in (1..).zip([&header[..], &[]]) {
+            fs::write(&path, content).unwrap();
+            let recorder = Recorder::create(&path).unwrap();
+            let expected = directory.path().join(format!("show.gust.restart-{index}"));
+            assert_eq!(recorder.path, expected);
+            assert_eq!(fs::read(&path).unwrap(), content);
+        }
+
+        let running = File::open(&path).unwrap();
+        running.lock().unwrap();
+        assert!(Recorder::create(&path).is_err());
+        drop(running);
+        RecordingWriter::mark_finished(File::create(&path).unwrap()).unwrap();
+        assert!(Recorder::create(&path).is_err());
+    }
 }
