@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{BroadcastId, Manifest, NetworkId, PublicKey};
+use gust_log::{BroadcastId, ControlRecord, Manifest, NetworkId, PublicKey};
 use gust_wire::{Contact, KnownPeers, Network, Transport};
 
 /// With a fifth of the relays malicious, 0.03% of viewers draw five malicious ones.
@@ -18,6 +18,8 @@ pub struct ViewerConfig {
     pub authorities: Arc<[PublicKey]>,
     /// The network, on which a channel's keys must be valid.
     pub network_id: NetworkId,
+    /// Revocations and proofs that earlier runs stored, of any channel. Invalid ones are ignored.
+    pub records: Vec<ControlRecord>,
     /// Relays from the peer cache and the seeds, which are preferred to `bootstrap`.
     pub known_peers: KnownPeers,
     /// Relays to contact first. Those that do not use `transport` are ignored.
@@ -147,6 +149,7 @@ impl ViewerConfig {
         Self {
             authorities: network.authorities.clone(),
             network_id: network.id(),
+            records: Vec::new(),
             known_peers: KnownPeers::default(),
             bootstrap: network.bootstrap.clone(),
             transport: Transport::default(),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
-use gust_log::ChannelId;
-use gust_net::client::{PeerCache, discover_all_peers, discover_peers};
+use gust_log::{ChannelControl, ChannelId};
+use gust_net::client::{PeerCache, discover_all_peers, discover_peers, read_revocations};
 use gust_net::files::TomlFile;
 use gust_net::{Clock, SystemClock};
 use gust_publisher::MAX_KEY_LIFETIME;
@@ -105,7 +105,7 @@ impl ViewerOptions {
 
     async fn build_config(&self, is_playback: bool) -> anyhow::Result<(ShareLink, ViewerConfig)> {
         let link = self.channel.resolve_link()?;
-        let mut config = ViewerConfig::new(&link.network);
+        let mut config = configure_viewer(&link.network, link.channel);
         match &self.only_relay {
             None => {
                 config.known_peers = find_known_peers(&link.network, None, is_playback).await?;
@@ -146,6 +146,26 @@ impl FromStr for ChannelArgument {
             Err(LinkError::MissingScheme) => Ok(Self::Id(text.parse()?)),
             link => Ok(Self::Link(link?)),
         }
+    }
+}
+
+/// Returns the highest valid revocation of `channel` that this machine has stored.
+pub fn load_control(channel: ChannelId) -> ChannelControl {
+    let mut control = ChannelControl::new(channel);
+    let directory = get_state_home().into_iter();
+    for record in directory.flat_map(|directory| read_revocations(&directory, channel)) {
+        if let Err(reason) = control.apply_record(&record) {
+            tracing::warn!("ignoring a saved revocation of {channel}: {reason}");
+        }
+    }
+    control
+}
+
+/// Returns the default settings for `network`, with the stored revocation of `channel`.
+pub fn configure_viewer(network: &Network, channel: ChannelId) -> ViewerConfig {
+    ViewerConfig {
+        records: load_control(channel).to_records(),
+        ..ViewerConfig::new(network)
     }
 }
 

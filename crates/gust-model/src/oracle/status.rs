@@ -78,6 +78,7 @@ fn is_doubt_expected(check: &ReadCheck, doubt: StatusDoubt) -> bool {
     let is_live = find_live_run(log, &times).is_some();
     match doubt {
         StatusDoubt::NoQuorum(_) => check.read.kind == ReadKind::PinnedStatus && !is_live,
+        StatusDoubt::ExportedKey(_) => false,
         StatusDoubt::OpenShow => {
             let segments = (log.segments.iter())
                 .filter(|segment| !log.is_revoked_thief(segment.run_index, *times.start()));

@@ -41,7 +41,7 @@ pub use recording::{
 pub use records::{query_membership, query_records, wait_for_running_relay};
 pub use registration::register_records;
 pub use relay_probe::{ProbeError, ProbeFinding, ProbeVerdict, probe_relays};
-pub use revocations::RevocationCache;
+pub use revocations::{RevocationCache, read_revocations};
 pub use roster_sample::sample_roster;
 pub use shows::{ShowListing, ShowsError, query_shows};
 pub use silent_relays::append_silent_relays;

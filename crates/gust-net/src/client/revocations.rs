@@ -1,7 +1,7 @@
 //! Keeps the revocations that a viewer has verified, so that no relay can hide them from a later run.
 //!
 //! `revocations/NETWORK/CHANNEL/FLOOR` holds one `Records` frame. With a file for each floor, a process
-//! never overwrites the higher floor of another.
+//! never overwrites the higher floor of another. A revocation names no network, so every `NETWORK` is read.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,26 +12,27 @@ use tokio::task::JoinSet;
 
 use crate::files::{Overwrite, write_atomically};
 
-/// The revocations that this client's earlier runs verified on one network.
+/// The revocations that this client's earlier runs verified.
 #[derive(Debug)]
 pub struct RevocationCache {
-    directory: PathBuf,
+    state_directory: PathBuf,
+    network: NetworkId,
     writes: JoinSet<()>,
 }
 
 impl RevocationCache {
-    /// Uses the cache of `network` under `state_directory`.
+    /// Uses the cache under `state_directory`, for a run on `network`.
     pub fn new(state_directory: &Path, network: NetworkId) -> Self {
         Self {
-            directory: state_directory.join(format!("revocations/{network}")),
+            state_directory: state_directory.into(),
+            network,
             writes: JoinSet::new(),
         }
     }
 
-    /// Returns the readable records of `channel`, which [`super::Watcher::restore_record`] verifies.
+    /// Returns [`read_revocations`] of `channel`.
     pub fn read_records(&self, channel: ChannelId) -> Vec<ControlRecord> {
-        let files = list_files(&self.directory.join(channel.to_string()));
-        files.filter_map(|(_, path)| read_record(&path)).collect()
+        read_revocations(&self.state_directory, channel)
     }
 
     /// Stores the `record` of a [`gust_viewer::ViewerEvent::Revocation`] on another thread. A failure is logged.
@@ -39,7 +40,8 @@ impl RevocationCache {
         let Some(channel) = record.channel() else {
             return;
         };
-        let directory = self.directory.join(channel.to_string());
+        let directory =
+            (self.state_directory).join(format!("revocations/{}/{channel}", self.network));
         while self.writes.try_join_next().is_some() {}
         self.writes.spawn_blocking(move || {
             if let Err(error) = write_record(&directory, record) {
@@ -52,6 +54,15 @@ impl RevocationCache {
     pub async fn flush_writes(self) {
         self.writes.join_all().await;
     }
+}
+
+/// Returns the readable, unverified revocations of `channel` that runs on any network stored under `state_directory`.
+pub fn read_revocations(state_directory: &Path, channel: ChannelId) -> Vec<ControlRecord> {
+    let networks = state_directory.join("revocations").read_dir();
+    (networks.into_iter().flatten().flatten())
+        .flat_map(|network| list_files(&network.path().join(channel.to_string())))
+        .filter_map(|(_, path)| read_record(&path))
+        .collect()
 }
 
 /// Returns the floor and path of each file in a channel's `directory`.

@@ -53,6 +53,11 @@ pub async fn query_shows(
         }
     };
     let round = driver.node().query.round();
+    let mut control = round.control().clone();
+    for record in &config.records {
+        // The others are invalid, or concern other channels.
+        let _ = control.apply_record(record);
+    }
     match (confirmation, round.count_answers()) {
         (Err(QuorumError::Refused(RegistrarRefusal::NotAdmitted)), _) => {
             Err(ShowsError::NotAdmitted)
@@ -62,7 +67,7 @@ pub async fn query_shows(
         }
         (_, 0) => Err(ShowsError::Unreachable(explain_unreachable(&driver))),
         _ => Ok(ShowListing {
-            shows: round.records().list_shows(round.control().floor()),
+            shows: round.records().list_shows(control.floor()),
             confirmation,
         }),
     }

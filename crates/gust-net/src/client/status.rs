@@ -143,6 +143,7 @@ async fn ask_holders(
     Ok(match run_query(query, options).await {
         Ok(other) if other.revocation_floor >= status.revocation_floor => ChannelStatus {
             confirmation: other.confirmation.or(status.confirmation),
+            quorum: status.quorum,
             ..other
         },
         _ => status,

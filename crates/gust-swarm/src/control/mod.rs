@@ -366,12 +366,17 @@ impl ControlPlane {
                 ..
             } => {
                 let relays = self.find_relays(query, count.into());
+                // Publishers go on saving without the lost roster, but a list of all relays would lack some.
+                let is_partial =
+                    self.has_lost_state() && matches!(query, RelayQuery::Leased { .. });
                 outbox.send_control(
                     connection,
                     SessionMessage::Relays {
                         query,
                         relays,
-                        is_synchronized: self.catch_up.is_none() && self.is_member(now),
+                        is_synchronized: self.catch_up.is_none()
+                            && self.is_member(now)
+                            && !is_partial,
                     },
                 );
                 return None;
@@ -526,7 +531,8 @@ impl ControlPlane {
                     RecordKind::Advertisement,
                 ];
                 let records = self.collect_records(channel, &kinds);
-                let is_synchronized = self.is_channel_synchronized(now, channel);
+                let is_synchronized =
+                    self.is_channel_synchronized(now, channel) && !self.has_lost_state();
                 outbox.send_control(
                     connection,
                     ControlMessage::Channel {
@@ -558,7 +564,9 @@ impl ControlPlane {
                 let records = self.records.iter_membership(after);
                 let page = ControlMessage::Membership {
                     records: records.take(MAX_RECORDS_PER_MESSAGE).cloned().collect(),
-                    is_synchronized: self.is_synchronized(now) && self.is_member(now),
+                    is_synchronized: self.is_synchronized(now)
+                        && self.is_member(now)
+                        && !self.has_lost_state(),
                 };
                 outbox.send_control(connection, page);
             }

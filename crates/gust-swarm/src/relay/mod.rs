@@ -64,6 +64,8 @@ pub struct Relay {
     offenders: Offenders,
     /// The failure domain that the connected peers know.
     announced_domain: Arc<str>,
+    /// The connected peers were told that the relay has lost its records.
+    has_announced_loss: bool,
     introduction_budget: TokenBucket,
     recent_revocations: recent_revocations::RecentRevocations,
     live: Live,
@@ -87,6 +89,7 @@ impl Relay {
         let mut context = Context::new(settings, records, recovered, now);
         let mut relay = Self {
             announced_domain: context.control.advertisement().domain().clone(),
+            has_announced_loss: context.control.has_lost_state(),
             witness: Witness::new(context.rng.u64(..)),
             broadcasts: Broadcasts::new(now.instant, context.rng.clone().fork()),
             directory: Directory::default(),
@@ -583,6 +586,9 @@ impl Relay {
                 context
                     .outbox
                     .send_control(connection, SessionMessage::Welcome(welcome));
+                if self.has_announced_loss {
+                    (context.outbox).send_control(connection, SessionMessage::LostState(true));
+                }
                 if context.is_draining {
                     context
                         .outbox
@@ -629,6 +635,7 @@ impl Relay {
         for connection in links.check_liveness(now, budgets, outbox) {
             self.close_connection(connection, LinkFailure::Unreachable);
         }
+        self.announce_recovery();
         self.witness
             .handle_tick(&mut self.context.borrow_for_witness());
         (self.broadcasts).handle_tick(&mut self.context.borrow_for_broadcasts());
@@ -649,6 +656,18 @@ impl Relay {
                 || self.context.control.is_overlay_connection(connection)
         }) {
             self.close_connection(connection, LinkFailure::Unreachable);
+        }
+    }
+
+    /// Tells every peer once the lost records are back. Subscribers have received them by then.
+    fn announce_recovery(&mut self) {
+        if self.has_announced_loss && !self.has_lost_state() && self.is_ready(self.context.now) {
+            self.has_announced_loss = false;
+            self.context.outbox.broadcast(
+                self.sessions.connections().collect(),
+                SessionMessage::LostState(false),
+                Priority::Control,
+            );
         }
     }
 

@@ -44,6 +44,7 @@ impl ReleaseHistory {
     pub fn is_outdated(&self, evidence: &Evidence) -> bool {
         let control = evidence.control();
         self.count_forks(evidence) > self.fork_count
+            || self.sequences.is_some() && control.is_revoked(IDENTITY_SERIAL)
             || self.lowest_serial.is_some_and(|serial| {
                 control.is_revoked(serial)
                     || control.proof().map(ConflictProof::lower_serial) != self.proof_serial

@@ -21,6 +21,7 @@ use super::reaction::MissingReason;
 use super::search::{Holder, POLL_INTERVAL, RESPONSE_TIMEOUT, Scope, Search};
 use super::types::{Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment};
 use super::window::{LIVE_SEQUENCE_COUNT, Window};
+use crate::viewer::SLOW_LINK_TIMEOUT;
 
 /// How long a silent relay can delay a wider search or the first segment, and the greatest age of the listings behind a gap.
 const SEARCH_DELAY: Duration = Duration::from_secs(1);
@@ -675,7 +676,7 @@ impl RangeFetcher {
             // Malicious relays may answer first, with a thief's segment and no revocation or proof.
             self.window.previous().is_some()
                 || search.is_settled()
-                || now >= search.started_at() + SEARCH_DELAY
+                || now >= search.started_at() + SLOW_LINK_TIMEOUT
                 || search.holders().count_synchronized() >= SAVED_DOMAIN_COUNT
         } else {
             search.is_answered(now)

@@ -90,7 +90,7 @@ impl FetchConfig {
             channel,
             sequences,
             bounds: None,
-            records: Vec::new(),
+            records: viewer.records.clone(),
             broadcasts: None,
             requires_confirmation: false,
             authorities: viewer.authorities.clone(),

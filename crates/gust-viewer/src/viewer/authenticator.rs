@@ -10,6 +10,7 @@ use gust_wire::{ConnectionId, Instant};
 use super::context::Context;
 use super::delivery::Delivery;
 use super::events::EventQueue;
+use super::key_gate::KeyGate;
 use super::pool::Pool;
 use super::records::RecordExchange;
 use super::timeline::Timeline;
@@ -29,6 +30,9 @@ pub(super) enum TrustChange {
 pub(super) struct Authenticator {
     verifier: ChannelVerifier,
     control: ChannelControl,
+    gate: Box<KeyGate>,
+    /// The gate allows the key of the profile in `control`.
+    is_profile_allowed: bool,
     records: Box<RecordExchange>,
     witness: Box<Witness>,
 }
@@ -39,7 +43,9 @@ impl Authenticator {
         Self {
             verifier: control.create_verifier(),
             control,
-            records: Box::new(RecordExchange::new(has_records)),
+            gate: Box::new(KeyGate::new(has_records)),
+            is_profile_allowed: false,
+            records: Box::default(),
             witness: Box::new(Witness::new(keeps_headers)),
         }
     }
@@ -48,17 +54,40 @@ impl Authenticator {
         &self.control
     }
 
-    pub fn is_awaiting_quorum(&self) -> bool {
-        self.records.is_awaiting_quorum()
+    pub fn gate(&self) -> &KeyGate {
+        &self.gate
     }
 
-    pub fn has_records(&self) -> bool {
-        self.records.has_records()
+    /// Counts the relays' answers. If the session `needs_source_check`, it also advances that.
+    pub fn update_gate(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+        needs_source_check: impl FnOnce(&KeyGate) -> bool,
+    ) {
+        let now = context.now.instant;
+        self.gate.observe_links(now, context.pool, timeline);
+        let is_checking = context.pool.control_links.has_source_check()
+            && needs_source_check(&self.gate)
+            && context.pool.poll_source_check(now);
+        self.gate.set_checking_sources(is_checking);
+        if !self.is_profile_allowed && self.check_profile_key() {
+            self.report_profile(ChannelProfile::default(), context.events);
+        }
     }
 
-    /// Returns whether the control links have had time to report a revocation.
-    pub fn check_play_allowed(&mut self, now: Instant, pool: &Pool, timeline: &Timeline) -> bool {
-        self.records.check_play_allowed(now, pool, timeline)
+    /// Returns the streamer's name and title, unless their key is revoked or may not be used yet.
+    pub fn get_profile(&self) -> ChannelProfile {
+        match self.is_profile_allowed {
+            true => self.control.profile(),
+            false => ChannelProfile::default(),
+        }
+    }
+
+    fn check_profile_key(&mut self) -> bool {
+        self.is_profile_allowed = (self.control.profile_record())
+            .is_some_and(|record| self.gate.allows_key(&record.delegation));
+        self.is_profile_allowed
     }
 
     /// Checks no signature that the session has checked before: after a stall, relays repeat seconds of headers.
@@ -85,8 +114,9 @@ impl Authenticator {
         connection: ConnectionId,
         record: ControlRecord,
     ) -> Result<Option<TrustChange>, Rejection> {
-        let previous = self.control.profile();
+        let previous = self.get_profile();
         if self.control.apply_profile(&record)? {
+            self.check_profile_key();
             self.report_profile(previous, context.events);
         } else if record.channel() == Some(self.control.channel()) {
             let change = self.apply_record(context, record.clone())?;
@@ -159,7 +189,7 @@ impl Authenticator {
         context: &mut Context,
         record: ControlRecord,
     ) -> Result<Option<TrustChange>, Rejection> {
-        let (was_compromised, profile) = (self.control.is_compromised(), self.control.profile());
+        let (was_compromised, profile) = (self.control.is_compromised(), self.get_profile());
         if !self.control.apply_record(&record)? {
             return Ok(None);
         }
@@ -178,7 +208,7 @@ impl Authenticator {
     }
 
     fn report_profile(&self, previous: ChannelProfile, events: &mut EventQueue) {
-        let profile = self.control.profile();
+        let profile = self.get_profile();
         if profile != previous {
             events.push(ViewerEvent::Profile(profile));
         }

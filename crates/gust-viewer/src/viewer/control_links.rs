@@ -132,6 +132,10 @@ impl ControlLinks {
         self.introduction.as_deref()
     }
 
+    pub fn has_source_check(&self) -> bool {
+        self.source_check.is_some()
+    }
+
     /// Returns whether most relays have fallen silent, as in a partition. Busy or restarted relays answer.
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off
@@ -229,6 +233,11 @@ impl Pool {
         } else {
             count
         }
+    }
+
+    /// Returns whether the viewer is pinned, or knows of no second relay.
+    pub fn has_single_relay(&self) -> bool {
+        self.config.is_pinned || self.control_links.candidates.count_known() <= 1
     }
 
     /// Returns whether a request for more relays is unanswered.

@@ -56,6 +56,8 @@ pub(super) struct Link {
     pub replaces_banned: bool,
     /// The driver has reported the end of the TCP handshake. A browser's does not.
     pub is_reachable: bool,
+    /// The relay has said that it lost its records, and has not got them back.
+    pub has_lost_state: bool,
     is_connected: bool,
     dialled_at: Instant,
     /// When the relay was dialled, or last sent a message.
@@ -98,6 +100,7 @@ impl Link {
             replays: ReplayFilter::default(),
             replaces_banned: false,
             is_reachable: false,
+            has_lost_state: false,
             is_connected: false,
             dialled_at: now,
             active_at: now,
@@ -218,6 +221,11 @@ impl Link {
     /// Returns whether the relay is a bootstrap relay or has delivered parts.
     pub fn is_known(&self) -> bool {
         self.trust == Trust::Bootstrap || self.has_served
+    }
+
+    /// Returns whether the relay has sent all the channel's records, as far as it can be believed.
+    pub fn has_sent_records(&self) -> bool {
+        self.subscription.has_answered() && !self.has_lost_state
     }
 
     /// Returns whether the relay has accepted or declined the subscription.

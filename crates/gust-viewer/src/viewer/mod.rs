@@ -21,6 +21,7 @@ mod handover;
 mod header_history;
 mod health;
 mod introduction;
+mod key_gate;
 mod link;
 mod liveness;
 mod pace;
@@ -54,6 +55,7 @@ use gust_wire::{
 use self::clock::PublisherClock;
 use self::context::Context;
 use self::events::EventQueue;
+pub(crate) use self::key_gate::SLOW_LINK_TIMEOUT;
 use self::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use self::session::Session;
 pub use self::status::{ChannelState, ChannelStatus, StatusDoubt, StatusQuery};
@@ -80,18 +82,23 @@ pub struct Viewer {
 
 impl Viewer {
     /// Creates an idle viewer. `seed` must be secret and random: freshness nonces derive from it.
-    pub fn new(config: ViewerConfig, seed: [u8; 32]) -> Self {
+    pub fn new(mut config: ViewerConfig, seed: [u8; 32]) -> Self {
         // Relays can observe the generator's output, so it gets a one-way derivative of the seed.
         let rng_seed = Hash::compute(&[b"gust/viewer-rng", &seed[..]].concat());
         let rng = fastrand::Rng::with_seed(u64::from_le_bytes(rng_seed.0.as_chunks().0[0]));
-        Self {
+        let records = std::mem::take(&mut config.records);
+        let mut viewer = Self {
             pool: Pool::new(config, rng),
             events: EventQueue::default(),
             session: None,
             controls: BTreeMap::new(),
             left_parts: BTreeMap::new(),
             secret: Hash(seed),
+        };
+        for record in &records {
+            let _ = viewer.restore_record(record);
         }
+        viewer
     }
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.
@@ -279,9 +286,7 @@ impl Viewer {
 
     /// Returns the streamer's own name and title for the channel.
     pub fn profile(&self) -> ChannelProfile {
-        (self.session.as_ref()).map_or_else(ChannelProfile::default, |session| {
-            session.control().profile()
-        })
+        (self.session.as_ref()).map_or_else(ChannelProfile::default, Session::get_profile)
     }
 
     /// Returns why no live video plays, once that is known.
@@ -433,6 +438,9 @@ fn handle_message(
     match message {
         Message::Session(SessionMessage::Relays { query, relays, .. }) => {
             pool.handle_relays(now, index, query, relays)?
+        }
+        Message::Session(SessionMessage::LostState(has_lost_state)) => {
+            link.has_lost_state = has_lost_state
         }
         Message::Session(SessionMessage::Crowded) => pool.control_links.handle_crowded(),
         Message::Session(SessionMessage::Draining) if !pool.config.is_pinned => {

@@ -4,7 +4,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use gust_log::{ChannelControl, ChannelId, Delegated, Position, RaidNotice, Rejection};
+use gust_log::{
+    ChannelControl, ChannelId, Delegated, Delegation, Position, RaidNotice, Rejection, Signed,
+};
 use gust_wire::{
     ConnectionId, ControlMessage, Instant, LiveMessage, Message, Now, Start, Subscription,
     SubscriptionMode,
@@ -13,9 +15,9 @@ use gust_wire::{
 use super::context::Context;
 use super::cursor::Cursor;
 use super::events::EventQueue;
+use super::key_gate::{TOLERATED_SLOW_COUNT, compute_records_timeout};
 use super::link::Link;
 use super::pool::Pool;
-use super::records::compute_records_timeout;
 use super::timeline::{MIN_CLOCK_OFFSET_MS, Timeline};
 use crate::{GapReason, Playback, ViewerEvent};
 
@@ -135,12 +137,15 @@ impl Raid {
     /// Returns whether most control links have sent the target's records, and the others have had
     /// the time that a join gives them.
     fn has_records(&self, now: Instant, pool: &Pool) -> bool {
-        let has_answered = |link: &Link| self.subscriptions.contains(&(link.connection, true));
+        let has_answered = |link: &Link| {
+            self.subscriptions.contains(&(link.connection, true)) && !link.has_lost_state
+        };
         let is_overdue = |link: &Link| {
             self.subscriptions.contains(&(link.connection, false))
                 && now >= self.received_at + compute_records_timeout(link)
         };
         pool.count_links(has_answered) * 2 > pool.control_link_target()
+            && pool.count_links(is_overdue) <= TOLERATED_SLOW_COUNT
             && pool
                 .count_links(|link| link.is_control() && !has_answered(link) && !is_overdue(link))
                 == 0
@@ -176,6 +181,14 @@ impl Raids {
 
     pub fn get_notice(&self) -> Option<&Delegated<RaidNotice>> {
         Some(&self.current.as_ref()?.notice)
+    }
+
+    /// Returns the key of a notice that is not reported yet, unless a revocation treats it like the key that has
+    /// played last.
+    pub fn find_new_key(&self, timeline: &Timeline) -> Option<&Signed<Delegation>> {
+        let notice = self.report_at().and(self.get_notice())?;
+        let played_serial = timeline.last_header().map(|last| last.serial());
+        (played_serial != Some(notice.serial())).then_some(&notice.delegation)
     }
 
     pub fn get_serial(&self) -> Option<u64> {

@@ -32,6 +32,10 @@ impl RecordQuorum {
         self.first_answer_at.is_some()
     }
 
+    pub fn count_answers(&self) -> usize {
+        self.answered.len()
+    }
+
     pub fn observe_links(&mut self, now: Instant, pool: &Pool) {
         // A busy relay runs, and may hold a revocation.
         for address in pool.iter_busy_relays() {
@@ -48,7 +52,7 @@ impl RecordQuorum {
                 address == link.address || Some(relay) == link.relay()
             };
             let is_counted = self.answered.iter().any(is_counted);
-            if let Some(relay) = link.relay().filter(|_| link.subscription.has_answered()) {
+            if let Some(relay) = link.relay().filter(|_| link.has_sent_records()) {
                 self.first_answer_at.get_or_insert(now);
                 self.silent.retain(|&address| address != link.address);
                 if !is_counted && self.answered.len() < MAX_QUORUM_SIZE {
@@ -72,11 +76,15 @@ impl RecordQuorum {
         let is_overdue =
             (self.first_answer_at).is_some_and(|instant| now - instant >= SILENT_MAJORITY_TIMEOUT);
         if self.answered.len() <= 1 {
-            return self.silent.len() <= TOLERATED_SILENT_COUNT * usize::from(is_overdue)
+            return self.has_answer()
+                && self.silent.len() <= TOLERATED_SILENT_COUNT * usize::from(is_overdue)
                 && !(self.has_refusal && introduction.is_some());
         }
         let independent_count = introduction.map_or(usize::MAX, Introduction::count_answers);
-        is_overdue
+        // Only silence times out: these relays run, and may hold a revocation or get it back.
+        let declined_count =
+            pool.count_busy_relays() + pool.count_links(|link| link.has_lost_state);
+        is_overdue && declined_count <= self.answered.len()
             || self.silent.len()
                 <= TOLERATED_SILENT_COUNT.max(self.answered.len().min(independent_count))
     }

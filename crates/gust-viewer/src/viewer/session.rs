@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastId, ChannelControl, ChannelId, ControlRecord, Delegated, FreshnessStatement, Hash,
-    Part, PathStep, Position, RaidNotice, Rejection, Show, SignedHeader, VerifiedHeader,
+    BroadcastId, ChannelControl, ChannelId, ChannelProfile, ControlRecord, Delegated, Delegation,
+    FreshnessStatement, Hash, Part, PathStep, Position, RaidNotice, Rejection, Show, Signed,
+    SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
     ControlMessage, Head, Input, Instant, LiveMessage, Message, Now, ReferralReason, is_checkpoint,
@@ -36,7 +37,7 @@ pub(super) struct Session {
     timeline: Timeline,
     supply: Box<Supply>,
     cursor: Box<Cursor>,
-    raids: Raids,
+    raids: Box<Raids>,
     liveness: Liveness,
     diagnosis: Box<Diagnosis>,
     /// Only headers are requested, for a status query.
@@ -68,7 +69,7 @@ impl Session {
                 context.pool.config.keeps_headers,
             ),
             timeline,
-            raids: Raids::default(),
+            raids: Box::default(),
             liveness: Liveness::new(),
             diagnosis: Box::default(),
             is_query,
@@ -172,7 +173,22 @@ impl Session {
     }
 
     pub fn has_records(&self) -> bool {
-        self.authenticator.has_records()
+        self.authenticator.gate().has_records()
+    }
+
+    pub fn get_profile(&self) -> ChannelProfile {
+        self.authenticator.get_profile()
+    }
+
+    /// Returns whether the gate allows the keys of all live parts that could be released next.
+    fn may_play(&self) -> bool {
+        let gate = self.authenticator.gate();
+        gate.allows_some_key() && iter_live_keys(&self.timeline).all(|key| gate.allows_key(key))
+    }
+
+    /// Returns whether play waits for further relays, although some have sent the records.
+    fn is_awaiting_quorum(&self) -> bool {
+        self.authenticator.gate().is_overdue() && !self.may_play()
     }
 
     pub fn get_timeout(&self) -> Instant {
@@ -265,24 +281,20 @@ impl Session {
             self.cursor.update_entry(context, &mut self.timeline);
         }
         if is_maintenance_due {
-            let is_starved = self.judge_health(now) == Health::Starved
-                || self.authenticator.is_awaiting_quorum();
+            let is_starved = self.judge_health(now) == Health::Starved || self.is_awaiting_quorum();
             context
                 .pool
                 .maintain_links(now, self.control().is_compromised(), is_starved);
             self.update_state(context);
         }
-        let may_play =
-            self.authenticator
-                .check_play_allowed(now.instant, context.pool, &self.timeline);
-        if !self.is_query {
-            let has_exported_key = (self.timeline.window.head())
-                .is_some_and(|head| head.header.delegation.may_sign_freshness());
-            let is_checking_sources = (has_exported_key || self.timeline.is_rewinding())
-                && context.pool.poll_source_check(now.instant);
-            if self.has_records() {
-                self.release_parts(context, may_play && !is_checking_sources);
-            }
+        let timeline = &self.timeline;
+        (self.authenticator).update_gate(context, timeline, |gate| {
+            let mut keys = iter_live_keys(timeline).chain(self.raids.find_new_key(timeline));
+            !self.is_query
+                && (timeline.is_rewinding() || keys.any(|key| gate.needs_source_check(key)))
+        });
+        if !self.is_query && self.has_records() {
+            self.release_parts(context);
         }
         if is_maintenance_due {
             self.timeline.discard_stale(now.instant);
@@ -309,7 +321,7 @@ impl Session {
                 state: self.liveness.state(),
                 control: self.authenticator.control(),
                 has_records: self.has_records(),
-                is_awaiting_quorum: self.authenticator.is_awaiting_quorum(),
+                is_awaiting_quorum: self.is_awaiting_quorum(),
                 is_query: self.is_query,
                 archive_reason: self.cursor.find_stall_reason(now.instant, &self.timeline),
                 timeline: &self.timeline,
@@ -342,7 +354,13 @@ impl Session {
                     context.pool,
                 );
             }
-            let control = self.authenticator.control();
+        }
+        let (control, gate) = (self.authenticator.control(), self.authenticator.gate());
+        // An application may stop at the end, so that waits for a raid too.
+        if gate.has_records()
+            && (self.raids.find_new_key(&self.timeline))
+                .is_none_or(|key| control.is_revoked(key.serial) || gate.allows_key(key))
+        {
             let raid_sequence = (self.raids.get_notice().map(|notice| notice.sequence))
                 .filter(|_| self.raids.report_at().is_some() && context.pool.config.follows_raids);
             (self.cursor).update_ending(context, &mut self.timeline, control, raid_sequence);
@@ -358,14 +376,15 @@ impl Session {
         )
     }
 
-    /// Releases the parts that are due. Unless the session `may_play` any key, only the identity key's saved ones are.
-    fn release_parts(&mut self, context: &mut Context, may_play: bool) {
+    /// Releases the parts that are due, and whose keys the gate allows.
+    fn release_parts(&mut self, context: &mut Context) {
         let now = context.now;
         if context.events.is_paused || context.events.count_unread_bytes() >= MAX_UNREAD_BYTES {
             return self.timeline.record_pause(now.instant);
         }
         // A saved part can reveal a fork.
         while !self.control().is_compromised() {
+            let (may_play, gate) = (self.may_play(), self.authenticator.gate());
             let (timeline, control) = (&mut self.timeline, self.authenticator.control());
             if may_play {
                 if (timeline.last_header()).is_some_and(|last| self.cursor.is_closed_after(last)) {
@@ -377,7 +396,7 @@ impl Session {
                 }
             }
             let position = timeline.next_position();
-            match self.cursor.poll_part(context, timeline, control, may_play) {
+            match self.cursor.poll_part(context, timeline, control, gate) {
                 Some(saved) => self.release_saved_part(context, saved),
                 None if timeline.next_position() != position => {}
                 None => return,
@@ -798,4 +817,13 @@ impl Session {
         self.request_maintenance();
         Ok(())
     }
+}
+
+/// Returns the keys of the head, and of the held parts that are not released.
+fn iter_live_keys(timeline: &Timeline) -> impl Iterator<Item = &Signed<Delegation>> {
+    let held = (timeline
+        .window
+        .iter_from(timeline.next_position().unwrap_or_default()))
+    .filter(|slot| slot.delivery.is_some());
+    (held.chain(timeline.window.head())).map(|slot| &slot.header.delegation)
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use gust_wire::{Contact, Instant, MIN_SEARCH_WIDTH};
 
+use super::key_gate::SLOW_LINK_TIMEOUT;
 use super::link::{AddressKey, Link};
 use super::pool::Pool;
-use super::records::SLOW_LINK_TIMEOUT;
 use crate::ViewerConfig;
 
 /// Relays of each source that are asked, so that one is left after any two crashes.
@@ -55,8 +55,7 @@ impl SourceCheck {
     /// Dials the relays that are due, and returns whether play must wait for their answers.
     pub fn poll_answers(&mut self, now: Instant, pool: &mut Pool) -> bool {
         let elapsed = now - *self.started_at.get_or_insert(now);
-        (self.unanswered)
-            .retain(|contact| !has_link(pool, contact, |link| link.subscription.has_answered()));
+        (self.unanswered).retain(|contact| !has_link(pool, contact, Link::has_sent_records));
         if elapsed >= RETRY_INTERVAL * self.round_count.into() {
             self.round_count += 1;
             for contact in &self.unanswered {

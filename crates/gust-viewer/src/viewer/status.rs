@@ -50,6 +50,8 @@ pub struct ChannelStatus {
     pub state: ChannelState,
     /// Whether signed statements prove `state`. Only [`ChannelState::Offline`] can lack them.
     pub confirmation: Result<(), StatusDoubt>,
+    /// Whether a read quorum has sent the channel's records, so that no revocation is unknown.
+    pub quorum: Result<(), QuorumError>,
     /// Why the channel is not live.
     pub reason: Option<StallReason>,
     /// The newest registered show of an unrevoked key.
@@ -88,6 +90,9 @@ pub enum StatusDoubt {
     /// The streamer has signed no end, and answered no challenge in time.
     #[error("the newest show has no signed end, so its publisher may be stopped or only cut off")]
     OpenShow,
+    /// An exported key is broadcasting, and there was no read quorum.
+    #[error("an exported key is broadcasting, and may be revoked: {0}")]
+    ExportedKey(QuorumError),
 }
 
 /// A state, its reason and its confirmation.
@@ -216,10 +221,11 @@ impl StatusQuery {
     fn compute_status(&self, now: Instant) -> Option<Result<ChannelStatus, ViewerWarning>> {
         let session = self.viewer.session.as_ref()?;
         let (control, diagnosis) = (session.control(), session.diagnosis());
-        let result = self.judge_state(now, session)?;
+        let (result, quorum) = self.judge_state(now, session).zip(self.records.result())?;
         Some(result.map(|(state, reason, confirmation)| {
             let shows = self.records.round().records().list_shows(control.floor());
-            let show = shows.into_iter().find(|show| !show.is_revoked());
+            let show = (shows.into_iter())
+                .find(|show| !show.is_revoked() && reason != Some(StallReason::Unconfirmed));
             let is_current = |head: &&VerifiedHeader| {
                 state == ChannelState::Live
                     || Some(head.position.sequence) >= show.as_ref().and_then(find_last_sequence)
@@ -228,12 +234,13 @@ impl StatusQuery {
             ChannelStatus {
                 state,
                 confirmation,
+                quorum,
                 reason,
                 available_range: (diagnosis.get_available_range())
                     .filter(|_| diagnosis.has_oldest_sequence()),
                 head: diagnosis.newest_header().filter(is_current).cloned(),
                 show,
-                profile: control.profile(),
+                profile: quorum.map_or_else(|_| session.get_profile(), |()| control.profile()),
                 renditions: manifest.map_or_else(Vec::new, |manifest| manifest.renditions.clone()),
                 revocation_floor: control.floor(),
                 proof: control.proof().cloned(),
@@ -274,6 +281,16 @@ impl StatusQuery {
             return confirm(ChannelState::Compromised, Some(StallReason::Compromised));
         }
         let is_running = head.is_some_and(|head| !head.flags.is_end);
+        if let Err(error) = quorum
+            && error != QuorumError::Pinned
+            && is_running
+            && has_fresh_header(now, session, |header| {
+                header.delegation.may_sign_freshness()
+            })
+        {
+            let (reason, doubt) = (StallReason::Unconfirmed, StatusDoubt::ExportedKey(error));
+            return Some(Ok((ChannelState::Offline, Some(reason), Err(doubt))));
+        }
         if is_running && has_fresh_header(now, session, |header| header.length > 0) {
             let needs_manifest = session.timeline().renditions.manifest().is_none()
                 && head.is_some_and(|head| head.rendition_count() > 0);

@@ -139,7 +139,7 @@ fn viewer_plays_a_new_session_from_its_former_source_while_no_control_link_answe
         let mut harness = Harness::new(6, |_| {});
         // An exported key does not play on one relay's word.
         if has_identity {
-            crate::handover::sign_proofs_with_identity(&mut harness);
+            crate::key_gate::publish_with_identity(&mut harness);
         }
         let carrier = harness.relays[5].advertisement.clone();
         for relay in &mut harness.relays[..5] {

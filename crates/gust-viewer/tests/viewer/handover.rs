@@ -43,7 +43,7 @@ fn only_a_proof_of_the_identity_key_ends_the_wait_for_a_silent_relay() {
         let mut harness = Harness::new(5, |_| {});
         harness.relays[4].is_frozen = true;
         if has_identity_key {
-            sign_proofs_with_identity(&mut harness);
+            crate::key_gate::publish_with_identity(&mut harness);
         }
         harness.watch_for(3000);
         let wait_ms = harness.list_plays()[0].0 - JOIN_MS;

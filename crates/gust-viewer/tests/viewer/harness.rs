@@ -123,6 +123,7 @@ impl Harness {
                 is_frozen: false,
                 is_paused: false,
                 is_busy: false,
+                has_lost_state: false,
                 ignores_thinning: false,
                 selection: Default::default(),
                 filter: None,
@@ -402,6 +403,10 @@ impl Harness {
                 self.viewer
                     .handle_input(now, Input::Connected { connection, peer });
                 self.send_packet(index, 0, Packet::ToViewer(connection, welcome));
+                if self.relays[index].has_lost_state {
+                    let notice = gust_wire::SessionMessage::LostState(true).into();
+                    self.send_packet(index, 0, Packet::ToViewer(connection, notice));
+                }
             }
             Packet::ToRelay(_, message) => {
                 if let Message::Archive(gust_wire::ArchiveMessage::List { .. }) = message {

@@ -4,7 +4,8 @@ use gust_viewer::{ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{KnownPeers, Message, RelayQuery, SeedList, SessionMessage};
 
 use crate::delivery::assert_uninterrupted;
-use crate::harness::{BASE, Harness, create_key, create_revocation, get_identity};
+use crate::harness::{Harness, create_revocation};
+use crate::key_gate::publish_with_identity;
 
 const RELAY_COUNT: usize = 16;
 /// The link names the relays below this index, and every answer names only later ones.
@@ -157,16 +158,7 @@ fn a_seed_of_colluders_cannot_make_a_revoked_exported_key_play() {
 #[test]
 fn a_viewer_whose_seeds_answer_never_dials_the_relays_of_its_link() {
     let mut harness = create_viewer_with_link_and_seed();
-    let key = gust_log::restrict_key(create_key(1), &get_identity(), &gust_log::IdentityFreshness);
-    for relay in &mut harness.relays {
-        relay.keys.push(key.clone());
-    }
-    harness.set_parts(&gust_log::fixtures::create_stream(
-        &key,
-        BASE..=BASE + 30,
-        0,
-    ));
-    crate::handover::sign_proofs_with_identity(&mut harness);
+    publish_with_identity(&mut harness);
     harness.watch_for(1000);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     assert_eq!(harness.dialled.len(), 5);
@@ -195,7 +187,7 @@ fn a_cold_viewer_is_live_within_7_seconds_while_27_of_30_relays_are_silent() {
     for (seed, has_identity) in (0..40).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut harness = create_seeded_viewer(30, 30, seed);
         if has_identity {
-            crate::handover::sign_proofs_with_identity(&mut harness);
+            publish_with_identity(&mut harness);
         }
         for relay in &mut harness.relays[3..] {
             relay.is_frozen = true;

@@ -6,8 +6,8 @@ use gust_viewer::{Playback, ViewerState};
 use gust_wire::{Contact, Head, LiveMessage, Message, Node, SubscriptionMode};
 
 use crate::delivery::delay_parts;
-use crate::handover::sign_proofs_with_identity;
 use crate::harness::{BASE, Harness, JOIN_MS, create_revocation};
+use crate::key_gate::publish_with_identity;
 use crate::relay::PART_MS;
 use crate::starvation::announce_and_delay;
 
@@ -153,7 +153,7 @@ fn get_join_duration_ms(harness: &Harness) -> u64 {
 
 /// Starts a join in which the first `reachable_count` relays complete the TCP handshake.
 fn join_with_reachable_relays(harness: &mut Harness, reachable_count: usize) {
-    sign_proofs_with_identity(harness);
+    publish_with_identity(harness);
     harness.watch_for(10);
     for index in 0..reachable_count {
         let connection = harness.find_connection(index).unwrap();
@@ -188,7 +188,7 @@ fn join_does_not_await_the_replacement_of_a_banned_relay() {
         config.bootstrap.push(Contact::from_relay(&relay));
     });
     (harness.relays.iter_mut()).for_each(|relay| relay.latency_ms = 100);
-    sign_proofs_with_identity(&mut harness);
+    publish_with_identity(&mut harness);
     harness.watch_for(10);
     let mut forged = harness.relays[0].parts[100].header.clone();
     let mut content = forged.content().clone();

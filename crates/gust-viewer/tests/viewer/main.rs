@@ -13,6 +13,7 @@ mod harness;
 mod integrity;
 mod introduction;
 mod join;
+mod key_gate;
 mod long_parts;
 mod lossless;
 mod outage;

@@ -120,7 +120,7 @@ fn the_relays_of_the_link_are_asked_if_only_a_colluding_seed_answers() {
 #[test]
 fn a_connected_viewer_rarely_dials_busy_relays() {
     let mut harness = create_player(10, 5, 1);
-    crate::handover::sign_proofs_with_identity(&mut harness);
+    crate::key_gate::publish_with_identity(&mut harness);
     for relay in &mut harness.relays[1..] {
         relay.is_busy = true;
     }

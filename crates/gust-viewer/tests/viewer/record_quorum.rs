@@ -48,11 +48,12 @@ fn a_joiner_plays_with_two_silent_relays_and_after_a_timeout_with_three() {
 }
 
 #[test]
-fn a_joiner_plays_after_a_timeout_while_two_of_three_relays_are_silent() {
+fn an_exported_key_waits_for_a_second_answer_while_two_of_three_relays_are_silent() {
     let mut harness = Harness::new(3, |_| {});
     (harness.relays[1].is_frozen, harness.relays[2].is_frozen) = (true, true);
-    harness.watch_for(9000);
+    harness.watch_for(30_000);
     assert_eq!(harness.list_plays(), []);
-    harness.run_for(3000);
+    harness.relays[1].is_frozen = false;
+    harness.run_for(10_000);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
 }

@@ -54,6 +54,7 @@ pub struct Relay {
     pub is_paused: bool,
     /// Refuses each dial for lack of CPU time.
     pub is_busy: bool,
+    pub has_lost_state: bool,
     /// Sends every header regardless of `ThinHeaders`.
     pub ignores_thinning: bool,
     /// The renditions that the viewer has selected.

@@ -35,6 +35,9 @@ define_messages! {
         Introduced { candidate_count: u16 } = 8,
         /// Answers `Introduced` if many viewers are joining. The viewer delays its other introducers.
         Crowded = 9,
+        /// Follows `Welcome` with `true` if the relay has lost its records, so that its answers rule out no
+        /// revocation. It is sent with `false` once the relay has them again.
+        LostState(bool) = 10,
     }
 }
 

@@ -7,11 +7,11 @@ use gust_net::DriverOptions;
 use gust_net::client::{StatusError, query_status, send_raid_notice};
 use gust_net::files::generate_secret_key;
 use gust_publisher::{Credentials, PublishError};
-use gust_viewer::{ChannelState, StallReason, ViewerConfig};
+use gust_viewer::{ChannelState, StallReason};
 
 use crate::credentials::CredentialOptions;
 use crate::exit::UsageError;
-use crate::options::{ChannelOptions, add_known_peers};
+use crate::options::{ChannelOptions, add_known_peers, configure_viewer};
 
 #[derive(Args)]
 pub struct RaidArgs {
@@ -37,7 +37,7 @@ pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
         )
     );
     if !args.force {
-        let status = query_status(ViewerConfig::new(&link.network), target).await;
+        let status = query_status(configure_viewer(&link.network, target), target).await;
         let result = status
             .map_err(anyhow::Error::from)
             .and_then(|status| match status.state {
@@ -50,13 +50,16 @@ pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
             )
         })?;
     }
-    let status = match query_status(ViewerConfig::new(&link.network), channel).await {
+    let status = match query_status(configure_viewer(&link.network, channel), channel).await {
         Err(StatusError::UnconfirmedOffline { status, .. }) => *status,
         result => result?,
     };
     // A broadcast runs on, and keeps its viewers, while its encoder is disconnected.
-    let is_broadcasting =
-        status.state == ChannelState::Live || status.reason == Some(StallReason::EncoderStopped);
+    let is_broadcasting = status.state == ChannelState::Live
+        || matches!(
+            status.reason,
+            Some(StallReason::EncoderStopped | StallReason::Unconfirmed)
+        );
     let head = status.head.filter(|_| is_broadcasting);
     let head = head.with_context(|| {
         format!("your channel {channel} is not live; raid before you stop publishing")

@@ -10,16 +10,16 @@ use clap::Args;
 use gust_log::Manifest;
 use gust_log::{ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
 use gust_media::{OutputWriter, PlayedPart};
-use gust_net::client::{exchange_statements, query_status_once};
+use gust_net::client::{DeliveryError, StatusError, exchange_statements, query_status_once};
 use gust_viewer::RenditionChoice;
+use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{
     FetchConfig, RecordingContents, RecordingError, RecordingReader, StatementExchange,
 };
-use gust_viewer::{ChannelStatus, ViewerConfig};
 use indicatif::{DecimalBytes, ProgressStyle};
 
 use crate::exit::{UnconfirmedError, UsageError, VerificationError};
-use crate::options::{ChannelArgument, NetworkOption};
+use crate::options::{ChannelArgument, NetworkOption, load_control};
 use crate::output_file::OutputKind;
 use crate::staged_output::StagedOutput;
 
@@ -71,17 +71,26 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         (input, clip_note) = (Box::new(recording), Some(note));
     }
 
-    let (mut status, mut config) = (None, None);
+    let (mut floor, mut proof) = (load_control(channel).floor(), None);
+    let (mut config, mut doubt) = (None, None);
     if args.network.is_some() {
         let network = NetworkOption {
             network: args.network,
         }
         .discover_network()
         .await?;
-        status = Some(
-            query_status_once(ViewerConfig::new(&network), channel, Default::default()).await?,
-        );
         config = Some(ViewerConfig::new(&network));
+        match query_status_once(ViewerConfig::new(&network), channel, Default::default()).await {
+            Ok(status) => {
+                floor = floor.max(status.revocation_floor);
+                proof = status.proof;
+                doubt = status.quorum.err().map(|error| error.to_string());
+            }
+            Err(StatusError::Unconfirmed(
+                error @ (DeliveryError::Unsynchronized | DeliveryError::Busy),
+            )) => doubt = Some(error.to_string()),
+            Err(error) => return Err(error.into()),
+        }
     }
     if magic == PROOF_FILE_MAGIC {
         if args.output.is_some() {
@@ -89,7 +98,7 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
                 "--output needs a recording, but the file is a conflict proof".into()
             ));
         }
-        return verify_proof(input, channel, status);
+        return verify_proof(input, channel, floor);
     }
 
     let output = args
@@ -113,13 +122,9 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         &args.rendition.as_str().into(),
     )?;
     progress.finish_and_clear();
-    if let Some(status) = &status {
-        contents.floor = status.revocation_floor;
-        if let Some(proof) = status.proof.clone() {
-            contents
-                .control
-                .apply_record(&ControlRecord::Conflict(proof))?;
-        }
+    contents.floor = floor;
+    if let Some(proof) = proof {
+        (contents.control).apply_record(&ControlRecord::Conflict(proof))?;
     }
     if let Some(config) = &config {
         contents
@@ -191,10 +196,15 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
             "note: the partial sequence {sequence} is left out: its key is revoked, and the streamer has not vouched for it"
         );
     }
-    if status.is_none() {
+    if config.is_none() {
         eprintln!(
-            "note: revocations issued after the recording was made were not checked; pass --network FILE"
+            "note: revocations issued after the recording was made were not checked, unless this machine has stored them; pass --network FILE"
         );
+    }
+    if let Some(doubt) = doubt {
+        bail!(UnconfirmedError(format!(
+            "its keys may be revoked: {doubt}"
+        )));
     }
     if contents.has_pending_omission {
         bail!(UnconfirmedError(
@@ -253,11 +263,7 @@ async fn add_current_vouches(
     Ok(())
 }
 
-fn verify_proof(
-    input: impl Read,
-    channel: ChannelId,
-    status: Option<ChannelStatus>,
-) -> anyhow::Result<()> {
+fn verify_proof(input: impl Read, channel: ChannelId, floor: u64) -> anyhow::Result<()> {
     let mut bytes = Vec::new();
     input.take(MAX_PROOF_FILE_LENGTH).read_to_end(&mut bytes)?;
     let proof = ConflictProof::from_file_bytes(&bytes)
@@ -270,7 +276,7 @@ fn verify_proof(
         proof.first.position,
         proof.second.position
     );
-    if status.is_some_and(|status| status.revocation_floor > proof.lower_serial()) {
+    if floor > proof.lower_serial() {
         eprintln!(
             "note: a key in the proof has been revoked, so the proof no longer marks the channel"
         );

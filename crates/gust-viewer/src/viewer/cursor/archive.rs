@@ -29,7 +29,7 @@ pub struct SavedPart {
     pub part: VerifiedPart,
     pub relay: RelayId,
     pub voucher_serial: Option<u64>,
-    /// Only the holder of the identity key can have produced it, so no revocation withdraws it.
+    /// Only the holder of the identity key can have produced it, so only a retirement withdraws it.
     pub is_from_identity: bool,
 }
 

@@ -11,9 +11,9 @@ use gust_wire::{
 };
 
 use crate::Playback;
+use crate::viewer::key_gate::compute_records_timeout;
 use crate::viewer::link::{Link, REPLY_TIMEOUT};
 use crate::viewer::pool::Pool;
-use crate::viewer::records::compute_records_timeout;
 use crate::viewer::timeline::Timeline;
 
 /// Time for the relays to answer.

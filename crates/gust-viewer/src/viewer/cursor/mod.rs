@@ -31,6 +31,7 @@ use self::pauses::Pauses;
 use self::source::{Need, Source};
 use self::wait::{Circumstances, VOUCH_TIMEOUT, Wait};
 use super::context::Context;
+use super::key_gate::KeyGate;
 use super::link::{Link, REPLY_TIMEOUT};
 use super::pool::Pool;
 use super::timeline::{HOLE_TIMEOUT, Timeline, is_running};
@@ -517,14 +518,14 @@ impl Cursor {
                 })
     }
 
-    /// Returns the next saved part if it is due, after passing the holes before it. Until the session `has_records`
-    /// from enough relays, no revocation may be able to withdraw the part.
+    /// Returns the next saved part if it is due, after passing the holes before it. Unless `gate` or a read quorum
+    /// allows its key, only a retirement may be able to withdraw the part.
     pub fn poll_part(
         &mut self,
         context: &mut Context,
         timeline: &mut Timeline,
         control: &ChannelControl,
-        has_records: bool,
+        gate: &KeyGate,
     ) -> Option<SavedPart> {
         let now = context.now;
         while let Source::Archive(archive) = &mut self.source
@@ -535,7 +536,8 @@ impl Cursor {
         let needs_quorum = needs_quorum(context, timeline);
         let archive = self.source.get_archive_mut()?;
         let saved = archive.peek_part()?;
-        if !(has_records || saved.is_from_identity || needs_quorum && archive.has_read_quorum()) {
+        let is_allowed = gate.allows_saved_key(&saved.part.header.delegation);
+        if !(is_allowed || saved.is_from_identity || needs_quorum && archive.has_read_quorum()) {
             if needs_quorum {
                 archive.request_quorum(now, Instant::default(), context.pool);
             }

@@ -15,7 +15,7 @@ use gust_viewer::fetch::{RecordingError, cut_recording};
 
 use crate::credentials::read_identity_file;
 use crate::exit::{UsageError, VerificationError};
-use crate::options::ChannelArgument;
+use crate::options::{ChannelArgument, load_control};
 use crate::output_file::OutputKind;
 use crate::staged_output::StagedOutput;
 
@@ -111,6 +111,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         .context("cannot cut the recording")?;
         clip = write_clip(&cut)?;
     }
+    clip.contents.floor = load_control(channel).floor();
     let contents = &clip.contents;
     contents
         .check_trust()

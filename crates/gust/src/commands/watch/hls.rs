@@ -1,17 +1,16 @@
 //! `--hls`: serves the verified stream to players on this machine.
 
-use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::select_all;
 use gust_log::ChannelId;
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
 use gust_net::client::Watcher;
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
+use tokio::time::Instant;
 
 use super::report::Reporter;
 use crate::listener::spawn_http_server;
-use crate::shutdown::ShutdownSignal;
 
 /// Players run three target durations behind the playlist, and need that time after the end.
 const DRAIN_DURATION: Duration = Duration::from_secs(10);
@@ -32,6 +31,8 @@ pub struct HlsOutput {
     raid: Option<(ChannelId, Instant)>,
     /// Paused watchers that receive the records of the channels which raids have left, while their video is served.
     previous_channels: Vec<(ChannelId, Watcher)>,
+    /// After the end: when the players' progress is next checked, and the unrequested segments at the last check.
+    drain: Option<(Instant, usize)>,
 }
 
 impl HlsOutput {
@@ -55,6 +56,7 @@ impl HlsOutput {
             last_sequence: 0,
             raid: None,
             previous_channels: Vec::new(),
+            drain: None,
         })
     }
 
@@ -119,11 +121,6 @@ impl HlsOutput {
         self.gateway.is_full() || self.raid.is_some()
     }
 
-    /// Returns whether the stream has ended, and a rewind's players have reached its end.
-    pub fn is_finished(&self) -> bool {
-        self.gateway.is_finished()
-    }
-
     /// Holds a raid to `target` until [`Self::poll_raid`] returns it.
     pub fn defer_raid(&mut self, target: ChannelId) {
         self.gateway.close_segments();
@@ -160,22 +157,19 @@ impl HlsOutput {
         }
     }
 
-    /// Keeps serving while players fetch the last segments, and for as long as one that is behind advances.
-    pub async fn drain_players(&mut self, shutdown: &mut ShutdownSignal) {
-        let mut drained = pin!(tokio::time::sleep(DRAIN_DURATION));
-        let mut previous_count = self.gateway.count_unrequested();
-        loop {
-            tokio::select! {
-                () = &mut drained => {
-                    let count = self.gateway.count_unrequested();
-                    if count == 0 || count >= std::mem::replace(&mut previous_count, count) {
-                        return;
-                    }
-                    drained.set(tokio::time::sleep(DRAIN_DURATION));
-                }
-                () = shutdown.recv() => return,
-                () = self.apply_previous_record() => {}
+    /// Returns until when to keep serving, once the stream has ended and a rewind's players have reached its end.
+    /// The deadline moves for as long as a player that is behind advances.
+    pub fn poll_drain_deadline(&mut self) -> Option<Instant> {
+        let (now, count) = (Instant::now(), self.gateway.count_unrequested());
+        self.drain = match self.drain {
+            _ if !self.gateway.is_finished() => None,
+            Some((deadline, previous_count))
+                if now < deadline || count == 0 || count >= previous_count =>
+            {
+                self.drain
             }
-        }
+            _ => Some((now + DRAIN_DURATION, count)),
+        };
+        Some(self.drain?.0)
     }
 }

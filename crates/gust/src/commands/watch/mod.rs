@@ -11,16 +11,17 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use futures_util::future::OptionFuture;
-use gust_log::{ChannelId, MAX_SEQUENCE};
+use gust_log::MAX_SEQUENCE;
 use gust_net::client::{RevocationCache, Watcher};
 use gust_viewer::{DEFAULT_GAP_TIMEOUT, Playback, RenditionChoice, StartAt, ViewerEvent};
+use tokio::time::{Instant, sleep_until};
 
 use self::codec_lock::CodecLock;
 use self::hls::HlsOutput;
 use self::output::{Output, WriteOutcome};
 use self::report::Reporter;
 use crate::listener::EPHEMERAL_ADDRESS;
-use crate::options::{ViewerOptions, get_state_home, open_peer_cache};
+use crate::options::{ViewerOptions, get_state_home, load_control, open_peer_cache};
 use crate::shutdown::ShutdownSignal;
 
 #[derive(Args, Debug)]
@@ -108,7 +109,6 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     watcher.enable_seed_refresh(link.network.clone());
     let mut revocations = (get_state_home().ok())
         .map(|directory| RevocationCache::new(&directory, link.network.id()));
-    restore_revocations(&mut watcher, revocations.as_ref(), link.channel);
     watcher.watch(link.channel, args.from.unwrap_or_default());
     let mut raid = None;
     loop {
@@ -118,16 +118,17 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         }
         if let Some((target, start)) = raid.take() {
             output.handle_gap();
-            restore_revocations(&mut watcher, revocations.as_ref(), target);
+            for record in load_control(target).to_records() {
+                watcher.restore_record(&record)?;
+            }
             watcher.watch(target, start);
         }
-        if let Some(hls) = hls.as_mut().filter(|hls| hls.is_finished()) {
-            hls.drain_players(&mut shutdown).await;
-            hls.report_gaps(&mut reporter);
+        let drain_deadline = hls.as_mut().and_then(HlsOutput::poll_drain_deadline);
+        if drain_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
             break output.check_file()?;
         }
         let is_hls_full = hls.as_ref().is_some_and(HlsOutput::is_full);
-        watcher.set_paused(output.is_writing() || is_hls_full);
+        watcher.set_paused(output.is_writing() || is_hls_full || drain_deadline.is_some());
         let event = tokio::select! {
             event = watcher.next_event() => event,
             outcome = output.finish_write() => match outcome? {
@@ -135,6 +136,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
                 WriteOutcome::ReaderClosed => break,
             },
             () = tokio::time::sleep(hls::REQUEST_POLL_INTERVAL), if is_hls_full => continue,
+            Some(()) = OptionFuture::from(drain_deadline.map(sleep_until)) => continue,
             Some(()) = OptionFuture::from(hls.as_mut().map(HlsOutput::apply_previous_record)) => continue,
             () = shutdown.recv() => break output.close().await?,
         };
@@ -160,10 +162,12 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             _ if event.get_exit_code() == Some(0) && hls.is_none() => {
                 break output.check_file()?;
             }
-            ViewerEvent::Raid { target } if !args.ignore_raids => match &mut hls {
-                Some(hls) => hls.defer_raid(target),
-                None => raid = Some((target, StartAt::Live)),
-            },
+            ViewerEvent::Raid { target } if !args.ignore_raids && drain_deadline.is_none() => {
+                match &mut hls {
+                    Some(hls) => hls.defer_raid(target),
+                    None => raid = Some((target, StartAt::Live)),
+                }
+            }
             ViewerEvent::Revocation(record) if let Some(cache) = &mut revocations => {
                 cache.save_record(record)
             }
@@ -174,14 +178,6 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         let _ = tokio::time::timeout(output::CLOSE_TIMEOUT, cache.flush_writes()).await;
     }
     reporter.finish_report()
-}
-
-fn restore_revocations(watcher: &mut Watcher, cache: Option<&RevocationCache>, channel: ChannelId) {
-    for record in cache.iter().flat_map(|cache| cache.read_records(channel)) {
-        if let Err(reason) = watcher.restore_record(&record) {
-            tracing::warn!("ignoring a saved revocation of {channel}: {reason}");
-        }
-    }
 }
 
 async fn serve_player(address: &str, options: &ViewerOptions) -> anyhow::Result<()> {
