@@ -162,7 +162,7 @@ impl Candidates {
         }
     }
 
-    pub fn retain(&mut self, predicate: impl Fn(&Candidate) -> bool) {
+    pub fn retain(&mut self, predicate: impl FnMut(&Candidate) -> bool) {
         self.entries.retain(predicate);
     }
 
@@ -188,6 +188,14 @@ impl Candidates {
                 .position(|contact| *contact == entry.contact))
             .unwrap_or(usize::MAX)
         });
+    }
+
+    /// Like [`Self::replace_bootstrap`], for a later sample that does not refute the earlier one.
+    pub fn renew_bootstrap(&mut self, contacts: &[Contact]) {
+        for entry in &mut self.entries {
+            entry.trust = entry.trust.min(Trust::Independent);
+        }
+        self.replace_bootstrap(contacts);
     }
 
     /// Draws further relays from the seeds once all that were drawn have been dialled or have worked.

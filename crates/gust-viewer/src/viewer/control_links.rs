@@ -4,6 +4,8 @@
 //! follows: a candidate is dialled while fewer than five links of at least its trust work. Only its pace
 //! varies. See `journal/control-links.md`.
 
+mod renewal;
+
 use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection};
@@ -12,6 +14,7 @@ use gust_wire::{
     Transport,
 };
 
+use self::renewal::Renewal;
 use super::candidates::{Candidate, Candidates, Origin};
 use super::introduction::Introduction;
 use super::link::{AddressKey, Link, REPLY_TIMEOUT, Trust};
@@ -57,6 +60,7 @@ pub(super) struct ControlLinks {
     introduction: Option<Box<Introduction>>,
     /// Present while some source of relays has yet to be heard.
     source_check: Option<Box<SourceCheck>>,
+    renewal: Renewal,
     /// The relays that have delivered parts of this session.
     sources: Vec<AddressKey>,
     starved_at: Option<Instant>,
@@ -107,6 +111,7 @@ impl ControlLinks {
             missing_reserve_count: config.control_relay_count * u8::from(needs_reserve),
             candidates,
             introduction,
+            renewal: Renewal::new(key),
             sources: Vec::new(),
             starved_at: None,
             has_rejoined: false,
@@ -166,6 +171,7 @@ impl ControlLinks {
     }
 
     pub fn handle_closed(&mut self, now: Instant, link: &Link) {
+        self.renewal.handle_closed(link);
         self.discovery
             .take_if(|(asked, _)| *asked == link.connection);
         if link.is_connected() && std::mem::take(&mut self.discovery_doublings) > 0 {
@@ -296,6 +302,7 @@ impl Pool {
         if self.count_resumed(now.instant) * 2 > target {
             return self.cancel_dials(now.instant, now.instant);
         }
+        self.renew_links(now);
         while let Some(address) = self.select_untried(now.instant, target, trial_count) {
             self.dial_candidate(now, address);
         }
@@ -750,8 +757,12 @@ impl Pool {
         query: RelayQuery,
         mut relays: Vec<Advertisement>,
     ) -> Result<(), Rejection> {
+        let is_sample = matches!(query, RelayQuery::Sample { .. });
+        if is_sample && self.add_renewal_answer(now, index, &relays) {
+            return Ok(());
+        }
         let (link, state) = (&self.links[index], &mut *self.control_links);
-        if matches!(query, RelayQuery::Sample { .. }) {
+        if is_sample {
             if let Some(introduction) = &mut state.introduction {
                 let sender = (&mut state.candidates, link.address);
                 let authorities = &self.config.authorities;

@@ -1,0 +1,256 @@
+//! Keeps the control links an unbiased sample while relays leave and join.
+//!
+//! Colluders never leave, so replacing only lost links would end with nothing else. A viewer instead keeps the
+//! relays that rank first for its key in the present roster, which one honest answer reveals. See
+//! `journal/link-renewal.md`.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use gust_log::{Advertisement, SampleKey};
+use gust_wire::{ConnectionId, Contact, Instant, LOOKUP_LENGTH, Now, RelayQuery, SessionMessage};
+
+use super::MAX_PROBE_COUNT;
+use crate::viewer::candidates::{Candidate, Origin};
+use crate::viewer::link::{AddressKey, Link, REPLY_TIMEOUT, Trust};
+use crate::viewer::pool::{Pool, is_certified};
+
+/// The control links, and reserves for the relays that have left but are still in the roster.
+const SAMPLE_LENGTH: usize = 16;
+/// From the replacement of a lost link to the round. It spreads the requests of that relay's viewers.
+const LOSS_DELAY_MS: Range<u64> = 500..2000;
+/// Without a loss all links may collude, so a round after this long also asks a relay that is no link.
+const INTERVAL_SECONDS: Range<u64> = 1800..3600;
+/// Limit on a round, and the time for which a relay that has failed is passed over.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+pub(super) struct Renewal {
+    /// That of the introduction, so that a round changes no link unless the roster has changed.
+    key: SampleKey,
+    /// The bootstrap links that have closed since the last round.
+    lost: Vec<AddressKey>,
+    /// When those cause a round, and when one is due without them.
+    loss_due_at: Option<Instant>,
+    due_at: Option<Instant>,
+    round: Option<Box<Round>>,
+}
+
+#[derive(Debug)]
+struct Round {
+    started_at: Instant,
+    awaited: Vec<ConnectionId>,
+    /// All answers in order of rank, so that no answer can displace another by naming relays that have left.
+    relays: Vec<(u64, Contact)>,
+}
+
+impl Renewal {
+    pub fn new(key: SampleKey) -> Self {
+        Self {
+            key,
+            lost: Vec::new(),
+            loss_due_at: None,
+            due_at: None,
+            round: None,
+        }
+    }
+
+    pub fn handle_closed(&mut self, link: &Link) {
+        if let Some(round) = &mut self.round {
+            round.awaited.retain(|&awaited| awaited != link.connection);
+        }
+        if link.trust == Trust::Bootstrap
+            && link.subscription.has_answered()
+            && !self.lost.contains(&link.address)
+        {
+            self.lost.push(link.address);
+        }
+    }
+}
+
+impl Pool {
+    /// Starts a round if one is due, and moves the links to its sample.
+    pub(super) fn renew_links(&mut self, now: Now) {
+        let (instant, state) = (now.instant, &*self.control_links);
+        if self.config.is_pinned || state.introduction().is_some_and(|it| !it.has_moved()) {
+            return;
+        }
+        let is_failing = state.is_cut_off || self.is_overloaded() || self.is_isolated(instant);
+        if let Some(round) = self.control_links.renewal.round.take() {
+            let elapsed = instant - round.started_at;
+            let is_running = !is_failing
+                && elapsed < ROUND_TIMEOUT
+                && (!round.awaited.is_empty() && elapsed < REPLY_TIMEOUT
+                    || self.apply_sample(instant, &round));
+            self.control_links.renewal.round = is_running.then_some(round);
+        } else if !is_failing && self.has_spare_retry(instant) && self.has_spare_dial(instant) {
+            let due_at = *(self.control_links.renewal.due_at).get_or_insert_with(|| {
+                instant + Duration::from_secs(self.rng.u64(INTERVAL_SECONDS))
+            });
+            if instant >= due_at || self.poll_loss(instant) {
+                self.start_round(now, instant >= due_at);
+            }
+        }
+    }
+
+    /// Returns whether a lost link causes a round now. Its replacement comes first: the others may all collude,
+    /// and the lost relay is dialled again for as long as the reserves do not suffice.
+    fn poll_loss(&mut self, now: Instant) -> bool {
+        if self.control_links.renewal.lost.is_empty()
+            || self.count_working(now, Trust::Bootstrap, false) < self.control_link_target()
+        {
+            return false;
+        }
+        let renewal = &mut self.control_links.renewal;
+        (renewal.lost).retain(|&address| self.links.iter().all(|link| link.address != address));
+        renewal.loss_due_at = (!renewal.lost.is_empty()).then(|| {
+            (renewal.loss_due_at)
+                .unwrap_or_else(|| now + Duration::from_millis(self.rng.u64(LOSS_DELAY_MS)))
+        });
+        renewal.loss_due_at.is_some_and(|due_at| now >= due_at)
+    }
+
+    fn start_round(&mut self, now: Now, needs_outsider: bool) {
+        if needs_outsider {
+            self.dial_outsider(now);
+        }
+        self.try_retry(now.instant);
+        let (key, transport) = (self.control_links.renewal.key, self.config.transport);
+        let awaited = self.filter_links(Link::is_control);
+        let awaited = Vec::from_iter(awaited.map(|(_, link)| link.connection));
+        for &connection in &awaited {
+            let (query, count) = (RelayQuery::Sample { key, transport }, SAMPLE_LENGTH as u16);
+            (self.outbox).send_control(connection, SessionMessage::GetRelays { query, count });
+        }
+        self.control_links.renewal = Renewal {
+            round: Some(Box::new(Round {
+                started_at: now.instant,
+                awaited,
+                relays: Vec::new(),
+            })),
+            ..Renewal::new(key)
+        };
+        self.prune_candidates(now.instant);
+    }
+
+    /// Dials a relay that is no link, and if possible one that the links have not named.
+    fn dial_outsider(&mut self, now: Now) {
+        (self.control_links.candidates).draw_seeded(Trust::Independent, &mut self.rng);
+        let list_addresses = |trust| {
+            let entries = self.control_links.candidates.iter().filter(|entry| {
+                entry.trust == trust
+                    && entry.dial_count == 0
+                    && !entry.is_shared()
+                    && self.is_dialable(now.instant, &entry.contact)
+            });
+            Vec::from_iter(entries.map(|entry| entry.address))
+        };
+        let mut addresses = list_addresses(Trust::Independent);
+        if addresses.is_empty() {
+            addresses = list_addresses(Trust::Bootstrap);
+        }
+        if let Some(address) = self.rng.choice(addresses) {
+            self.dial_candidate(now, address);
+            for link in self.links.iter_mut().filter(|link| link.address == address) {
+                link.trust = Trust::Independent;
+            }
+        }
+    }
+
+    /// Forgets the relays that failed some time ago, and bounds the earlier reserves.
+    fn prune_candidates(&mut self, now: Instant) {
+        let mut reserve_count = 0;
+        self.control_links.candidates.retain(|entry| {
+            let is_reserve = entry.origin == Origin::Relay
+                && self.links.iter().all(|link| link.address != entry.address);
+            reserve_count += usize::from(is_reserve);
+            !is_reserve
+                || reserve_count <= SAMPLE_LENGTH + MAX_PROBE_COUNT
+                    && (entry.dial_count == 0 || !entry.is_due(now, ROUND_TIMEOUT))
+        });
+    }
+
+    /// Merges the answer of the link at `index`, and returns whether the round awaited it.
+    pub(super) fn add_renewal_answer(
+        &mut self,
+        now: Now,
+        index: usize,
+        relays: &[Advertisement],
+    ) -> bool {
+        let (connection, state) = (self.links[index].connection, &mut *self.control_links);
+        let Some(round) =
+            (state.renewal.round.as_mut()).filter(|it| it.awaited.contains(&connection))
+        else {
+            return false;
+        };
+        round.awaited.retain(|&awaited| awaited != connection);
+        for relay in relays.iter().take(SAMPLE_LENGTH) {
+            if let Some(contact) = Contact::from_advertisement(relay, self.config.transport)
+                && (round.relays.iter()).all(|(_, known)| *known != contact)
+                && is_certified(now, relay, &self.config)
+            {
+                let address = AddressKey::new(&contact.address);
+                if let Some(entry) = state.candidates.find_mut(address)
+                    && entry.is_due(now.instant, ROUND_TIMEOUT)
+                    && self.links.iter().all(|link| link.address != address)
+                {
+                    entry.dial_count = 0;
+                }
+                let rank = (state.renewal.key)
+                    .compute_rank(relay.certificate.rank_salt, relay.weight_mbit());
+                let position = round.relays.partition_point(|entry| entry.0 <= rank);
+                round.relays.insert(position, (rank, contact));
+            }
+        }
+        true
+    }
+
+    /// Makes the first relays of `round` that have not failed the bootstrap relays, and returns whether some of the
+    /// first five have yet to connect. The other links lose their trust, and close as those start to work.
+    fn apply_sample(&mut self, now: Instant, round: &Round) -> bool {
+        let (target, mut sample) = (self.control_link_target(), Vec::<Contact>::new());
+        for (_, contact) in &round.relays {
+            // A relay can sign entries with several addresses.
+            let is_repeat =
+                |known: &Contact| known.id == contact.id || known.address == contact.address;
+            if sample.len() < SAMPLE_LENGTH
+                && !sample.iter().any(is_repeat)
+                && self.may_work(now, contact)
+            {
+                sample.push(contact.clone());
+            }
+        }
+        if sample.len() < target {
+            return false;
+        }
+        self.control_links.candidates.renew_bootstrap(&sample);
+        for link in self.links.iter_mut().filter(|link| link.is_control()) {
+            let is_first = (sample[..target].iter())
+                .any(|contact| AddressKey::new(&contact.address) == link.address);
+            link.trust = match is_first {
+                true => Trust::Bootstrap,
+                false => link.trust.min(Trust::Independent),
+            };
+        }
+        let is_moving = self.count_working(now, Trust::Bootstrap, false) < target;
+        if !is_moving {
+            sample.truncate(LOOKUP_LENGTH);
+            self.config.bootstrap.clone_from(&sample);
+            self.control_links.unsaved_sample = Some(sample);
+        }
+        is_moving
+    }
+
+    /// Returns whether `contact` has a control link that is not overdue, or may be dialled for the first time.
+    fn may_work(&self, now: Instant, contact: &Contact) -> bool {
+        let address = AddressKey::new(&contact.address);
+        let is_untried = |entry: &Candidate| entry.dial_count == 0;
+        match self.links.iter().find(|link| link.address == address) {
+            Some(link) => link.is_control() && !self.is_overdue(now, link),
+            None => {
+                (self.control_links.candidates.find(address)).is_none_or(is_untried)
+                    && self.is_dialable(now, contact)
+            }
+        }
+    }
+}
