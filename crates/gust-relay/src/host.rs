@@ -245,8 +245,8 @@ impl<N: RelayNode> ServedNode for RelayHost<N> {
         self.relay().get_client_rate()
     }
 
-    fn get_refusal_records(&self) -> Option<&std::sync::Arc<[ControlRecord]>> {
-        Some(self.relay().get_recent_revocations())
+    fn list_refusal_records(&self, prefix: &[u8]) -> Vec<ControlRecord> {
+        self.relay().list_refusal_records(prefix)
     }
 
     fn handle_load(&mut self, now: Now, load: ServerLoad) {

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::task::Poll;
 
 use gust_log::RelayId;
 use gust_wire::{Message, Priority};
@@ -98,6 +99,11 @@ impl Connection {
             unwritten,
             ..Self::new(Encryption::Dialled(Box::new(session)))
         })
+    }
+
+    /// Takes over the frames of `refused`, which never completed its handshake.
+    pub(crate) fn adopt_queue(&mut self, refused: Self) {
+        self.queue = refused.queue;
     }
 
     /// Starts an incoming connection, unencrypted if `config` is `None`.
@@ -306,9 +312,13 @@ impl Connection {
             return self.handle_plaintext(bytes, messages);
         }
         if self.encryption.is_handshaking()
-            && let Some(error) = parse_busy_response(bytes)
+            && let Some(refusal) = parse_busy_response(bytes)
         {
-            return Err(error);
+            if let Poll::Ready(error) = refusal {
+                return Err(error);
+            }
+            self.incomplete_record = bytes.to_vec();
+            return Ok(());
         }
         while let Some(length) = measure_record(bytes)? {
             let record;

@@ -51,7 +51,7 @@ pub enum TransportError {
     Busy {
         /// The delay that the server asked for.
         retry_after: Duration,
-        /// Unverified revocations.
+        /// The unverified revocation and proof that the client asked for.
         records: Vec<gust_log::ControlRecord>,
     },
     /// The server refused a client that had waited too long for its handshake.

@@ -19,6 +19,11 @@ pub trait Node {
     fn handle_partial_frame(&mut self, _now: Now, _connection: ConnectionId, _byte_count: usize) {}
     /// Reports that the host of a dial has accepted TCP, which a browser cannot observe. It causes no command.
     fn handle_reachable(&mut self, _now: Now, _connection: ConnectionId) {}
+    /// Returns the channel whose revocation and proof the node needs even from a relay that refuses it.
+    fn get_refusal_channel(&self) -> Option<gust_log::ChannelId> {
+        None
+    }
+
     /// Reports the unverified records that came with a relay's refusal. [`CloseReason::Busy`] follows at once.
     fn handle_refusal_records(&mut self, _now: Now, _records: &[gust_log::ControlRecord]) {}
     /// Runs the timers that are due. Early calls are harmless. Afterwards the next timeout is

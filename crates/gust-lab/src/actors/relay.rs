@@ -33,6 +33,8 @@ pub struct RelayActor {
     meter: WorkMeter,
     /// What has been recorded about each channel that an event names.
     channels: Vec<ObservedChannel>,
+    /// The floors and proofs of `channels`.
+    refusal_records: Arc<[ControlRecord]>,
     /// Short digests of the parts received in the current and the previous duplicate window.
     received_parts: [FxHashSet<u32>; 2],
     payload_bytes: u64,
@@ -74,6 +76,7 @@ impl RelayActor {
             node: MaliciousRelay::new(relay),
             index,
             channels: channels.collect(),
+            refusal_records: Arc::default(),
             recorder: Recorder::new(environment),
             meter: WorkMeter::new(NodeRole::Relay, index, time),
             received_parts: Default::default(),
@@ -103,10 +106,9 @@ impl RelayActor {
         actor
     }
 
-    /// Returns the records that this relay's refusals carry.
-    pub fn get_refusal_records(&self) -> Option<&Arc<[gust_log::ControlRecord]>> {
-        let relay: &Relay = self.borrow();
-        (!self.node.drops_control()).then(|| relay.get_recent_revocations())
+    /// Returns the records among which a refused client finds those that it would have asked for.
+    pub fn get_refusal_records(&self) -> Option<&Arc<[ControlRecord]>> {
+        (!self.node.drops_control()).then_some(&self.refusal_records)
     }
 
     /// Follows an instruction of the director.
@@ -223,11 +225,13 @@ impl RelayActor {
     }
 
     fn record_control_state(&mut self, time: Time) {
-        let records = Borrow::<Relay>::borrow(&self.node).records();
+        let node = Borrow::<Relay>::borrow(&self.node);
+        let (records, mut has_changed) = (node.records(), false);
         for observed in &mut self.channels {
             let (relay, channel) = (self.index, observed.rank);
             let floor = records.floor(observed.id);
             if std::mem::replace(&mut observed.floor, floor) != floor {
+                has_changed = true;
                 self.recorder.record(
                     time,
                     Record::Learn {
@@ -252,13 +256,18 @@ impl RelayActor {
                             headers,
                         },
                     );
-                    observed.is_marked = false;
+                    (observed.is_marked, has_changed) = (false, true);
                 }
             }
             let is_marked = records.is_compromised(observed.id);
             if !std::mem::replace(&mut observed.is_marked, is_marked) && is_marked {
                 self.recorder.record(time, Record::Mark { relay, channel });
             }
+        }
+        if has_changed {
+            self.refusal_records = (self.channels.iter())
+                .flat_map(|observed| node.list_refusal_records(&observed.id.0))
+                .collect();
         }
     }
 

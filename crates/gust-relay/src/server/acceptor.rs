@@ -151,6 +151,10 @@ pub(super) struct Incoming {
 }
 
 impl Incoming {
+    pub fn is_browser(&self) -> bool {
+        !matches!(self.protocol, Protocol::Native(_))
+    }
+
     pub fn create_connection(&self) -> Result<Connection, TransportError> {
         match self.protocol.clone() {
             Protocol::Native(tls) => Connection::accept(Some(tls), false),

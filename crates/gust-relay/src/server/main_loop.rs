@@ -6,7 +6,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use gust_log::{RelayId, SecretKey};
-use gust_wire::{Command, ConnectionId, Contact, Input, Now};
+use gust_wire::{
+    Command, ConnectionId, Contact, ControlMessage, Input, LiveMessage, Message, Now, Priority,
+};
 use mio::Waker;
 use mio::net::TcpStream;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,6 +19,7 @@ use super::acceptor::{Acceptor, Incoming};
 use super::address_limit::AddressLimiter;
 use super::excess::{ExcessConnections, MAX_EXCESS_CONNECTION_COUNT};
 use super::pool::{WorkerIndex, WorkerPool};
+use super::record_readers::RecordReaders;
 use super::stream::Stream;
 use super::webtransport::send_probe;
 use super::worker::{POLL_INTERVAL, TIME_SLICE, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
@@ -52,6 +55,7 @@ pub(super) struct MainLoop<N> {
     node_connections: FxHashSet<ConnectionId>,
     /// Each claims priority, or must displace another once its handshake has finished.
     excess_connections: ExcessConnections,
+    record_readers: RecordReaders,
     inputs: InputQueue,
     address_limiter: AddressLimiter,
     pool: WorkerPool,
@@ -107,6 +111,7 @@ impl<N: ServedNode> MainLoop<N> {
             routes: FxHashMap::default(),
             node_connections: FxHashSet::default(),
             excess_connections: ExcessConnections::default(),
+            record_readers: RecordReaders::new(),
             inputs: InputQueue::default(),
             address_limiter: AddressLimiter::default(),
             pool: WorkerPool::new(worker, waker, &options),
@@ -153,6 +158,9 @@ impl<N: ServedNode> MainLoop<N> {
             self.offload_connections();
             self.run_turns()?;
             let now = self.options.clock.now();
+            while let Some(id) = self.record_readers.pop_expired(now.instant) {
+                self.route_to_worker(id, WorkerCommand::Close(id));
+            }
             if (self.node.poll_timeout()).is_some_and(|deadline| deadline <= now.instant) {
                 let start = Instant::now();
                 self.node.handle_timeout(now);
@@ -169,7 +177,8 @@ impl<N: ServedNode> MainLoop<N> {
         let node_timeout = self.node.poll_timeout().map(|deadline| deadline - now);
         let accept_time = self.acceptor.get_accept_time();
         let accept_timeout = accept_time.map(|time| time.saturating_duration_since(Instant::now()));
-        let timeouts = [input_timeout, node_timeout, accept_timeout];
+        let reader_timeout = self.record_readers.get_deadline().map(|time| time - now);
+        let timeouts = [input_timeout, node_timeout, accept_timeout, reader_timeout];
         if (self.pool.local).wait_for_work(timeouts.into_iter().flatten().min())? {
             self.acceptor.record_readable(Instant::now());
         }
@@ -199,9 +208,6 @@ impl<N: ServedNode> MainLoop<N> {
             input_delay,
         };
         self.node.handle_load(now, load);
-        self.pool
-            .local
-            .set_refusal_records(self.node.get_refusal_records());
     }
 
     /// Moves accepted connections to worker threads once this thread has become busy.
@@ -283,9 +289,11 @@ impl<N: ServedNode> MainLoop<N> {
             match self.admit_connection(&incoming) {
                 Ok(id) => self.route_to_worker(id, WorkerCommand::Attach(id, Ok(incoming.stream))),
                 Err(reason) => {
+                    let records = (incoming.stream.find_record_request())
+                        .map(|prefix| self.node.list_refusal_records(&prefix));
                     incoming
                         .stream
-                        .send_busy_response(&self.pool.local.get_busy_response());
+                        .send_busy_response(&records.unwrap_or_default());
                     self.record_refusal(incoming.address, reason);
                 }
             }
@@ -330,16 +338,42 @@ impl<N: ServedNode> MainLoop<N> {
                 self.route_to_worker(oldest, WorkerCommand::Displace(oldest));
             }
             if !may_displace_later {
-                self.route_to_worker(id, WorkerCommand::RequirePriority(id));
+                self.restrict_connection(id, incoming);
             }
         } else if !self.client_limiter.try_admit(
             self.options.clock.now().instant,
             self.node.get_client_rate(),
             1,
         ) {
-            self.route_to_worker(id, WorkerCommand::RequirePriority(id));
+            self.restrict_connection(id, incoming);
         }
         Ok(id)
+    }
+
+    /// Refuses connection `id` unless it claims priority, or is a browser's that can be sent its records.
+    fn restrict_connection(&mut self, id: ConnectionId, incoming: &Incoming) {
+        if incoming.is_browser() && self.admit_record_reader(id) {
+            return self.record_refusal(incoming.address, "max_connections");
+        }
+        self.route_to_worker(id, WorkerCommand::RequirePriority(id));
+    }
+
+    fn admit_record_reader(&mut self, id: ConnectionId) -> bool {
+        (self.record_readers).try_insert(self.options.clock.now().instant, id)
+    }
+
+    /// Closes the connection at its first request for a channel, after the records that a subscription brings.
+    fn answer_record_reader(&mut self, id: ConnectionId, message: &Message) {
+        match message {
+            Message::Session(_) => return,
+            Message::Live(LiveMessage::Subscribe(subscription)) => {
+                let records = self.node.list_refusal_records(&subscription.channel.0);
+                let frame = OutgoingFrame::defer(ControlMessage::Records(records).into());
+                self.route_to_worker(id, WorkerCommand::Send(id, frame, Priority::Control));
+            }
+            _ => {}
+        }
+        self.route_to_worker(id, WorkerCommand::Close(id));
     }
 
     /// Closes a connection of an address that has more than `address`, and returns whether it did.
@@ -386,6 +420,14 @@ impl<N: ServedNode> MainLoop<N> {
                     forwarded_for,
                     has_priority,
                 } => self.establish_route(connection, peer, forwarded_for, has_priority),
+                WorkerEvent::Message { message, .. }
+                    if self.record_readers.contains(connection) =>
+                {
+                    self.answer_record_reader(connection, &message)
+                }
+                WorkerEvent::Refused { mut stream, prefix } => {
+                    stream.send_busy_response(&self.node.list_refusal_records(&prefix))
+                }
                 WorkerEvent::Message {
                     message,
                     is_newcomer,
@@ -465,37 +507,45 @@ impl<N: ServedNode> MainLoop<N> {
         self.metrics.handshakes.add(1);
         let address = forwarded_for.unwrap_or(Ipv4Addr::LOCALHOST.into());
         if !has_priority
+            && !self.record_readers.contains(connection)
             && self.excess_connections.remove(connection)
             && !self.displace_connection(address)
         {
             self.record_refusal(address, "max_connections");
-            return self.route_to_worker(connection, WorkerCommand::Displace(connection));
+            if forwarded_for.is_none() || !self.admit_record_reader(connection) {
+                return self.route_to_worker(connection, WorkerCommand::Displace(connection));
+            }
         }
         let Some(route) = self.routes.get_mut(&connection) else {
             return;
         };
         route.uncertified_peer = peer;
-        let mut peer_address = None;
+        let (mut peer_address, mut refused_address) = (None, None);
         let input = match &mut route.origin {
             Origin::Dialled { .. } => Input::Connected { connection, peer },
             Origin::Accepted(address) => {
                 // Only a proxy on this host is trusted to report the client's address.
                 if let Some(client_address) = forwarded_for.filter(|_| address.is_loopback()) {
                     let limit = self.options.limits.max_connections_per_address;
-                    if !self
-                        .address_limiter
-                        .try_acquire(client_address, connection, limit)
-                    {
-                        self.record_refusal(client_address, "max_connections_per_address");
-                        return self.route_to_worker(connection, WorkerCommand::Close(connection));
+                    if (self.address_limiter).try_acquire(client_address, connection, limit) {
+                        *address = client_address;
+                    } else {
+                        refused_address = Some(client_address);
                     }
-                    *address = client_address;
                 }
-                self.node_connections.insert(connection);
                 peer_address = peer.map(|_| *address);
                 Input::Accepted { connection, peer }
             }
         };
+        if let Some(address) = refused_address {
+            self.record_refusal(address, "max_connections_per_address");
+            if !self.admit_record_reader(connection) {
+                return self.route_to_worker(connection, WorkerCommand::Close(connection));
+            }
+        }
+        if matches!(input, Input::Accepted { .. }) {
+            self.node_connections.insert(connection);
+        }
         self.promote_if_certified(connection);
         self.deliver_input(input);
         if let Some(address) = peer_address {

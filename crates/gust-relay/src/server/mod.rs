@@ -23,6 +23,7 @@ mod memory_budget;
 mod metrics;
 mod pool;
 mod rate_limit;
+mod record_readers;
 mod run_queues;
 mod stream;
 mod webtransport;
@@ -72,9 +73,9 @@ pub trait ServedNode: Node + Send + 'static {
         None
     }
 
-    /// Returns the records that each refusal of a connection carries. A change must replace the `Arc`.
-    fn get_refusal_records(&self) -> Option<&std::sync::Arc<[gust_log::ControlRecord]>> {
-        None
+    /// Returns the revocation and proof of the channel whose ID starts with `prefix`, for a client that is refused.
+    fn list_refusal_records(&self, _prefix: &[u8]) -> Vec<gust_log::ControlRecord> {
+        Vec::new()
     }
 
     /// Reports the server's load. It is called before each batch of input.

@@ -4,6 +4,8 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::time::Duration;
 
+use gust_log::ControlRecord;
+use gust_transport::{format_busy_response, tls};
 use mio::event::Source;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
@@ -29,13 +31,21 @@ impl Stream {
         }
     }
 
-    /// Tells a client that has had no handshake to come back later. On TCP that takes no cryptography.
-    pub fn send_busy_response(&mut self, response: &[u8]) {
+    /// Returns the start of the channel ID that the client's first bytes name, if they have arrived.
+    pub fn find_record_request(&self) -> Option<[u8; 16]> {
+        let mut first_flight = [0; FIRST_FLIGHT_LENGTH];
+        let length = self.peek(&mut first_flight).ok()?;
+        tls::find_record_request(&first_flight[..length])
+    }
+
+    /// Tells a client that has had no handshake to come back later. On TCP that takes no cryptography, and
+    /// the response carries `records`.
+    pub fn send_busy_response(&mut self, records: &[ControlRecord]) {
         match self {
             Self::Tcp(stream) => {
                 // Closing with unread input would send a reset. The connection ends whatever these return.
                 let _ = stream.read(&mut [0; FIRST_FLIGHT_LENGTH]);
-                let _ = stream.write(response);
+                let _ = stream.write(&format_busy_response(records));
             }
             Self::WebTransport(stream) => stream.refuse(),
         }

@@ -7,12 +7,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::io::{self, Read, Write};
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use gust_log::{ControlRecord, RelayId};
-use gust_transport::format_busy_response;
+use gust_log::RelayId;
 use gust_wire::{ConnectionId, LocalHealth, Message, Priority};
 use mio::{Events, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
@@ -83,6 +82,11 @@ pub(super) enum WorkerEvent {
         is_newcomer: bool,
     },
     Overflowed,
+    /// A refused client has asked for the records of the channel whose ID starts with `prefix`.
+    Refused {
+        stream: Stream,
+        prefix: [u8; 16],
+    },
     Removed {
         error: TransportError,
         was_established: bool,
@@ -105,9 +109,6 @@ pub(super) struct Worker {
     received_messages: Vec<Message>,
     events: Vec<(ConnectionId, WorkerEvent)>,
     egress: Arc<EgressLimiter>,
-    /// The refusal that all workers send, and on the node's thread the records in it.
-    busy_response: Arc<Mutex<Arc<[u8]>>>,
-    refusal_records: Arc<[ControlRecord]>,
     metrics: TransportMetrics,
 }
 
@@ -127,8 +128,6 @@ impl Worker {
             memory: MemoryBudget::default(),
             received_messages: Vec::new(),
             events: Vec::new(),
-            busy_response: Arc::new(Mutex::new(format_busy_response(&[]).into())),
-            refusal_records: Arc::default(),
             egress: Arc::new(EgressLimiter::new(Instant::now())),
             metrics,
         })
@@ -137,37 +136,21 @@ impl Worker {
     /// Creates an empty worker that shares this one's limits and metrics.
     pub fn create_sibling(&self) -> io::Result<Self> {
         Ok(Self {
-            busy_response: Arc::clone(&self.busy_response),
             egress: Arc::clone(&self.egress),
             memory: self.memory.create_sibling(),
             ..Self::new(self.metrics.clone())?
         })
     }
 
-    /// Sets the records in the refusals of this worker and its siblings.
-    pub fn set_refusal_records(&mut self, records: Option<&Arc<[ControlRecord]>>) {
-        if let Some(records) = records.filter(|new| !Arc::ptr_eq(new, &self.refusal_records)) {
-            self.refusal_records = Arc::clone(records);
-            *self
-                .busy_response
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner) = format_busy_response(records).into();
-        }
-    }
-
-    pub fn get_busy_response(&self) -> Arc<[u8]> {
-        Arc::clone(
-            &self
-                .busy_response
-                .lock()
-                .unwrap_or_else(PoisonError::into_inner),
-        )
-    }
-
     fn refuse_entry(&mut self, slot: usize, error: TransportError) {
-        let response = self.get_busy_response();
-        if let Some(stream) = &mut self.entries[slot].stream {
-            stream.send_busy_response(&response);
+        let entry = &mut self.entries[slot];
+        if let Some(mut stream) = entry.stream.take() {
+            match stream.find_record_request() {
+                Some(prefix) if stream.deregister(self.poll.registry()).is_ok() => {
+                    (self.events).push((entry.id, WorkerEvent::Refused { stream, prefix }));
+                }
+                _ => stream.send_busy_response(&[]),
+            }
         }
         self.remove_entry(slot, error);
     }

@@ -3,6 +3,7 @@
 mod operator;
 mod overload;
 mod probe;
+mod refusals;
 mod shared_limits;
 mod transport;
 mod websocket;

@@ -133,11 +133,14 @@ async fn refusal_over_the_connection_cap_says_when_to_retry() {
             Some(CloseReason::Busy { retry_after })
         );
     }
-    let mut stream = TcpStream::connect(server.websocket_address).unwrap();
-    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
-    let mut status = [0; 12];
-    stream.read_exact(&mut status).unwrap();
-    assert_eq!(&status, b"HTTP/1.1 503");
+    // A few browsers a second are admitted for their records only.
+    assert!((0..1000).any(|_| {
+        let mut stream = TcpStream::connect(server.websocket_address).unwrap();
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).unwrap();
+        &status == b"HTTP/1.1 503"
+    }));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -227,11 +230,10 @@ async fn full_relay_rations_handshakes_and_its_refusals_carry_revocations() {
     server
         .update(|probe| (probe.client_rate, probe.refusal_records) = (Some(1), sent))
         .await;
-    // The server reads the records before its next batch of input.
-    server.update(|_| ()).await;
     let (started_at, mut admitted_count) = (std::time::Instant::now(), 0);
     for _ in 0..30 {
         let (mut client, _) = dial_contact(server.contact.clone());
+        client.node_mut().refusal_channel = Some(channel);
         step_until(&mut client, |probe| !probe.inputs.is_empty()).await;
         match client.node().find_close_reason() {
             Some(CloseReason::Busy { .. }) => assert_eq!(*client.node().refusal_records, records),

@@ -25,7 +25,8 @@ pub struct Probe {
     pub max_input_delay: Duration,
     pub client_rate: Option<u64>,
     /// What a server sends with its refusals, or what a client has received with one.
-    pub refusal_records: std::sync::Arc<[gust_log::ControlRecord]>,
+    pub refusal_records: Vec<gust_log::ControlRecord>,
+    pub refusal_channel: Option<gust_log::ChannelId>,
 }
 
 impl Probe {
@@ -59,6 +60,10 @@ impl Node for Probe {
         }
     }
 
+    fn get_refusal_channel(&self) -> Option<gust_log::ChannelId> {
+        self.refusal_channel
+    }
+
     fn handle_refusal_records(&mut self, _: Now, records: &[gust_log::ControlRecord]) {
         self.refusal_records = records.into();
     }
@@ -89,8 +94,9 @@ impl ServedNode for Probe {
         self.client_rate
     }
 
-    fn get_refusal_records(&self) -> Option<&std::sync::Arc<[gust_log::ControlRecord]>> {
-        Some(&self.refusal_records)
+    fn list_refusal_records(&self, prefix: &[u8]) -> Vec<gust_log::ControlRecord> {
+        let records = self.refusal_records.iter().cloned();
+        Vec::from_iter(records.filter(|record| record.key().subject.0.starts_with(prefix)))
     }
 
     fn handle_load(&mut self, _: Now, load: ServerLoad) {

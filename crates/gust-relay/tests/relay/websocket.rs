@@ -95,9 +95,13 @@ async fn address_cap_applies_to_the_address_that_a_local_proxy_appended() {
     });
     let _first = connect_browser(&server, "192.0.2.1");
     let mut second = connect_browser(&server, "192.0.2.9, 192.0.2.1");
+    let frame = Message::binary(encode_frame(&create_media_message(100)));
+    second.send(frame.clone()).unwrap();
     assert!(second.read().unwrap().is_close());
-    let _third = connect_browser(&server, "192.0.2.2");
-    assert_eq!(server.update(|probe| probe.list_accepted().len()).await, 2);
+    assert!(server.update(|probe| probe.messages.is_empty()).await);
+    let mut third = connect_browser(&server, "192.0.2.2");
+    third.send(frame).unwrap();
+    server.wait_until(|probe| probe.messages.len() == 1).await;
 }
 
 #[tokio::test]

@@ -200,6 +200,20 @@ impl RecordSet {
         })
     }
 
+    /// Returns a subject of some record whose key starts with `prefix`, which has at least two bytes.
+    pub fn find_subject(&self, prefix: &[u8]) -> Option<PublicKey> {
+        let first = PublicKey(std::array::from_fn(|index| {
+            prefix.get(index).copied().unwrap_or(0)
+        }));
+        let ungranted = self.ungranted.range(first..).next().map(|entry| *entry.0);
+        (self
+            .tree
+            .find_next_subject(first)
+            .into_iter()
+            .chain(ungranted))
+        .find(|subject| subject.0.starts_with(prefix))
+    }
+
     /// Returns every record but the leases.
     pub fn iter(&self) -> impl Iterator<Item = &ControlRecord> {
         self.tree.iter()

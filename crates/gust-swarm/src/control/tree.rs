@@ -42,6 +42,13 @@ impl RecordTree {
         Some(&entries[index].record)
     }
 
+    /// Returns the lowest subject from `first` on, within the bucket of `first`.
+    pub fn find_next_subject(&self, first: PublicKey) -> Option<PublicKey> {
+        let entries = self.get_bucket(get_bucket_index(first));
+        let index = entries.partition_point(|entry| entry.key.subject < first);
+        Some(entries.get(index)?.key.subject)
+    }
+
     /// Returns the entries of `subject` in key order.
     pub fn get_subject(&self, subject: PublicKey) -> &[Entry] {
         let entries = self.get_bucket(get_bucket_index(subject));

@@ -1,7 +1,6 @@
 //! The relay: sessions, and the routing of input to the state machines that it composes.
 
 mod offenders;
-mod recent_revocations;
 mod sessions;
 
 use std::collections::VecDeque;
@@ -67,7 +66,6 @@ pub struct Relay {
     /// The connected peers were told that the relay has lost its records.
     has_announced_loss: bool,
     introduction_budget: TokenBucket,
-    recent_revocations: recent_revocations::RecentRevocations,
     live: Live,
     witness: Witness,
     broadcasts: Broadcasts,
@@ -96,7 +94,6 @@ impl Relay {
             context,
             sessions: Sessions::default(),
             offenders: Offenders::default(),
-            recent_revocations: Default::default(),
             introduction_budget: TokenBucket::new(CALM_INTRODUCTION_RATE, CALM_INTRODUCTION_RATE),
             live,
             events: VecDeque::new(),
@@ -113,9 +110,11 @@ impl Relay {
         self.live.get_client_rate()
     }
 
-    /// Returns the records that a refusal of a connection carries, for viewers that no honest relay admits.
-    pub fn get_recent_revocations(&self) -> &Arc<[ControlRecord]> {
-        self.recent_revocations.get_records()
+    /// Returns the floor and proof of the channel whose ID starts with `prefix`, for a client that is refused.
+    pub fn list_refusal_records(&self, prefix: &[u8]) -> Vec<ControlRecord> {
+        (self.records().find_subject(prefix)).map_or_else(Vec::new, |subject| {
+            self.context.control.channel_records(subject.into())
+        })
     }
 
     /// Gives a new relay the broadcast records on its disk.
@@ -767,7 +766,6 @@ impl Relay {
         match event {
             ControlEvent::RecordAccepted(record) => {
                 self.live.handle_record(&mut self.context, &record);
-                self.recent_revocations.insert_record(&record);
                 if !matches!(
                     record,
                     ControlRecord::Advertisement(_) | ControlRecord::Lease(_)

@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
+use gust_log::ChannelId;
 use gust_wire::{ConnectionId, Contact, Message, Priority};
 use rustls::ClientConfig;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -27,7 +28,9 @@ thread_local! {
 /// A connection and its socket.
 pub(super) struct Link {
     pub id: ConnectionId,
-    pub address: String,
+    pub contact: Contact,
+    /// The `ClientHello` asks for a channel's records.
+    pub has_record_request: bool,
     socket: Socket,
     pub connection: Box<Connection>,
     /// Expires when the handshake or the close has taken too long.
@@ -49,13 +52,18 @@ impl Link {
         contact: &Contact,
         dialer: &Dialer<Box<dyn ByteStream>>,
         has_priority: bool,
+        channel: Option<ChannelId>,
     ) -> Result<Self, TransportError> {
-        let config = Arc::clone(&CLIENT_CONFIGS[usize::from(has_priority)]);
-        let address = contact.address.to_string();
+        let config = &CLIENT_CONFIGS[usize::from(has_priority)];
+        let config = channel.map_or_else(
+            || Arc::clone(config),
+            |channel| tls::add_record_request(config, channel),
+        );
         Ok(Self {
             id,
-            socket: Socket::Dialling(dialer(address.clone())),
-            address,
+            socket: Socket::Dialling(dialer(contact.address.to_string())),
+            contact: contact.clone(),
+            has_record_request: channel.is_some(),
             connection: Box::new(Connection::connect(config, contact.id)?),
             deadline: Some(Box::pin(sleep(HANDSHAKE_TIMEOUT))),
             error: None,

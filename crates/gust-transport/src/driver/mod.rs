@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Priority};
+use gust_wire::{Command, ConnectionId, Contact, Input, Instant, Node, Now, Priority};
 use tokio::time::{Sleep, sleep};
 
 use crate::resolver::SYSTEM_RESOLVER;
@@ -56,6 +56,8 @@ pub struct Driver<N> {
     clock: Arc<dyn Clock>,
     dialer: Dialer<Box<dyn ByteStream>>,
     has_priority: bool,
+    /// A relay has refused a dial. Only then do dials name the node's channel, which the path can see.
+    was_refused: bool,
     /// A client holds about ten connections, so a linear search is the fastest lookup.
     links: Vec<Link>,
     /// The node's deadline, and the timer set for it.
@@ -83,6 +85,7 @@ impl<N: Node> Driver<N> {
             clock: options.clock,
             dialer: options.dialer,
             has_priority: false,
+            was_refused: false,
             links: Vec::new(),
             timer: None,
             last_failure: None,
@@ -157,6 +160,7 @@ impl<N: Node> Driver<N> {
         }
         let mut has_progress = self.execute_commands();
         has_progress |= self.read_links(context);
+        has_progress |= self.repeat_refused_dials();
         has_progress |= self.poll_timer(context);
         has_progress |= self.execute_commands();
         for link in &mut self.links {
@@ -237,17 +241,43 @@ impl<N: Node> Driver<N> {
         }
     }
 
+    fn dial_link(&self, id: ConnectionId, contact: &Contact) -> Result<Link, TransportError> {
+        let channel = self.node.get_refusal_channel().filter(|_| self.was_refused);
+        Link::dial(id, contact, &self.dialer, self.has_priority, channel)
+    }
+
+    /// Repeats once, unknown to the node, each refused dial that did not ask for the records of its channel.
+    fn repeat_refused_dials(&mut self) -> bool {
+        let mut has_progress = false;
+        for index in 0..self.links.len() {
+            let link = &self.links[index];
+            if matches!(link.error, Some(TransportError::Busy { .. }))
+                && !link.has_record_request
+                && !link.connection.is_closing()
+                && self.node.get_refusal_channel().is_some()
+            {
+                self.was_refused = true;
+                if let Ok(new) = self.dial_link(link.id, &link.contact) {
+                    let refused = std::mem::replace(&mut self.links[index], new);
+                    (self.links[index].connection).adopt_queue(*refused.connection);
+                    has_progress = true;
+                }
+            }
+        }
+        has_progress
+    }
+
     fn remove_failed_links(&mut self) -> bool {
         let mut has_progress = false;
         for link in self.links.extract_if(.., |link| link.error.is_some()) {
             if let Some(error) = link.error.filter(|_| !link.connection.is_closing()) {
-                error.log_closure(&link.address);
+                error.log_closure(&link.contact.address);
                 if let TransportError::Busy { records, .. } = &error {
                     self.node.handle_refusal_records(self.clock.now(), records);
                 }
                 let reason = error.to_close_reason(link.connection.is_established());
                 self.last_failure = Some(ConnectionFailure {
-                    address: link.address,
+                    address: link.contact.address.to_string(),
                     error,
                 });
                 self.node.handle_input(
@@ -272,7 +302,7 @@ impl<N: Node> Driver<N> {
                 Command::Connect {
                     connection,
                     contact,
-                } => match Link::dial(connection, &contact, &self.dialer, self.has_priority) {
+                } => match self.dial_link(connection, &contact) {
                     Ok(link) => self.links.push(link),
                     Err(error) => {
                         error.log_closure(&contact.address);
@@ -310,9 +340,9 @@ impl<N: Node> Driver<N> {
                         && !link.begin_close()
                     {
                         link.error = Some(io::Error::from(io::ErrorKind::ConnectionAborted).into());
-                        if SYSTEM_RESOLVER.is_resolving(&link.address) {
+                        if SYSTEM_RESOLVER.is_resolving(&link.contact.address) {
                             self.last_failure = Some(ConnectionFailure {
-                                address: link.address.clone(),
+                                address: link.contact.address.to_string(),
                                 error: TransportError::UnresolvedName,
                             });
                         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gust_log::{RelayId, SecretKey};
+use gust_log::{ChannelId, RelayId, SecretKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::aws_lc_rs::sign::any_eddsa_type;
@@ -23,6 +23,11 @@ const ALPN_PROTOCOL: &[u8] = gust_wire::PROTOCOL_NAME.as_bytes();
 /// The same protocol for relays, publishers and submitters. Only its name tells them from viewers
 /// before a busy relay spends CPU time on the handshake.
 const PRIORITY_ALPN_PROTOCOL: &[u8] = gust_wire::PRIORITY_PROTOCOL_NAME.as_bytes();
+/// Starts an entry of the protocol list that is never selected. The rest of it names the channel whose records
+/// a refusal should carry.
+const RECORD_REQUEST_TAG: &[u8] = b"gust-records/";
+/// Bytes of the channel ID in that entry: too few for an observer to watch it, and too many to guess or match.
+const CHANNEL_PREFIX_LENGTH: usize = 16;
 
 /// DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key (RFC 8410 section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -49,16 +54,33 @@ pub fn build_client_config(key: Option<&SecretKey>, has_priority: bool) -> Arc<C
 
 /// Returns whether the first bytes of a connection are a `ClientHello` that asks for the priority
 /// protocol. The claim is unauthenticated, and affects only scheduling.
-pub fn claims_priority(mut client_hello: &[u8]) -> bool {
-    let mut acceptor = Acceptor::default();
-    let accepted = acceptor
-        .read_tls(&mut client_hello)
-        .ok()
-        .and_then(|_| acceptor.accept().ok()?);
-    accepted.is_some_and(|accepted| {
-        let mut protocols = accepted.client_hello().alpn().into_iter().flatten();
-        protocols.any(|protocol| protocol == PRIORITY_ALPN_PROTOCOL)
+pub fn claims_priority(client_hello: &[u8]) -> bool {
+    find_protocol(client_hello, |name| {
+        (name == PRIORITY_ALPN_PROTOCOL).then_some(())
     })
+    .is_some()
+}
+
+/// Returns `config` with a request for the records of `channel`, in case the relay refuses the connection.
+pub fn add_record_request(config: &ClientConfig, channel: ChannelId) -> Arc<ClientConfig> {
+    let mut config = config.clone();
+    let prefix = &channel.0[..CHANNEL_PREFIX_LENGTH];
+    (config.alpn_protocols).push([RECORD_REQUEST_TAG, prefix].concat());
+    Arc::new(config)
+}
+
+/// Returns the start of the channel ID that [`add_record_request`] has put in `client_hello`.
+pub fn find_record_request(client_hello: &[u8]) -> Option<[u8; CHANNEL_PREFIX_LENGTH]> {
+    find_protocol(client_hello, |name| {
+        name.strip_prefix(RECORD_REQUEST_TAG)?.try_into().ok()
+    })
+}
+
+fn find_protocol<T>(mut client_hello: &[u8], parse: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+    let mut acceptor = Acceptor::default();
+    acceptor.read_tls(&mut client_hello).ok()?;
+    let accepted = acceptor.accept().ok()??;
+    accepted.client_hello().alpn()?.find_map(parse)
 }
 
 /// Builds the configuration of a relay's native listener. Client authentication is optional.

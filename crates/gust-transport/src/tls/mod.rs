@@ -17,7 +17,10 @@ use rustls::{ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
 
 pub(crate) use client::ClientSession;
 pub(crate) use handshake::Handshake;
-pub use identity::{build_client_config, build_relay_server_config, claims_priority};
+pub use identity::{
+    add_record_request, build_client_config, build_relay_server_config, claims_priority,
+    find_record_request,
+};
 pub(crate) use record::{RecordLayer, measure_record};
 
 /// Returns the only crypto provider in use. Key exchange is classical: streams are public, and a

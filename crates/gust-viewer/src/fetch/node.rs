@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Advertisement, BroadcastId, Rejection, RelayId, Show};
+use gust_log::{Advertisement, BroadcastId, ChannelId, ControlRecord, Rejection, RelayId, Show};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Outbox, QuorumError};
 
 use super::confirmation::ReleaseHistory;
@@ -302,6 +302,22 @@ impl Node for Fetcher {
 
     fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
         self.range.handle_partial_frame(now, connection, byte_count);
+    }
+
+    fn get_refusal_channel(&self) -> Option<ChannelId> {
+        Some(self.range.config().channel)
+    }
+
+    fn handle_refusal_records(&mut self, _: Now, records: &[ControlRecord]) {
+        let mut control = self.range.control().clone();
+        let records = records.iter().take(2);
+        if records
+            .filter(|record| control.apply_record(record) == Ok(true))
+            .count()
+            > 0
+        {
+            self.range.add_records(&mut self.outbox, &control);
+        }
     }
 
     fn handle_timeout(&mut self, now: Now) {

@@ -476,6 +476,10 @@ impl Node for Viewer {
         }
     }
 
+    fn get_refusal_channel(&self) -> Option<ChannelId> {
+        self.channel()
+    }
+
     fn handle_refusal_records(&mut self, now: Now, records: &[ControlRecord]) {
         self.update_session(now, |session, context| {
             session.apply_unsolicited_records(context, records)

@@ -219,14 +219,14 @@ impl Session {
         self.diagnosis.record_busy_relay(now);
     }
 
-    /// Applies the first of `records` that concerns this channel, if it is valid, and tells the connected relays.
+    /// Applies the valid floor and proof of this channel among `records`, and tells the connected relays.
     pub fn apply_unsolicited_records(
         &mut self,
         context: &mut Context,
         records: &[gust_log::ControlRecord],
     ) {
         let channel = Some(self.channel());
-        if let Some(record) = records.iter().find(|record| record.channel() == channel) {
+        for record in (records.iter().filter(|record| record.channel() == channel)).take(2) {
             let change = self.authenticator.spread_record(context, record.clone());
             self.apply_change(context, change);
         }

@@ -448,6 +448,14 @@ impl Node for StatusQuery {
         self.records.handle_partial_frame(now.instant, connection);
     }
 
+    fn get_refusal_channel(&self) -> Option<ChannelId> {
+        self.viewer.channel()
+    }
+
+    fn handle_refusal_records(&mut self, now: Now, records: &[ControlRecord]) {
+        self.viewer.handle_refusal_records(now, records);
+    }
+
     fn handle_timeout(&mut self, now: Now) {
         self.viewer.handle_timeout(now);
         self.update_result(now);
