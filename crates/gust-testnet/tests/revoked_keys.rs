@@ -126,15 +126,10 @@ fn relays_that_lost_their_state_vouch_for_nothing_until_an_intact_one_returns() 
         // The viewer's own path to the intact relay stays cut, so the others must announce their recovery.
         let (viewer_zone, intact_zone) = (network.create_zone([viewer]), network.create_zone([3]));
         network.block_path(viewer_zone, intact_zone);
-        let expected = [ViewerState::Live, ViewerState::Revoked][floor as usize - 1];
+        let expected = (floor == 2).then_some(StallReason::Revoked);
         network.run_for_seconds(30);
         let viewer = network.get_client(viewer);
-        assert_eq!(
-            viewer.state(),
-            expected,
-            "{:?} {}",
-            viewer.stall_reason(),
-            network.get_relay(0).has_lost_state()
-        );
+        assert_eq!(viewer.stall_reason(), expected);
+        assert_eq!(viewer.state() == ViewerState::Live, floor == 1);
     }
 }

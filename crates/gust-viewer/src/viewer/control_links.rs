@@ -455,7 +455,8 @@ impl Pool {
             Some(_) => MAX_SOURCE_COUNT,
             None => KEPT_SOURCE_COUNT + missing_count,
         };
-        let sources: Vec<_> = state.iter_sources().take(source_count).collect();
+        let sources = state.iter_sources().take(source_count);
+        let sources: Vec<_> = sources.chain(state.renewal.iter_absent()).collect();
         let is_preferred = |entry: &Candidate| {
             entry.trust == Trust::Bootstrap && missing_count > 0 || sources.contains(&entry.address)
         };
@@ -809,6 +810,7 @@ impl Pool {
         let surplus = self.filter_links(|link| {
             is_working(link)
                 && !link.is_media()
+                && !self.control_links.renewal.is_awaited(link)
                 && self.count_links(|other| is_working(other) && other.trust >= link.trust) > target
                 && !self.control_links.is_kept_source(link.address)
         });

@@ -21,15 +21,18 @@ pub(crate) const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Control links that the identity key need not wait for, once all the others have answered.
 pub(super) const TOLERATED_SLOW_COUNT: usize = 1;
 
-/// Each flag stays set for the session, and implies `has_records`.
+/// What the relays' answers have established in one session.
 #[derive(Debug, Default)]
 pub(super) struct KeyGate {
     /// Present until `has_second_answer`.
     quorum: Option<Box<RecordQuorum>>,
+    /// Some control link has sent the records, and the others have missed their usual time. Only a read
+    /// quorum allows a key at this point.
+    has_answer: bool,
     /// The control links have sent the records, or have had time to. That suffices for the identity key.
     has_records: bool,
-    /// The lowest serial of an automatic key that signs a broadcast which the identity key proves to be running. Its
-    /// publisher would have ended that at a revocation, so only a retirement can have revoked this serial or a higher one.
+    /// The serial of an automatic key that signs a broadcast which the identity key proves to be running. Its publisher
+    /// would have ended that at a revocation, so this allows any higher serial, and the automatic keys before it.
     proven_serial: Option<u64>,
     /// No slower control link is awaited.
     has_waited: bool,
@@ -47,12 +50,17 @@ impl KeyGate {
     /// Creates the gate of a session. A raid `has_records` from the start.
     pub fn new(has_records: bool) -> Self {
         Self {
+            has_answer: has_records,
             has_records,
             has_waited: has_records,
             has_quorum: has_records,
             has_second_answer: has_records,
             ..Self::default()
         }
+    }
+
+    pub fn has_answer(&self) -> bool {
+        self.has_answer
     }
 
     pub fn has_records(&self) -> bool {
@@ -93,7 +101,8 @@ impl KeyGate {
     }
 
     fn is_proven(&self, delegation: &Signed<Delegation>) -> bool {
-        (self.proven_serial).is_some_and(|serial| serial <= delegation.serial)
+        (self.proven_serial)
+            .is_some_and(|serial| serial <= delegation.serial || !delegation.may_sign_freshness())
     }
 
     /// Counts the answers that `pool` has received.
@@ -127,8 +136,8 @@ impl KeyGate {
         let answer_count = pool.count_links(|link| link.is_control() && link.has_sent_records());
         let has_enough_answers =
             awaited_count <= TOLERATED_SLOW_COUNT && answer_count * 2 > pool.control_link_target();
-        self.has_records = self.has_records
-            || (has_waited || has_enough_answers) && have_records_arrived(now, pool, timeline);
+        self.has_answer = self.has_answer || have_records_arrived(now, pool, timeline);
+        self.has_records |= self.has_answer && (has_waited || has_enough_answers);
         let quorum = self.quorum.get_or_insert_default();
         quorum.observe_links(now, pool);
         let has_waited = self.has_records && has_waited;

@@ -293,7 +293,7 @@ impl Session {
             !self.is_query
                 && (timeline.is_rewinding() || keys.any(|key| gate.needs_source_check(key)))
         });
-        if !self.is_query && self.has_records() {
+        if !self.is_query && self.authenticator.gate().has_answer() {
             self.release_parts(context);
         }
         if is_maintenance_due {
@@ -343,17 +343,17 @@ impl Session {
     }
 
     fn update_state(&mut self, context: &mut Context) -> Option<Instant> {
-        if self.has_records() {
-            if let Some(notice) = self.raids.take_closing_notice(context.now, &self.timeline) {
-                // Its key may have been revoked since it arrived.
-                let _ = self.raids.handle_notice(
-                    context.now,
-                    notice,
-                    &self.timeline,
-                    self.authenticator.control(),
-                    context.pool,
-                );
-            }
+        if self.has_records()
+            && let Some(notice) = self.raids.take_closing_notice(context.now, &self.timeline)
+        {
+            // Its key may have been revoked since it arrived.
+            let _ = self.raids.handle_notice(
+                context.now,
+                notice,
+                &self.timeline,
+                self.authenticator.control(),
+                context.pool,
+            );
         }
         let (control, gate) = (self.authenticator.control(), self.authenticator.gate());
         // An application may stop at the end, so that waits for a raid too.

@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use gust_log::fixtures::{create_stream, derive_key};
-use gust_log::{ChannelAttribute, ChannelProfile, ControlRecord, IdentityFreshness, restrict_key};
+use gust_log::{
+    ChannelAttribute, ChannelProfile, ControlRecord, IdentityFreshness, LogWriter, PartDraft,
+    Payload, restrict_key,
+};
 use gust_viewer::{ViewerEvent, ViewerState};
 use gust_wire::SessionMessage;
 
@@ -135,4 +138,31 @@ fn a_stored_revocation_needs_no_relay() {
     harness.watch_for(6000);
     assert_eq!(harness.list_plays(), []);
     assert_eq!(harness.viewer.state(), ViewerState::Revoked);
+}
+
+#[test]
+fn a_backlog_across_a_change_of_automatic_keys_plays_on_one_relay() {
+    let mut harness = pause_honest_relays(1..5, 0);
+    publish_with_identity(&mut harness);
+    let keys =
+        [1, 2].map(|serial| restrict_key(create_key(serial), &get_identity(), &IdentityFreshness));
+    let mut writer = LogWriter::from_head(&harness.relays[0].parts[49].header);
+    let parts = Vec::from_iter((10..40).map(|second| {
+        let mut draft = PartDraft {
+            capture_time_ms: (BASE + second) * 1000,
+            payload: Payload::new(vec![0]),
+            ..PartDraft::default()
+        };
+        (draft.flags.is_keyframe, draft.flags.is_last) = (second % 20 == 0, true);
+        writer
+            .append_part(&keys[usize::from(second > 20)], draft)
+            .unwrap()
+    }));
+    harness.set_parts(&parts);
+    harness.relays[0].keys.extend(keys);
+    harness.relays[0].is_paused = true;
+    harness.watch_for(1000);
+    harness.relays[0].is_paused = false;
+    harness.run_for(4000);
+    assert_eq!(harness.list_plays()[0].1.part.header.serial(), 1);
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use gust_log::{Advertisement, SampleKey};
 use gust_wire::{ConnectionId, Contact, Instant, LOOKUP_LENGTH, Now, RelayQuery, SessionMessage};
 
-use super::MAX_PROBE_COUNT;
+use super::{ControlLinks, MAX_PROBE_COUNT};
 use crate::viewer::candidates::{Candidate, Origin};
 use crate::viewer::link::{AddressKey, Link, REPLY_TIMEOUT, Trust};
 use crate::viewer::pool::{Pool, is_certified};
@@ -19,10 +19,12 @@ use crate::viewer::pool::{Pool, is_certified};
 const SAMPLE_LENGTH: usize = 16;
 /// From the replacement of a lost link to the round. It spreads the requests of that relay's viewers.
 const LOSS_DELAY_MS: Range<u64> = 500..2000;
-/// Without a loss all links may collude, so a round after this long also asks a relay that is no link.
-const INTERVAL_SECONDS: Range<u64> = 1800..3600;
+/// Without a loss all links may collude, so a round after one to two such intervals also asks a relay that is no link.
+const MIN_INTERVAL: Duration = Duration::from_secs(1800);
 /// Limit on a round, and the time for which a relay that has failed is passed over.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the relays that were missing from a round are dialled again. It covers a reboot.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
 pub(super) struct Renewal {
@@ -33,6 +35,9 @@ pub(super) struct Renewal {
     /// When those cause a round, and when one is due without them.
     loss_due_at: Option<Instant>,
     due_at: Option<Instant>,
+    /// The failed bootstrap relays, if a round had to do with fewer than five. The others may all collude, so
+    /// each is dialled until the given time, and its return causes another round.
+    absent: Vec<(AddressKey, Instant)>,
     round: Option<Box<Round>>,
 }
 
@@ -51,8 +56,19 @@ impl Renewal {
             lost: Vec::new(),
             loss_due_at: None,
             due_at: None,
+            absent: Vec::new(),
             round: None,
         }
+    }
+
+    pub fn iter_absent(&self) -> impl Iterator<Item = AddressKey> {
+        self.absent.iter().map(|entry| entry.0)
+    }
+
+    /// Returns whether `link` owes an answer to the round, or is about to be asked.
+    pub fn is_awaited(&self, link: &Link) -> bool {
+        (self.round.iter()).any(|round| round.awaited.contains(&link.connection))
+            || self.iter_absent().any(|address| address == link.address)
     }
 
     pub fn handle_closed(&mut self, link: &Link) {
@@ -83,22 +99,45 @@ impl Pool {
                 && (!round.awaited.is_empty() && elapsed < REPLY_TIMEOUT
                     || self.apply_sample(instant, &round));
             self.control_links.renewal.round = is_running.then_some(round);
-        } else if !is_failing && self.has_spare_retry(instant) && self.has_spare_dial(instant) {
-            let due_at = *(self.control_links.renewal.due_at).get_or_insert_with(|| {
-                instant + Duration::from_secs(self.rng.u64(INTERVAL_SECONDS))
-            });
-            if instant >= due_at || self.poll_loss(instant) {
+        } else if !is_failing {
+            let renewal = &mut self.control_links.renewal;
+            let jitter = Duration::from_secs((renewal.key.value >> 8) % MIN_INTERVAL.as_secs());
+            let due_at = *renewal
+                .due_at
+                .get_or_insert(instant + MIN_INTERVAL + jitter);
+            let is_back = |address| {
+                (self.links.iter()).any(|link| link.address == address && link.is_connected())
+            };
+            let has_returned = renewal.iter_absent().any(is_back);
+            (renewal.absent).retain(|&(address, until)| instant < until && !is_back(address));
+            if instant >= due_at || has_returned || self.poll_loss(instant) {
                 self.start_round(now, instant >= due_at);
             }
         }
     }
 
-    /// Returns whether a lost link causes a round now. Its replacement comes first: the others may all collude,
-    /// and the lost relay is dialled again for as long as the reserves do not suffice.
+    /// Counts the bootstrap relays that answer, also those that a referral has led to.
+    fn count_sampled_links(&self, now: Instant) -> usize {
+        self.count_links(|link| {
+            self.control_links.candidates.get_trust(link.address) == Trust::Bootstrap
+                && link.is_connected()
+                && !self.is_overdue(now, link)
+        })
+    }
+
+    /// Returns whether a lost link causes a round now. A reserve replaces it first, since the others may all
+    /// collude. Without one, most links must remain: an outage is no time to choose new ones.
     fn poll_loss(&mut self, now: Instant) -> bool {
-        if self.control_links.renewal.lost.is_empty()
-            || self.count_working(now, Trust::Bootstrap, false) < self.control_link_target()
-        {
+        if self.control_links.renewal.lost.is_empty() {
+            return false;
+        }
+        let (count, target) = (self.count_sampled_links(now), self.control_link_target());
+        let has_reserve = self.control_links.candidates.iter().any(|entry| {
+            entry.trust == Trust::Bootstrap
+                && entry.dial_count == 0
+                && self.is_dialable(now, &entry.contact)
+        });
+        if count < target && (count * 2 <= target || has_reserve) {
             return false;
         }
         let renewal = &mut self.control_links.renewal;
@@ -114,22 +153,35 @@ impl Pool {
         if needs_outsider {
             self.dial_outsider(now);
         }
-        self.try_retry(now.instant);
         let (key, transport) = (self.control_links.renewal.key, self.config.transport);
-        let awaited = self.filter_links(Link::is_control);
-        let awaited = Vec::from_iter(awaited.map(|(_, link)| link.connection));
+        let awaited = Vec::from_iter(self.links.iter().map(|link| link.connection));
         for &connection in &awaited {
             let (query, count) = (RelayQuery::Sample { key, transport }, SAMPLE_LENGTH as u16);
             (self.outbox).send_control(connection, SessionMessage::GetRelays { query, count });
         }
-        self.control_links.renewal = Renewal {
-            round: Some(Box::new(Round {
-                started_at: now.instant,
-                awaited,
-                relays: Vec::new(),
-            })),
-            ..Renewal::new(key)
-        };
+        let is_short = self.count_sampled_links(now.instant) < self.control_link_target();
+        let ControlLinks {
+            candidates,
+            renewal,
+            ..
+        } = &mut *self.control_links;
+        let absent = candidates.iter().filter(|entry| {
+            is_short
+                && entry.trust == Trust::Bootstrap
+                && (self.links.iter())
+                    .all(|link| link.address != entry.address || !link.is_connected())
+        });
+        (renewal.absent).splice(
+            ..0,
+            absent.map(|entry| (entry.address, now.instant + ABSENCE_TIMEOUT)),
+        );
+        renewal.absent.truncate(LOOKUP_LENGTH);
+        (renewal.lost, renewal.loss_due_at, renewal.due_at) = (Vec::new(), None, None);
+        renewal.round = Some(Box::new(Round {
+            started_at: now.instant,
+            awaited,
+            relays: Vec::new(),
+        }));
         self.prune_candidates(now.instant);
     }
 
@@ -165,6 +217,7 @@ impl Pool {
                 && self.links.iter().all(|link| link.address != entry.address);
             reserve_count += usize::from(is_reserve);
             !is_reserve
+                || entry.trust == Trust::Bootstrap
                 || reserve_count <= SAMPLE_LENGTH + MAX_PROBE_COUNT
                     && (entry.dial_count == 0 || !entry.is_due(now, ROUND_TIMEOUT))
         });
@@ -237,8 +290,23 @@ impl Pool {
             sample.truncate(LOOKUP_LENGTH);
             self.config.bootstrap.clone_from(&sample);
             self.control_links.unsaved_sample = Some(sample);
+            self.close_replaced_links(now);
         }
         is_moving
+    }
+
+    /// A starved viewer drops no surplus link, so those of each round would add up.
+    fn close_replaced_links(&mut self, now: Instant) {
+        let is_starved = self.control_links.starved_at.is_some();
+        while let Some(index) = self.links.iter().position(|link| {
+            is_starved
+                && link.is_control()
+                && link.trust != Trust::Bootstrap
+                && !link.is_source()
+                && !self.control_links.is_kept_source(link.address)
+        }) {
+            self.close_link(now, index, Duration::ZERO);
+        }
     }
 
     /// Returns whether `contact` has a control link that is not overdue, or may be dialled for the first time.

@@ -518,8 +518,8 @@ impl Cursor {
                 })
     }
 
-    /// Returns the next saved part if it is due, after passing the holes before it. Unless `gate` or a read quorum
-    /// allows its key, only a retirement may be able to withdraw the part.
+    /// Returns the next saved part if it is due, after passing the holes before it. `gate` or a read quorum must
+    /// allow its key.
     pub fn poll_part(
         &mut self,
         context: &mut Context,
@@ -536,8 +536,9 @@ impl Cursor {
         let needs_quorum = needs_quorum(context, timeline);
         let archive = self.source.get_archive_mut()?;
         let saved = archive.peek_part()?;
-        let is_allowed = gate.allows_saved_key(&saved.part.header.delegation);
-        if !(is_allowed || saved.is_from_identity || needs_quorum && archive.has_read_quorum()) {
+        let is_allowed = gate.allows_saved_key(&saved.part.header.delegation)
+            || saved.is_from_identity && gate.has_records();
+        if !(is_allowed || needs_quorum && archive.has_read_quorum()) {
             if needs_quorum {
                 archive.request_quorum(now, Instant::default(), context.pool);
             }
