@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{BroadcastId, BroadcastRecord, Link, Part};
+use gust_log::{BroadcastId, BroadcastRecord, Link, Part, SaveState};
 use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,22 @@ impl PublisherState {
         let sequence = self.completed_sequence.max(first_sequence);
         self.completed_sequence == 0
             || (sequence..=sequence.saturating_add(2)).contains(&self.high_water_sequence)
+    }
+}
+
+impl StoredState {
+    /// Returns a Unix time in milliseconds by which an earlier run had saved `segment`, if a record says that it did.
+    pub(crate) fn find_save_time(&self, segment: &SpooledSegment) -> Option<u64> {
+        let offset =
+            (segment.last.position.sequence).checked_sub(segment.broadcast.first_sequence)?;
+        let is_saved = |record: &&BroadcastRecord| {
+            record.broadcast == segment.broadcast
+                && record.progress.get_state(offset) == Some(SaveState::Saved)
+        };
+        let signed = self.journal.find_record(segment.broadcast).filter(is_saved);
+        // The state's progress is newer than its record's time.
+        let unsettled = self.state.unsettled_broadcasts.iter().find(is_saved);
+        (signed.map(|record| record.signed_at_ms)).or(unsettled.map(|_| u64::MAX))
     }
 }
 

@@ -54,7 +54,7 @@ pub enum PublisherEvent {
     Conflict(ConflictProof),
     /// A condition that the streamer should know about began. The publisher keeps running.
     Warning(PublisherWarning),
-    /// The last event. `Ok` means that the end marker and all before it are saved.
+    /// The last event. `Ok` means that the end marker and all before it are saved, spread and registered.
     Stopped(Result<(), PublishError>),
 }
 
@@ -102,7 +102,7 @@ pub enum PublisherWarning {
     )]
     NeedsNewerKey { sequence: u64 },
     #[error(
-        "not spread: too few relays answer or have room, so {segment_count} saved segments lack the copies or shards that outlast a withholding fifth of the relays and two crashes. The relays keep trying to make them"
+        "not spread: too few relays answer or have room, so {segment_count} saved segments lack the copies or shards that outlast a withholding fifth of the relays and two crashes"
     )]
     NotSpread { segment_count: usize },
     #[error(
@@ -110,7 +110,7 @@ pub enum PublisherWarning {
     )]
     Busy,
     #[error(
-        "not registered: {0}. This affects neither streaming nor saving, but `gust shows` may omit this show or its end"
+        "not registered: {0}. Streaming and saving go on, but `gust shows` and a default `gust fetch` may miss this show or its end"
     )]
     NotRegistered(gust_wire::QuorumError),
     #[error("the spool is full; input is paused until relays store its segments")]
@@ -201,6 +201,34 @@ pub enum PublishError {
         "{segment_count} segments are not saved: relays in fewer than 3 failure domains have acknowledged them, or they were abandoned or are unconfirmed as reported"
     )]
     NotSaved { segment_count: usize },
+    #[error(
+        "{kept_count} saved segments are not spread; they stay in the state directory, and the next `gust publish` with it uploads them{}",
+        describe_dropped(*dropped_count)
+    )]
+    NotSpread {
+        kept_count: usize,
+        dropped_count: usize,
+    },
+    #[error(
+        "the show is saved, but its last record is not registered; the next `gust publish` with this state directory registers it"
+    )]
+    NotRegistered,
+}
+
+impl PublishError {
+    /// Returns whether this run's video is all saved, and only its durability or its record is unconfirmed.
+    pub fn is_unconfirmed(self) -> bool {
+        matches!(self, Self::NotSpread { .. } | Self::NotRegistered)
+    }
+}
+
+fn describe_dropped(dropped_count: usize) -> String {
+    match dropped_count {
+        0 => String::new(),
+        _ => format!(
+            ". A full or damaged spool has dropped {dropped_count} more, which only their few holders have"
+        ),
+    }
 }
 
 /// What a publisher is doing.
@@ -230,6 +258,8 @@ pub struct PublisherStatus {
     pub saved_through: Option<u64>,
     /// Segments in the spool that are not saved, the open one included.
     pub unsaved_segment_count: usize,
+    /// Segments that this run has given up without saving them.
+    pub abandoned_segment_count: usize,
     /// Size of the spool.
     pub spool_bytes: u64,
     /// Payload bytes signed so far.

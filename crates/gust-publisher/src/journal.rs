@@ -159,6 +159,10 @@ impl Journal {
         self.records.contains_key(&broadcast)
     }
 
+    pub(crate) fn find_record(&self, broadcast: BroadcastId) -> Option<&BroadcastRecord> {
+        self.records.get(&broadcast)
+    }
+
     pub(crate) fn find_segment(&self, sequence: u64) -> Option<&SignedSegment> {
         Some(&self.segments[self.find_index(sequence).ok()?])
     }

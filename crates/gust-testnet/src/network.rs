@@ -340,12 +340,21 @@ impl TestNetwork {
     /// Ends the input of a publisher, and runs until it exits. Panics if it fails or takes over a minute.
     #[track_caller]
     pub fn wait_until_saved(&mut self, client: Client<Streamer>) {
+        assert_eq!(self.wait_until_stopped(client), Ok(()));
+    }
+
+    /// Ends the input of a publisher, and returns its result. Panics after a minute.
+    #[track_caller]
+    pub fn wait_until_stopped(
+        &mut self,
+        client: Client<Streamer>,
+    ) -> Result<(), gust_publisher::PublishError> {
         self.update_client(client, Streamer::finish_input);
         let get_result = |network: &Self| network.get_client(client).get_result();
         self.wait_until(Duration::from_secs(60), |network| {
             get_result(network).is_some()
         });
-        assert_eq!(get_result(self), Some(Ok(())));
+        get_result(self).expect("the publisher has stopped")
     }
 
     /// Starts a program that uses the client library, `gust_net::client`. It has no tokio runtime, so it waits with

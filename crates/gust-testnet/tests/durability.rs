@@ -1,11 +1,14 @@
-//! A publisher exits once its video outlasts a colluding fifth of the relays and two crashes, or warns.
+//! A publisher exits once its video outlasts a colluding fifth of the relays and two crashes. Otherwise it keeps the
+//! files, and its next run finishes the work.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use gust_log::{ChannelId, HOME_COUNT, SecretKey};
-use gust_publisher::{Credentials, PublisherConfig, PublisherEvent, PublisherWarning};
+use gust_log::{AdvertisedLimits, ChannelId, HOME_COUNT, RelayAdvertisement, SecretKey, Signed};
+use gust_publisher::{
+    Credentials, PublishError, PublisherConfig, PublisherEvent, PublisherWarning,
+};
 use gust_testnet::{
     Behaviour, Client, NetworkConfig, Spool, Streamer, TestNetwork, create_channel, run_fetch,
 };
@@ -20,8 +23,9 @@ struct Setup {
     order: Vec<usize>,
 }
 
-/// A publisher that has exited with success.
+/// A publisher that has exited.
 struct Exit {
+    result: Result<(), PublishError>,
     publisher: Client<Streamer>,
     /// The time from the end of the input.
     delay: Duration,
@@ -89,6 +93,19 @@ impl Setup {
         segments
     }
 
+    /// Starts another run in the state directory of `earlier`.
+    fn restart_publisher(&mut self, earlier: Client<Streamer>) -> Client<Streamer> {
+        let spool = self.network.get_client(earlier).get_spool().clone();
+        let credentials = Credentials::Identity(self.identity.clone());
+        let config = PublisherConfig::new(self.network.get_network().clone(), credentials);
+        self.network.start_publisher_with(config, spool)
+    }
+
+    fn count_files(&self, publisher: Client<Streamer>) -> usize {
+        let spool = self.network.get_client(publisher).get_spool();
+        spool.load_state().segments.len()
+    }
+
     /// Publishes for five seconds.
     fn run_show(&mut self) -> Exit {
         let publisher = self.network.start_publisher(&self.identity);
@@ -99,13 +116,14 @@ impl Setup {
     /// Ends the input, and waits for the exit.
     fn wait_for_exit(&mut self, publisher: Client<Streamer>) -> Exit {
         let ended_at = self.network.now().instant;
-        self.network.wait_until_saved(publisher);
+        let result = self.network.wait_until_stopped(publisher);
         let events = self.network.get_client(publisher).get_events().iter();
         let warnings = events.filter_map(|(_, event)| match event {
             PublisherEvent::Warning(warning) => Some(warning.to_string()),
             _ => None,
         });
         Exit {
+            result,
             publisher,
             delay: self.network.now().instant - ended_at,
             warnings: warnings.collect(),
@@ -126,6 +144,7 @@ impl Setup {
     #[track_caller]
     fn assert_survives_losses(&mut self, exit: &Exit) {
         assert_eq!(exit.warnings, [""; 0]);
+        assert_eq!(exit.result, Ok(()));
         let holders = self.list_holders();
         let (colluders, honest) = holders.split_at(self.order.len() / 5);
         self.network
@@ -241,6 +260,8 @@ fn publisher_passes_over_a_departed_fifth_of_the_relays() {
             |&&index: &&usize| setup.network.get_relay_host(index).get_relay().is_none();
         if setup.order.iter().take(20).filter(is_departed).count() >= 10 {
             assert!(exit.warnings.pop().unwrap().starts_with("not registered: "));
+            let result = std::mem::replace(&mut exit.result, Ok(()));
+            assert_eq!(result, Err(PublishError::NotRegistered));
         }
         println!(
             "{departed_count} of {relay_count} departed: exit after {:?}",
@@ -280,7 +301,7 @@ fn publisher_uploads_the_last_shards_when_no_home_spreads_them() {
 }
 
 #[test]
-fn publisher_warns_and_exits_within_30_seconds_if_too_few_relays_answer_or_have_room() {
+fn publisher_keeps_its_files_and_exits_within_30_seconds_if_too_few_relays_answer_or_have_room() {
     for (relay_count, usable_count) in [(15, 5), (20, 6), (30, 5), (42, 12)] {
         for is_full in [false, true] {
             let mut setup = Setup::start(relay_count, 4);
@@ -304,6 +325,14 @@ fn publisher_warns_and_exits_within_30_seconds_if_too_few_relays_answer_or_have_
             assert!(exit.delay <= Duration::from_secs(30));
             let last_warning = exit.warnings.last().map_or("", String::as_str);
             assert!(last_warning.starts_with("not spread: "), "{last_warning}");
+            let streamer = setup.network.get_client(exit.publisher);
+            let kept_count = streamer.list_saved_sequences().len();
+            let expected = PublishError::NotSpread {
+                kept_count,
+                dropped_count: 0,
+            };
+            assert_eq!(exit.result, Err(expected));
+            assert_eq!(streamer.get_spool().load_state().segments.len(), kept_count);
         }
     }
 }
@@ -362,7 +391,7 @@ fn blocks_are_retried_at_a_bounded_rate_and_spread_during_the_show_once_relays_h
 
 #[test]
 fn long_show_on_too_few_relays_continues_and_counts_every_segment_that_is_not_spread() {
-    // The limits are the spool's size for shards, and its size and a segment's age for copies.
+    // Only a full spool drops a segment.
     for (relay_count, usable_count, max_spool_bytes, duration_seconds) in [
         (24, 13, 100_000, 150),
         (15, 5, 100_000, 150),
@@ -386,8 +415,16 @@ fn long_show_on_too_few_relays_continues_and_counts_every_segment_that_is_not_sp
         let is_paused = |warning: &String| warning.starts_with("the spool is full");
         assert!(!exit.warnings.iter().any(is_paused));
         assert!(exit.delay <= Duration::from_secs(30));
-        // The next run would upload these again.
-        assert!(streamer.get_spool().load_state().segments.len() <= 64);
+        let kept_count = streamer.get_spool().load_state().segments.len();
+        let dropped_count = saved_count - kept_count;
+        assert_eq!(
+            exit.result,
+            Err(PublishError::NotSpread {
+                kept_count,
+                dropped_count
+            })
+        );
+        assert_eq!(dropped_count > 0, max_spool_bytes == 100_000);
     }
 }
 
@@ -403,4 +440,136 @@ fn segments_that_lack_copies_need_shards_once_the_network_has_24_relays() {
     let saved_sequences = setup.network.get_client(publisher).list_saved_sequences();
     let unspread_counts = setup.list_unspread_counts(publisher);
     assert_eq!(unspread_counts, [saved_sequences.len()]);
+}
+
+#[test]
+fn next_run_spreads_what_an_exit_left_on_colluders() {
+    for relay_count in [5, 15, 30] {
+        let mut setup = Setup::start(relay_count, 10);
+        let holders = [0, 1, 2];
+        let zone = setup.network.partition_hosts(holders);
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.set_zone(publisher, zone);
+        setup.network.run_for_seconds(30);
+        (setup.network).start_attack(&holders, &[Behaviour::AckAndDrop]);
+        let exit = setup.wait_for_exit(publisher);
+        assert!(matches!(exit.result, Err(PublishError::NotSpread { .. })));
+        setup.network.heal_partitions();
+        setup.network.run_for_seconds(20);
+        let next_run = setup.restart_publisher(publisher);
+        setup.network.run_for_seconds(5);
+        assert_eq!(setup.wait_for_exit(next_run).result, Ok(()));
+        assert_eq!(setup.count_files(next_run), 0);
+        setup.assert_fetchable(&exit);
+    }
+}
+
+#[test]
+fn backlog_outlasts_colluding_homes_soon_after_its_save() {
+    for outage_seconds in [30, 660] {
+        let mut setup = Setup::start(15, 11);
+        let mut domains = std::collections::BTreeSet::new();
+        let (colluders, honest): (Vec<usize>, Vec<usize>) =
+            (setup.order.iter()).partition(|&index| domains.len() < 3 && domains.insert(index % 5));
+        (setup.network).start_attack(&colluders, &[Behaviour::AckAndDrop]);
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.run_for_seconds(5);
+        let zone = setup.network.partition_hosts([publisher]);
+        setup.network.run_for_seconds(outage_seconds);
+        // The colluders return first, and save the backlog.
+        for &index in &colluders {
+            setup.network.set_zone(index, zone);
+        }
+        let list_saved =
+            |network: &TestNetwork| network.get_client(publisher).list_saved_sequences();
+        setup
+            .network
+            .wait_until(Duration::from_secs(300), |network| {
+                let status = network.get_client(publisher).get_publisher().status();
+                status.unsaved_segment_count <= 2
+            });
+        let saved_sequences = list_saved(&setup.network);
+        assert!(saved_sequences.len() as u64 >= outage_seconds);
+        setup.network.heal_partitions();
+        setup.network.run_for_seconds(25 + outage_seconds / 5);
+        for sequence in saved_sequences {
+            let is_holder = |&&index: &&usize| {
+                let store = &setup.network.get_relay_host(index).disk.segments;
+                store.has_segment(setup.channel, sequence)
+            };
+            assert!(honest.iter().filter(is_holder).count() >= 3, "{sequence}");
+        }
+    }
+}
+
+#[test]
+fn video_that_every_storing_relay_has_is_spread() {
+    for (relay_count, storing_count) in [(5, 3), (15, 4), (30, 14)] {
+        let config = NetworkConfig {
+            relay_count,
+            ..NetworkConfig::default()
+        };
+        let mut network = TestNetwork::start_with(config, |_| {});
+        for index in storing_count..relay_count {
+            network.kill_process(index);
+            network.update_relay(index, |host, now| {
+                let settings = &mut host.settings;
+                let limits = AdvertisedLimits {
+                    capacity_mbit: 100,
+                    has_storage: false,
+                };
+                let content = RelayAdvertisement {
+                    serial: now.unix_ms,
+                    ..settings.advertisement.content().clone()
+                };
+                let fields = gust_wire::describe_build().with_field(&limits);
+                settings.advertisement = Signed::sign_with_fields(content, fields, &settings.key);
+            });
+            network.start_relay(index);
+        }
+        network.run_for_seconds(15);
+        let publisher = network.start_publisher(&create_channel(0).0);
+        network.run_for_seconds(5);
+        network.update_client(publisher, Streamer::finish_input);
+        network.run_for_seconds(3);
+        assert_eq!(
+            network.get_client(publisher).get_result(),
+            Some(Ok(())),
+            "{relay_count} relays"
+        );
+    }
+}
+
+#[test]
+fn next_run_removes_the_files_that_are_past_retention_and_uploads_an_unsaved_backlog() {
+    let mut setup = Setup::start(24, 12);
+    setup.set_quotas(HOME_COUNT, 0);
+    let publisher = setup.run_show().publisher;
+    assert!(setup.count_files(publisher) > 0);
+    let offline_run = setup.restart_publisher(publisher);
+    setup.network.run_for_seconds(5);
+    setup.network.partition_hosts([offline_run]);
+    setup.network.run_for_seconds(10);
+    setup.network.kill_process(offline_run);
+    setup.set_quotas(HOME_COUNT, 1 << 30);
+    setup.network.run_for_seconds(7300);
+    let next_run = setup.restart_publisher(offline_run);
+    setup.network.run_for_seconds(5);
+    assert_eq!(setup.wait_for_exit(next_run).result, Ok(()));
+    assert_eq!(setup.count_files(next_run), 0);
+    let [expired, resaved] =
+        [publisher, next_run].map(|run| setup.network.get_client(run).list_saved_sequences());
+    assert!(expired.iter().all(|sequence| !resaved.contains(sequence)));
+    // Relays take no shards of it, so it needs a fifth of them plus three.
+    let last_part = setup
+        .network
+        .get_client(offline_run)
+        .list_parts()
+        .pop()
+        .unwrap();
+    let is_holder = |&&index: &&usize| {
+        let store = &setup.network.get_relay_host(index).disk.segments;
+        store.has_segment(setup.channel, last_part.header.position.sequence - 1)
+    };
+    assert!(setup.order.iter().filter(is_holder).count() >= 7);
 }

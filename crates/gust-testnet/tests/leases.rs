@@ -507,7 +507,13 @@ fn show_on_three_lapsed_relays_beyond_a_partition_is_not_registered_until_it_hea
     let publisher = network.start_publisher(&identity);
     network.set_zone(publisher, zone);
     network.run_for_seconds(20);
-    network.wait_until_saved(publisher);
+    assert!(matches!(
+        network.wait_until_stopped(publisher),
+        Err(gust_publisher::PublishError::NotSpread {
+            dropped_count: 0,
+            ..
+        })
+    ));
     let parts = network.get_client(publisher).list_parts();
     assert_eq!(list_ranked(&network, 3), Vec::from_iter(3..9));
     assert!((0..3).all(|index| !has_quorum_basis(&network, index)));

@@ -8,6 +8,7 @@ export interface Status {
   viewer_count: number | null;
   has_saved: boolean;
   late_segment_count: number;
+  abandoned_segment_count: number;
   is_registered: boolean;
   detail: string;
   link: string | null;
@@ -54,13 +55,17 @@ export function renderStatus(status: Status, delayMs: number | undefined): void 
   const isIdle = status.phase === "live" && status.bits_per_second === 0;
   const waitingText = status.has_other_encoder ? "Waiting for another encoder" : undefined;
   showPhase(waitingText ?? (isIdle ? "Waiting for video" : PHASE_TEXTS[status.phase]));
+  const savingFaults = [
+    status.late_segment_count > 0 && `${status.late_segment_count} s behind`,
+    status.abandoned_segment_count > 0 && `${status.abandoned_segment_count} s lost`,
+  ].filter(Boolean);
   const savedText = status.has_saved ? "Up to date" : "Not yet";
   for (const [id, text] of Object.entries({
     viewers: status.viewer_count === null ? "Unknown" : `~${status.viewer_count}`,
     bitrate: `${(status.bits_per_second / 1e6).toFixed(2)} Mbit/s`,
     delay: delayMs === undefined ? "Unknown" : `${(delayMs / 1000).toFixed(1)} s`,
     relays: String(status.relay_count),
-    saved: status.late_segment_count > 0 ? `${status.late_segment_count} s behind` : savedText,
+    saved: savingFaults.join(", ") || savedText,
     registered: status.is_registered ? "Yes" : "Not yet",
     detail: status.detail && `Encoder: ${status.detail}`,
   }))

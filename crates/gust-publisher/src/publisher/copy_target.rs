@@ -1,26 +1,54 @@
 //! How many receipts for plain copies a publisher collects for each segment.
 
-use gust_log::HOME_COUNT;
+use gust_log::{Advertisement, HOME_COUNT};
 use gust_wire::{SHARD_COUNT, compute_copy_count};
+
+use crate::discovery::LONG_QUERY_LENGTH;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CopyTarget {
-    /// With fewer, a segment is not spread, and a stopping publisher waits and then warns.
+    /// With fewer, a segment is not spread.
     pub required_count: usize,
-    /// The publisher keeps this many links, and a segment until it has as many receipts.
+    /// The publisher keeps this many links, and offers a segment until it has as many receipts.
     pub preferred_count: usize,
 }
 
-impl CopyTarget {
-    /// Returns the target among `relay_count` relays. From [`SHARD_COUNT`] on, shards replace the copies beyond the fifth.
-    pub fn new(relay_count: usize, uses_wide_storage: bool) -> Self {
-        let required_count = match uses_wide_storage && relay_count < SHARD_COUNT {
-            true => compute_copy_count(relay_count),
-            false => compute_copy_count(relay_count).min(HOME_COUNT),
-        };
+/// What makes a segment spread in one network. Any relay may lie, and only those with storage can hold it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Redundancy {
+    /// The plain copies that outlast a fifth of the roster and two crashes.
+    copy_count: usize,
+    storing_count: usize,
+    uses_wide_storage: bool,
+}
+
+impl Redundancy {
+    /// `order` is the known start of the storage order, in which relays without storage come last.
+    pub fn new(order: &[Advertisement], uses_wide_storage: bool) -> Self {
         Self {
-            required_count: required_count.min(relay_count),
-            preferred_count: required_count.max(HOME_COUNT).min(relay_count),
+            // A lookup returns no more entries, so the roster may have any size.
+            copy_count: compute_copy_count(match order.len() {
+                LONG_QUERY_LENGTH.. => usize::MAX,
+                relay_count => relay_count,
+            }),
+            storing_count: order.iter().filter(|relay| relay.has_storage()).count(),
+            uses_wide_storage,
+        }
+    }
+
+    pub fn uses_shards(self) -> bool {
+        self.uses_wide_storage && self.storing_count >= SHARD_COUNT
+    }
+
+    /// If a segment `has_shards`, they replace its copies beyond the fifth. One that every storing relay has is spread.
+    pub fn get_copy_target(self, has_shards: bool) -> CopyTarget {
+        let required_count = match self.uses_wide_storage && !has_shards {
+            true => self.copy_count,
+            false => self.copy_count.min(HOME_COUNT),
+        };
+        CopyTarget {
+            required_count: required_count.min(self.storing_count),
+            preferred_count: required_count.max(HOME_COUNT).min(self.storing_count),
         }
     }
 }

@@ -24,7 +24,6 @@ mod spreading;
 mod startup;
 mod takeover;
 mod thumbnail;
-mod unspread;
 
 use std::time::Duration;
 
@@ -35,7 +34,7 @@ use gust_log::{
 };
 use gust_wire::{
     Command, Contact, IngestMessage, Input, Instant, LocalHealth, Node, Now, Priority, RetryBudget,
-    SHARD_COUNT, SilentRelays, Transport, compute_min_shard_count,
+    SilentRelays, Transport, compute_min_shard_count,
 };
 
 use self::broadcast::Broadcast;
@@ -49,7 +48,7 @@ use self::registration::Registration;
 use self::release_gate::ReleaseGate;
 use self::replication::ReplicationQueue;
 use self::segmenter::Segmenter;
-use self::spool::Spool;
+use self::spool::{SPREAD_TIMEOUT, Spool};
 use self::spreading::Spreading;
 use self::startup::Startup;
 use self::thumbnail::ThumbnailSender;
@@ -68,9 +67,6 @@ const OUTAGE_WARNING_DELAY: Duration = Duration::from_secs(3);
 /// Time after the end marker or the latest receipt in which saved segments may still gain copies
 /// that they do not require.
 const FINAL_COPY_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time after the end marker, or the latest segment that was saved or spread, in which the others may
-/// gain their required copies and shards. It covers a redial of every substitute, within the promised 30 s.
-const FINAL_SPREAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// Connections that a publisher opens each second at most, whatever fails. They are a third of the
 /// messages that it sends when healthy.
 const RETRY_RATE: u64 = 10;
@@ -123,7 +119,6 @@ pub struct Publisher {
     queue: ReplicationQueue,
     spool: Spool,
     spreading: Spreading,
-    uses_wide_storage: bool,
     prober: Prober,
     profile: ProfileSender,
     thumbnail: ThumbnailSender,
@@ -178,7 +173,6 @@ impl Publisher {
             phase: Phase::Starting(Startup::new(now.instant)),
             control: ChannelControl::new(channel).with_network(network.id()),
             spreading: Spreading::new(statement_key.clone()),
-            uses_wide_storage: config.uses_wide_storage,
             keys: KeyRing::new(
                 config.credentials,
                 network.id(),
@@ -236,7 +230,7 @@ impl Publisher {
         self.segmenter.has_room()
     }
 
-    /// Signs the queued input and the end marker, and stops once everything is saved.
+    /// Signs the queued input and the end marker, and stops once everything is saved, spread and registered.
     pub fn finish(&mut self, now: Now) {
         self.segmenter.finish_input();
         self.handle_timeout(now);
@@ -282,6 +276,11 @@ impl Publisher {
         contacts
     }
 
+    /// Returns whether the broadcast of the saved `sequence` is registered, so that every read quorum finds it.
+    pub fn is_registered(&self, sequence: u64) -> bool {
+        self.registration.is_sequence_registered(sequence)
+    }
+
     /// Returns a snapshot for status displays.
     pub fn status(&self) -> PublisherStatus {
         PublisherStatus {
@@ -290,6 +289,7 @@ impl Publisher {
             head: self.head.as_ref().map(|head| head.position),
             saved_through: self.spool.saved_through(),
             unsaved_segment_count: self.spool.unsaved_count(),
+            abandoned_segment_count: self.spool.lost_count(),
             spool_bytes: self.spool.byte_count(),
             published_bytes: self.published_bytes,
             queued_bytes: self.segmenter.queued_bytes() as u64,
@@ -330,7 +330,6 @@ impl Publisher {
                 order,
                 &publisher.silent_relays,
                 publisher.spool.indexes(),
-                &mut publisher.output,
             );
             publisher
                 .spool
@@ -355,7 +354,6 @@ impl Publisher {
         self.advance_gate(now.instant);
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
-            self.spreading.skip_expired(now.unix_ms, &mut self.output);
             self.handle_tick(now.instant);
             self.release_acknowledgements(now);
             self.check_reachability(now.instant)?;
@@ -369,7 +367,7 @@ impl Publisher {
         if let Some(result) = self.compute_final_result(now.instant)
             && self.registration.finish_show(now.instant, &mut self.output)
         {
-            self.abandon_unspread();
+            let result = result.and(self.confirm_show(now.instant));
             self.stop_publishing(now.instant, result);
         }
         Ok(())
@@ -392,7 +390,7 @@ impl Publisher {
         self.homes.set_phase(self.get_phase());
         if let Some(clock) = self.find_clock() {
             self.registration.set_clock(clock);
-            self.spool.set_time(clock.to_unix_ms(now));
+            (self.spool).set_time(clock.to_unix_ms(now), self.last_call.unix_ms);
         }
         self.count_waiting_receipts(now, None);
         if let Phase::Saving { ended_at, .. } = self.phase {
@@ -412,6 +410,7 @@ impl Publisher {
             }
             _ => &[],
         };
+        (self.homes).set_expired_shards(self.spool.has_expired_shards());
         let has_enough_relays = (self.homes).maintain_links(
             now,
             order,
@@ -419,6 +418,7 @@ impl Publisher {
             &mut self.retries,
             &mut self.output,
         );
+        self.spool.set_redundancy(self.homes.redundancy());
         // While no known relay answers, more relays would not either. At a start, one has just answered a lookup.
         let needs_relays = !has_enough_relays
             && !self.queue.is_saturated()
@@ -608,10 +608,7 @@ impl Publisher {
             false => order.len(),
         });
         spreading.retry_block(now, output);
-        if self.uses_wide_storage && order.len() >= SHARD_COUNT {
-            self.spool.retain_saved(now, spreading);
-            spreading.close_block(now, output);
-        }
+        spreading.close_block(now, output);
         if !self.health.is_late(now) {
             spreading.finish_uploads(now, output);
         }
@@ -627,12 +624,7 @@ impl Publisher {
             let is_live = matches!(self.phase, Phase::Live(_));
             spreading.send_shards(now, is_live.then(|| self.queue.budget_mut()), output);
         }
-        for sequence in spreading.take_finished() {
-            self.spool.release_segment(sequence, output);
-        }
-        if let Some(segment_count) = output.unspread.poll_warning(now) {
-            output.emit_warning(PublisherWarning::NotSpread { segment_count });
-        }
+        self.spool.advance_saved(now, spreading, output);
     }
 
     fn compute_final_result(&self, now: Instant) -> Option<Result<(), PublishError>> {
@@ -643,16 +635,15 @@ impl Publisher {
             return None;
         };
         let idle_duration = now - ended_at.max(self.spool.last_receipt_at());
-        let progress_at = (self.spool.progress_at()).max(self.spreading.progress_at());
-        let required_count = self.homes.get_copy_target().required_count;
-        let is_spreading = !self.spreading.is_empty()
-            || (self.spool.iter_under_replicated(required_count).next()).is_some();
-        let is_waiting = is_spreading && now - ended_at.max(progress_at) < FINAL_SPREAD_TIMEOUT
+        let is_waiting = self.spool.count_unspread() > 0
+            && now - ended_at.max(self.spool.progress_at()) < SPREAD_TIMEOUT
             || !self.spool.is_empty()
                 && (idle_duration < FINAL_COPY_TIMEOUT
-                    || self
-                        .spool
-                        .can_make_progress(self.discovery.directory.domain_count()));
+                    || self.spool.can_make_progress(
+                        now,
+                        self.discovery.directory.domain_count(),
+                        &self.homes,
+                    ));
         (!is_waiting).then(
             || match self.spool.unsaved_count() + self.spool.lost_count() {
                 0 => result,
@@ -661,20 +652,20 @@ impl Publisher {
         )
     }
 
-    /// Gives up the saved segments that lack required copies or shards, and warns of all that this run gave up.
-    fn abandon_unspread(&mut self) {
-        let (required_count, output) = (
-            self.homes.get_copy_target().required_count,
-            &mut self.output,
-        );
-        (output.unspread).add_segments(self.spool.iter_under_replicated(required_count));
-        self.spreading.abandon_remaining(output);
-        for sequence in self.spreading.take_finished() {
-            self.spool.release_segment(sequence, output);
-        }
-        let segment_count = output.unspread.count_segments();
+    /// Returns what an exit leaves unconfirmed, and warns of the segments that are not spread.
+    fn confirm_show(&mut self, now: Instant) -> Result<(), PublishError> {
+        let (kept_count, dropped_count) = (self.spool.count_unspread(), self.spool.dropped_count());
+        let segment_count = kept_count + dropped_count;
         if segment_count > 0 {
-            output.emit_warning(PublisherWarning::NotSpread { segment_count });
+            (self.output).emit_warning(PublisherWarning::NotSpread { segment_count });
+            Err(PublishError::NotSpread {
+                kept_count,
+                dropped_count,
+            })
+        } else if !self.registration.is_registered(now) {
+            Err(PublishError::NotRegistered)
+        } else {
+            Ok(())
         }
     }
 
@@ -694,7 +685,7 @@ impl Publisher {
         if !self.state.unsettled_broadcasts.is_empty() {
             self.write_state();
         }
-        self.spool.remove_saved(&mut self.output);
+        self.spool.remove_spread(now, &mut self.output);
         self.output.emit_event(PublisherEvent::Stopped(result));
     }
 }

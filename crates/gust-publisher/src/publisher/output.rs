@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use gust_wire::Outbox;
 
-use super::unspread::UnspreadCounter;
 use crate::{DiskRequest, PublisherEvent, PublisherWarning};
 
 #[derive(Debug, Default)]
@@ -16,7 +15,6 @@ pub(super) struct Output {
     /// The last of `events` that [`Self::take_new_events`] has not returned.
     new_event_count: usize,
     pub disk_requests: VecDeque<DiskRequest>,
-    pub unspread: UnspreadCounter,
 }
 
 impl Output {

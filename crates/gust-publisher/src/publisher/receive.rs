@@ -7,12 +7,10 @@ use gust_log::{
 };
 use gust_wire::{
     ArchiveMessage, BroadcastMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage,
-    Input, Instant, LiveMessage, Message, Now, ReferralReason, SHARD_COUNT, SessionMessage,
-    ShardMessage,
+    Input, Instant, LiveMessage, Message, Now, ReferralReason, SessionMessage, ShardMessage,
 };
 
 use super::broadcast::Broadcast;
-use super::copy_target::CopyTarget;
 use super::homes::{LinkFailure, Role};
 use super::probe::PROBE_TIMEOUT;
 use super::startup::{Signer, Startup};
@@ -259,8 +257,6 @@ impl Publisher {
         let Some(home) = self.homes.get_holder_mut(connection) else {
             return Ok(());
         };
-        let relay_count = self.discovery.directory.order().len();
-        let is_spread = self.uses_wide_storage && relay_count >= SHARD_COUNT;
         let relay = home.relay.id();
         let has_record = |broadcast| self.registration.require_record(broadcast, home);
         let Some(receipt) =
@@ -269,14 +265,8 @@ impl Publisher {
             return Ok(());
         };
         home.handle_receipt(now);
-        self.spool.handle_receipt(
-            now,
-            home,
-            receipt,
-            CopyTarget::new(relay_count, self.uses_wide_storage).preferred_count,
-            is_spread.then_some(&mut self.spreading),
-            &mut self.output,
-        )?;
+        self.spool
+            .handle_receipt(now, home, receipt, &mut self.output)?;
         self.homes.clear_failures(relay);
         self.start_offers(now);
         Ok(())

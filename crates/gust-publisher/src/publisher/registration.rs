@@ -26,8 +26,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_WINDOW: Duration = Duration::from_secs(30);
 /// The streamer is told once a record has been unregistered for this long.
 const WARNING_DELAY: Duration = Duration::from_secs(10);
-/// An exit waits this long for the last record, which covers a round on a 400 ms path.
-const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// An exit waits this long for the last record's round, and otherwise leaves the record to the next run.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct Registration {
@@ -92,6 +92,16 @@ impl Registration {
     /// Returns whether `state` has each unsettled broadcast and its state. Progress can wait for the next write.
     pub fn is_stored(&self, state: &PublisherState) -> bool {
         self.log.is_stored(&state.unsettled_broadcasts)
+    }
+
+    /// See [`ShowLog::is_registered`].
+    pub fn is_registered(&self, now: Instant) -> bool {
+        self.log.is_registered(now)
+    }
+
+    /// See [`ShowLog::is_sequence_registered`].
+    pub fn is_sequence_registered(&self, sequence: u64) -> bool {
+        self.log.is_sequence_registered(sequence)
     }
 
     /// See [`ShowLog::take_unsettled`].

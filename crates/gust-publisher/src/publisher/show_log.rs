@@ -59,6 +59,8 @@ struct Entry {
     latest: Option<(SignedBroadcastRecord, Instant)>,
     /// The version that awaits its registration.
     unregistered: Option<SignedBroadcastRecord>,
+    /// This run has registered a version.
+    is_registered: bool,
     /// An earlier run left it, and relays have yet to say what they hold of it.
     is_recovered: bool,
     /// If it is recovered: that run signed no higher sequence of it, and all lower ones.
@@ -116,9 +118,14 @@ impl ShowLog {
                 .map(|segment| segment.last.position.sequence);
             let unreadable = (stored.unreadable_sequences.iter().copied())
                 .filter(|sequence| sequences.contains(sequence));
+            // A saved segment stays in the spool until it is spread.
+            let is_unsaved = |sequence: &u64| {
+                let offset = sequence.saturating_sub(content.broadcast.first_sequence);
+                content.progress.get_state(offset) != Some(SaveState::Saved)
+            };
             Entry {
                 high_water_sequence: spooled.clone().fold(high_water_sequence, u64::max),
-                awaited: spooled.chain(unreadable).collect(),
+                awaited: spooled.chain(unreadable).filter(is_unsaved).collect(),
                 is_recovered: true,
                 ..Entry::new(content, None)
             }
@@ -172,6 +179,14 @@ impl ShowLog {
     /// Returns whether every version that is due is registered.
     pub fn is_registered(&self, now: Instant) -> bool {
         (self.entries.iter()).all(|entry| entry.unregistered.is_none() && !entry.is_due(now))
+    }
+
+    /// Returns whether a version of the record that counts `sequence` is known to be registered.
+    pub fn is_sequence_registered(&self, sequence: u64) -> bool {
+        self.entries.iter().all(|entry| {
+            let sequences = (entry.content.broadcast).compute_sequences(&entry.content.progress);
+            entry.is_registered || !sequences.contains(&sequence)
+        })
     }
 
     /// Returns whether `stored` has the broadcasts of [`Self::take_unsettled`] with their states and abandoned segments.
@@ -306,7 +321,7 @@ impl ShowLog {
                 .filter(|held| !held.is_revoked)
             {
                 if held.sequences().end > entry.high_water_sequence.saturating_add(1)
-                    || held.is_final
+                    || held.is_final && entry.content.state == BroadcastState::Open
                 {
                     return false;
                 }
@@ -399,6 +414,8 @@ impl ShowLog {
 
     pub fn mark_registered(&mut self, records: &[SignedBroadcastRecord]) {
         self.entries.retain_mut(|entry| {
+            entry.is_registered |=
+                (records.iter()).any(|record| record.broadcast == entry.content.broadcast);
             entry
                 .unregistered
                 .take_if(|record| records.contains(record));
@@ -446,6 +463,7 @@ impl Entry {
             due_at,
             latest: None,
             unregistered: None,
+            is_registered: false,
             is_recovered: false,
             high_water_sequence: 0,
             is_settled: false,

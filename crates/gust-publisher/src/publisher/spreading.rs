@@ -20,8 +20,8 @@ use gust_wire::{
 use super::homes::Homes;
 use super::output::Output;
 use super::replication::CopyBudget;
-use super::spool::IndexLog;
-use crate::{DiskRequest, DiskResponse, PublisherEvent};
+use super::spool::{IndexLog, READ_RETRY_DELAY};
+use crate::{DiskRequest, DiskResponse, PublisherEvent, SpooledSegment};
 
 /// A block that is not full is closed when its oldest segment has been saved for this long.
 const BLOCK_DURATION: Duration = Duration::from_secs(20);
@@ -40,15 +40,18 @@ const UPLOAD_DELAY: Duration = Duration::from_secs(30);
 /// A block whose holders the publisher cannot try itself, as in a partition, is deferred after this long.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(300);
 /// Relays take shards for two hours from a segment's sequence. This leaves [`MAX_BLOCK_AGE`] of them.
-const MAX_SEGMENT_AGE: Duration = Duration::from_secs(7200).saturating_sub(MAX_BLOCK_AGE);
+pub(super) const MAX_SEGMENT_AGE: Duration =
+    Duration::from_secs(7200).saturating_sub(MAX_BLOCK_AGE);
 /// Statements that wait for a block: those of four hours.
 const MAX_STATEMENT_COUNT: usize = 1024;
 
 #[derive(Debug)]
 pub(super) struct Spreading {
     key: SessionKey,
-    /// The saved segments that are in no block yet, each with its size and the time of its save.
-    waiting: BTreeMap<u64, (u64, Instant)>,
+    /// The saved segments that need shards. The spool decides when one no longer does.
+    segments: BTreeMap<u64, SpooledSegment>,
+    /// Those that are in no block yet, each with the time from which it may be read.
+    waiting: BTreeMap<u64, Instant>,
     /// The segments of the next block, as far as they have been read.
     reading: BTreeMap<u64, Option<Vec<Part>>>,
     /// The seals and vouches that no block has carried yet, newest first.
@@ -73,8 +76,6 @@ pub(super) struct Spreading {
     /// Until then the homes get no second turn, since the previous block needed uploads.
     distrusted_until: Instant,
     finished: Vec<u64>,
-    /// When a block last got its shards.
-    progress_at: Instant,
     /// No live part competes for the uplink, and the streamer waits.
     has_ended: bool,
 }
@@ -189,6 +190,7 @@ impl Spreading {
     pub fn new(key: SessionKey) -> Self {
         Self {
             key,
+            segments: BTreeMap::new(),
             waiting: BTreeMap::new(),
             reading: BTreeMap::new(),
             statements: VecDeque::new(),
@@ -203,22 +205,13 @@ impl Spreading {
             spreader: None,
             distrusted_until: Instant::default(),
             finished: Vec::new(),
-            progress_at: Instant::default(),
             has_ended: false,
         }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.reading.is_empty() && self.iter_manifests().next().is_none()
     }
 
     /// Returns whether a block may need holders from further ranks.
     pub fn needs_candidates(&self) -> bool {
         self.blocks.iter().any(|pending| pending.is_probed)
-    }
-
-    pub fn progress_at(&self) -> Instant {
-        self.progress_at
     }
 
     /// Returns the manifests of the blocks that are not spread yet.
@@ -228,24 +221,27 @@ impl Spreading {
             .chain(deferred.map(|deferred| &deferred.manifest))
     }
 
-    /// Counts every remaining segment as not spread. The spool keeps only those that are in no block
-    /// yet, since the next run uploads what it finds there.
-    pub fn abandon_remaining(&mut self, output: &mut Output) {
-        (output.unspread).add_segments(self.waiting.keys().chain(self.reading.keys()).copied());
-        let sequences: Vec<_> = self.iter_manifests().flat_map(list_sequences).collect();
-        self.abandon_segments(&sequences, output);
+    /// Forgets the segments for whose sequence `needs_shards` is false, and the deferred blocks that have no other.
+    pub fn retain_segments(&mut self, needs_shards: impl Fn(u64) -> bool) {
+        let segment_count = self.segments.len();
+        self.segments.retain(|&sequence, _| needs_shards(sequence));
+        if self.segments.len() < segment_count {
+            self.waiting.retain(|&sequence, _| needs_shards(sequence));
+            self.deferred.retain(|deferred| {
+                (deferred.manifest.content.segments.iter()).any(|id| needs_shards(id.sequence))
+            });
+        }
     }
 
-    /// Gives up `sequences`, and the other stripes of their blocks.
-    fn abandon_segments(&mut self, sequences: &[u64], output: &mut Output) {
-        let abandoned: BTreeSet<_> = sequences.iter().collect();
+    /// Makes `sequences` wait for a new block, and gives up the other stripes of their present one.
+    fn requeue_segments(&mut self, now: Instant, sequences: &[u64]) {
         let is_kept = |manifest: &Delegated<BlockManifest>| {
-            !(manifest.content.segments.first()).is_some_and(|id| abandoned.contains(&id.sequence))
+            !(manifest.content.segments.first()).is_some_and(|id| sequences.contains(&id.sequence))
         };
         (self.blocks).retain(|pending| is_kept(pending.block.manifest()));
         self.deferred.retain(|deferred| is_kept(&deferred.manifest));
-        output.unspread.add_segments(sequences.iter().copied());
-        self.finished.extend(sequences);
+        let remaining = (sequences.iter()).filter(|sequence| self.segments.contains_key(sequence));
+        (self.waiting).extend(remaining.map(|&sequence| (sequence, now + READ_RETRY_DELAY)));
     }
 
     /// Makes the remaining blocks due at once, and the unavailable holders due for a probe.
@@ -262,8 +258,10 @@ impl Spreading {
             .any(|upload| upload.connection == connection)
     }
 
-    pub fn add_segment(&mut self, now: Instant, sequence: u64, byte_count: u64) {
-        self.waiting.insert(sequence, (byte_count, now));
+    pub fn add_segment(&mut self, now: Instant, segment: SpooledSegment) {
+        let sequence = segment.last.position.sequence;
+        self.segments.insert(sequence, segment);
+        self.waiting.insert(sequence, now);
     }
 
     /// Adds seals and vouches to the next blocks, so that they outlast the homes too.
@@ -278,24 +276,9 @@ impl Spreading {
             .for_each(|upload| output.outbox.close(upload.connection));
     }
 
-    /// Returns the segments that the spool need no longer keep for this.
+    /// Returns the segments whose shards have got their receipts since the last call.
     pub fn take_finished(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.finished)
-    }
-
-    /// Gives up the segments whose shards relays would refuse as too old. They get supplementary copies instead.
-    pub fn skip_expired(&mut self, unix_ms: u64, output: &mut Output) {
-        let first_sequence = (unix_ms / 1000).saturating_sub(MAX_SEGMENT_AGE.as_secs());
-        let waiting = self.waiting.extract_if(..first_sequence, |_, _| true);
-        let mut expired: Vec<_> = waiting.map(|(sequence, _)| sequence).collect();
-        for DeferredBlock { manifest, .. } in &self.deferred {
-            if (manifest.content.segments.first()).is_some_and(|id| id.sequence < first_sequence) {
-                expired.extend(list_sequences(manifest));
-            }
-        }
-        if !expired.is_empty() {
-            self.abandon_segments(&expired, output);
-        }
     }
 
     /// Reads the segments of the next deferred block, if a retry is due. Each block that is spread
@@ -324,8 +307,8 @@ impl Spreading {
         }
     }
 
-    /// Restores `deferred` from the segments that were read, or gives it up if the spool has evicted one.
-    fn resume_block(&mut self, now: Instant, deferred: DeferredBlock, output: &mut Output) {
+    /// Restores `deferred` from the segments that were read, or requeues them if one is gone or unreadable.
+    fn resume_block(&mut self, now: Instant, deferred: DeferredBlock) {
         let sequences = list_sequences(&deferred.manifest);
         let segments: Option<Vec<_>> = (std::mem::take(&mut self.reading).into_values())
             .map(|parts| parts.filter(|parts| !parts.is_empty()))
@@ -336,7 +319,7 @@ impl Spreading {
                 self.blocks.push(pending);
             }
             None => {
-                self.abandon_segments(&sequences, output);
+                self.requeue_segments(now, &sequences);
                 self.is_retry_due = true;
             }
         }
@@ -345,19 +328,17 @@ impl Spreading {
     /// Closes a block if one is due.
     pub fn close_block(&mut self, now: Instant, output: &mut Output) {
         let (mut total_bytes, mut run) = (0, Vec::new());
-        for (&sequence, &(byte_count, _)) in self.waiting.iter().take(MAX_BLOCK_SEGMENT_COUNT) {
-            total_bytes += byte_count;
+        let ready = (self.waiting.iter()).filter(|(_, ready_at)| now >= **ready_at);
+        for (&sequence, _) in ready.clone().take(MAX_BLOCK_SEGMENT_COUNT) {
+            total_bytes += self.segments[&sequence].byte_count;
             if total_bytes > MAX_BLOCK_LENGTH as u64 && !run.is_empty() {
                 break;
             }
             run.push(sequence);
         }
         let is_due = self.has_ended
-            || run.len() < self.waiting.len()
-            || self
-                .waiting
-                .values()
-                .any(|(_, saved_at)| now - *saved_at >= BLOCK_DURATION);
+            || run.len() < ready.count()
+            || (self.waiting.values()).any(|&ready_at| now - ready_at >= BLOCK_DURATION);
         if is_due && self.reading.is_empty() && self.blocks.len() < WINDOW_LENGTH {
             for sequence in run {
                 self.waiting.remove(&sequence);
@@ -375,17 +356,22 @@ impl Spreading {
         order: &[Advertisement],
         silent_relays: &SilentRelays,
         index_log: &IndexLog,
-        output: &mut Output,
     ) {
         let Some(segment) = self.reading.get_mut(&response.sequence) else {
             return;
         };
-        *segment = Some(response.parts.clone());
+        let last = response.parts.last().map(|part| part.header.link());
+        let is_whole = (self.segments.get(&response.sequence))
+            .is_some_and(|content| Some(content.last) == last);
+        *segment = Some(match is_whole {
+            true => response.parts.clone(),
+            false => Vec::new(),
+        });
         if self.reading.values().any(Option::is_none) {
             return;
         }
         if let Some(deferred) = self.resuming.take() {
-            return self.resume_block(now, deferred, output);
+            return self.resume_block(now, deferred);
         }
         let mut holders = list_candidates(order);
         holders.sort_by_key(|&holder| {
@@ -400,7 +386,7 @@ impl Spreading {
                     segments.push(parts);
                     sequences.push(sequence);
                 }
-                None => self.abandon_segments(&[sequence], output),
+                None => self.requeue_segments(now, &[sequence]),
             }
         }
         if !segments.is_empty() {
@@ -688,7 +674,7 @@ impl Spreading {
             let missing = pending.iter_missing(&self.unavailable);
             self.suspects.extend(missing.map(|(_, holder)| holder));
             match is_spread {
-                true => self.finish_block(now, &pending, output),
+                true => self.finish_block(&pending, output),
                 false => self.deferred.push_back(DeferredBlock {
                     manifest: pending.block.manifest().clone(),
                     holders: pending.holders,
@@ -698,8 +684,8 @@ impl Spreading {
         }
     }
 
-    fn finish_block(&mut self, now: Instant, pending: &PendingBlock, output: &mut Output) {
-        (self.progress_at, self.is_retry_due) = (now, true);
+    fn finish_block(&mut self, pending: &PendingBlock, output: &mut Output) {
+        self.is_retry_due = true;
         let manifest = pending.block.manifest();
         let is_other_stripe =
             |other: &Delegated<BlockManifest>| other.content.segments == manifest.content.segments;
@@ -721,9 +707,10 @@ fn list_sequences(manifest: &Delegated<BlockManifest>) -> Vec<u64> {
 
 /// Returns the relays that may hold shards. The homes have full copies, so they come last.
 fn list_candidates(order: &[Advertisement]) -> Vec<RelayId> {
-    let candidates = order.iter().take(SHARD_CANDIDATE_COUNT);
+    let candidates = (order.iter().take(SHARD_CANDIDATE_COUNT)).filter(|relay| relay.has_storage());
     let mut candidates: Vec<_> = candidates.map(|relay| relay.id()).collect();
-    candidates.rotate_left(HOME_COUNT.min(order.len()));
+    let home_count = HOME_COUNT.min(candidates.len());
+    candidates.rotate_left(home_count);
     candidates
 }
 
@@ -759,20 +746,5 @@ mod tests {
             let commands = std::iter::from_fn(|| output.outbox.poll_command());
             assert_eq!(commands.count(), expected_count);
         }
-    }
-
-    #[test]
-    fn backlog_past_the_retention_takes_no_block() {
-        const NOW_SECONDS: u64 = 1_800_000_000;
-        let mut spreading = Spreading::new(SessionKey::from_identity(&derive_key("channel", 0)));
-        let [old_sequence, recent_sequence] = [NOW_SECONDS - 7200, NOW_SECONDS - 3600];
-        for sequence in [old_sequence, recent_sequence] {
-            spreading.add_segment(Instant::default(), sequence, 1000);
-        }
-        let mut output = Output::default();
-        spreading.skip_expired(NOW_SECONDS * 1000, &mut output);
-        assert_eq!(output.unspread.count_segments(), 1);
-        assert_eq!(spreading.take_finished(), [old_sequence]);
-        assert!(spreading.waiting.keys().eq([&recent_sequence]));
     }
 }

@@ -162,6 +162,17 @@ impl Encoder {
         assert!(self.disk.load_state().segments.is_empty());
     }
 
+    /// Ends the input, and asserts that all of it is saved, and that the spool keeps the segments that are not spread.
+    #[track_caller]
+    pub fn assert_unspread_finish(&mut self) {
+        let result = self.finish_stream();
+        let expected = PublishError::NotSpread {
+            kept_count: self.disk.load_state().segments.len(),
+            dropped_count: 0,
+        };
+        assert_eq!(result, Some(Err(expected)));
+    }
+
     pub fn list_warnings(&self) -> Vec<PublisherWarning> {
         let to_warning = |event: &PublisherEvent| match event {
             PublisherEvent::Warning(warning) => Some(*warning),

@@ -349,7 +349,7 @@ fn a_compromised_channel_is_saved_in_time_and_keeps_its_push_home() {
 }
 
 #[test]
-fn a_run_that_stops_at_a_revocation_leaves_exactly_its_unsaved_segments() {
+fn a_run_that_stops_at_a_revocation_leaves_the_segments_that_are_not_spread() {
     let mut encoder = start_with_session_key(0, 100);
     // Saved segments then lack a fifth receipt, and stay in the spool while the publisher runs.
     encoder
@@ -359,9 +359,12 @@ fn a_run_that_stops_at_a_revocation_leaves_exactly_its_unsaved_segments() {
     encoder.network.flood_record(create_revocation(6));
     encoder.stream_for(1);
     assert_eq!(encoder.get_result(), Some(Err(PublishError::KeyRevoked)));
-    let unsaved_count = encoder.publisher.status().unsaved_segment_count;
     assert!(encoder.publisher.status().saved_through.is_some());
-    assert_eq!(encoder.disk.load_state().segments.len(), unsaved_count);
+    let first_parts = (encoder.parts.iter()).filter(|part| part.header.position.part == 0);
+    assert_eq!(
+        encoder.disk.load_state().segments.len(),
+        first_parts.count()
+    );
 }
 
 #[test]

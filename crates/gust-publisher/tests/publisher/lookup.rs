@@ -151,7 +151,7 @@ fn a_start_among_blocking_relays_waits_for_busy_carriers() {
     assert_eq!(encoder.get_result(), None);
     encoder.network.set_behaviour(12..15, Behaviour::Honest);
     encoder.stream_for(20);
-    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    encoder.assert_unspread_finish();
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn live_publisher_that_its_relays_block_moves_to_the_remaining_ranks() {
     }
     encoder.stream_for(30);
     assert_eq!(encoder.get_result(), None);
-    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    encoder.assert_unspread_finish();
 }
 
 #[test]

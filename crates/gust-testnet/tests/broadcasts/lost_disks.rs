@@ -119,7 +119,10 @@ fn side_that_lost_every_disk_still_saves_video() {
     let publisher = network.start_publisher(&create_channel(1).0);
     network.set_zone(publisher, zone);
     network.run_for_seconds(15);
-    network.wait_until_saved(publisher);
+    assert_eq!(
+        network.wait_until_stopped(publisher),
+        Err(gust_publisher::PublishError::NotRegistered)
+    );
     assert!(network.get_relay(0).archive_stats().segment_count >= 10);
 }
 

@@ -91,10 +91,10 @@ fn restored_backup_does_not_call_a_segment_unsaved_whose_holders_are_out_of_reac
     assert!(!abandoned.contains(&(sequence, AbandonReason::Unreadable)));
 }
 
-/// The majority's relays behave exactly as if the minority had departed, and a fetch must then exit 0.
+/// The majority's relays behave exactly as if the minority had departed, and a fetch must then exit 0. Only the
+/// publisher can tell that its show is not confirmed.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_default_fetch_misses_an_unregistered_show_that_a_minority_has_saved() {
+fn show_that_a_minority_has_saved_is_unconfirmed_until_the_next_run() {
     let mut network = start_network(20);
     let first = start_with_identity(&mut network, Spool::default());
     network.run_for_seconds(5);
@@ -104,17 +104,26 @@ fn known_issue_default_fetch_misses_an_unregistered_show_that_a_minority_has_sav
     let second = start_with_identity(&mut network, spool);
     network.set_zone(second, zone);
     network.run_for_seconds(30);
-    assert_eq!(finish_publisher(&mut network, second), Ok(()));
+    let result = finish_publisher(&mut network, second);
+    assert!(result.is_err_and(|error| error.is_unconfirmed()));
     let mut events = network.get_client(second).get_events().iter();
     assert!(events.any(|(_, event)| matches!(
         event,
         PublisherEvent::Warning(PublisherWarning::NotRegistered(_))
     )));
 
-    let config = network.configure_viewer();
-    let outcome = network.run_task(run_fetch(config, get_channel(), Bound::LastBroadcast, None));
-    assert!(
-        outcome.exit_code == 4 || outcome.list_parts() == network.get_client(second).list_parts(),
-        "known issue"
-    );
+    network.heal_partitions();
+    network.run_for_seconds(15);
+    let parts = network.get_client(second).list_parts();
+    let spool = copy_spool(&network, second);
+    let third = start_with_identity(&mut network, spool);
+    network.run_for_seconds(3);
+    network.wait_until_saved(third);
+    let mut events = network.get_client(third).get_events().iter();
+    assert!(events.any(|(_, event)| matches!(
+        event,
+        PublisherEvent::Registered(record) if record.broadcast == parts[0].header.broadcast
+    )));
+    let stored = copy_spool(&network, third).load_state();
+    assert!(stored.segments.is_empty() && stored.state.unsettled_broadcasts.is_empty());
 }

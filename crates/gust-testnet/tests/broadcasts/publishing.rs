@@ -160,7 +160,14 @@ fn a_show_is_saved_on_late_ranks_when_the_first_25_have_departed() {
             .is_empty()
     });
     network.run_for_seconds(10);
-    network.wait_until_saved(publisher);
+    // Only 14 of the ranks that may hold shards remain.
+    assert!(matches!(
+        network.wait_until_stopped(publisher),
+        Err(gust_publisher::PublishError::NotSpread {
+            dropped_count: 0,
+            ..
+        })
+    ));
     let listing = list_shows(&mut network);
     assert!(listing.shows[0].is_final());
     let holders = &listing.shows[0].broadcasts()[0].holders;
@@ -320,7 +327,13 @@ fn a_show_that_ends_in_a_minority_exits_with_a_warning_and_floods_after_the_part
     network.set_zone(publisher, zone);
     network.run_for_seconds(40);
     let warning_count = count_warnings(&network, publisher);
-    network.wait_until_saved(publisher);
+    assert!(matches!(
+        network.wait_until_stopped(publisher),
+        Err(gust_publisher::PublishError::NotSpread {
+            dropped_count: 0,
+            ..
+        })
+    ));
     assert_eq!(count_warnings(&network, publisher), warning_count + 1);
     network.heal_partitions();
     network.run_for_seconds(15);

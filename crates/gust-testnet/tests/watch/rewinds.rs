@@ -70,7 +70,10 @@ fn rewind_from_before_the_first_show_waits_for_slow_saves() {
             let is_request = matches!(message, Message::Live(LiveMessage::GetParts { .. }));
             (!is_request).then_some(std::time::Duration::ZERO)
         });
-        channel.finish_show(publisher, 12);
+        channel.run_for_seconds(12);
+        // A registrar answers only after its write.
+        let expected = (seconds > 3).then_some(gust_publisher::PublishError::NotRegistered);
+        assert_eq!(channel.wait_until_stopped(publisher).err(), expected);
         channel.assert_complete(viewer, 30 * SECOND, &[publisher]);
     }
 }
@@ -126,8 +129,14 @@ fn rewind_plays_nothing_of_a_branch_that_outlasts_the_vouched_one() {
         Spool::default(),
     );
     channel.set_zone(loser, zone);
-    channel.finish_show(winner, 20);
-    channel.finish_show(loser, 8);
+    for (publisher, seconds) in [(winner, 20), (loser, 8)] {
+        channel.run_for_seconds(seconds);
+        // Neither side has most of the registrars.
+        assert_eq!(
+            channel.wait_until_stopped(publisher),
+            Err(gust_publisher::PublishError::NotRegistered)
+        );
+    }
     channel.heal_partitions();
     channel.run_for_seconds(20);
     channel.revoke_key(loser);

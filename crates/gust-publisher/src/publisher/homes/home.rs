@@ -266,7 +266,7 @@ impl Home {
         self.needed_at
     }
 
-    pub(super) fn measure_silence(&self, now: Instant) -> Duration {
+    pub fn measure_silence(&self, now: Instant) -> Duration {
         now - self.awaiting_since.unwrap_or(now)
     }
 

@@ -27,7 +27,7 @@ use self::dialer::{Attempt, Dialer};
 use self::home::SUBSTITUTE_PENALTY;
 pub(super) use self::home::{Home, Role};
 use self::reputation::Reputation;
-use super::copy_target::CopyTarget;
+use super::copy_target::Redundancy;
 use super::output::Output;
 use crate::PublisherPhase;
 use crate::discovery::REQUEST_TIMEOUT;
@@ -59,6 +59,9 @@ pub(super) struct Homes {
     key: SessionKey,
     /// See [`crate::PublisherConfig::uses_wide_storage`].
     uses_wide_storage: bool,
+    redundancy: Redundancy,
+    /// A segment in the spool needs plain copies in place of shards.
+    has_expired_shards: bool,
     links: Vec<Home>,
     dialer: Dialer,
     /// The storage order as of the last walk, and the relays that the walk needed.
@@ -82,6 +85,8 @@ impl Homes {
         Self {
             key,
             uses_wide_storage,
+            redundancy: Redundancy::default(),
+            has_expired_shards: false,
             links: Vec::new(),
             dialer: Dialer::new(rng),
             order: Vec::new(),
@@ -145,8 +150,13 @@ impl Homes {
         self.order.len()
     }
 
-    pub fn get_copy_target(&self) -> CopyTarget {
-        CopyTarget::new(self.order.len(), self.uses_wide_storage)
+    /// Returns the redundancy as of the last walk.
+    pub fn redundancy(&self) -> Redundancy {
+        self.redundancy
+    }
+
+    pub fn set_expired_shards(&mut self, has_expired_shards: bool) {
+        self.has_expired_shards = has_expired_shards;
     }
 
     pub fn set_phase(&mut self, phase: PublisherPhase) {
@@ -316,6 +326,7 @@ impl Homes {
     ) -> bool {
         let outbox = &mut output.outbox;
         self.order = order.iter().map(|relay| relay.id()).collect();
+        self.redundancy = Redundancy::new(order, self.uses_wide_storage);
         let is_expired =
             |home: &&Home| !home.is_accepted() && home.measure_silence(now) >= REQUEST_TIMEOUT;
         while let Some(connection) = (self.links.iter().find(is_expired))
@@ -478,7 +489,7 @@ impl Homes {
         quorum.relay_count >= HOME_COUNT && quorum.has_enough_domains()
     }
 
-    /// Links further relays with [`Role::Storage`], until the [`CopyTarget`] is met. During the broadcast they
+    /// Links further relays with [`Role::Storage`], until the preferred copies have links. During the broadcast they
     /// are only the copies beyond the fifth, and none is added in an outage. After it they also replace busy homes.
     fn add_storage_links(
         &mut self,
@@ -497,7 +508,9 @@ impl Homes {
             .filter(|home| is_usable(home) && self.needed.contains_key(&home.relay.id()))
             .count();
         let home_count = usable_count.max(HOME_COUNT * usize::from(!has_ended));
-        let mut missing_count = (self.get_copy_target().preferred_count).saturating_sub(home_count);
+        let has_shards = self.redundancy.uses_shards() && !self.has_expired_shards;
+        let target = self.redundancy.get_copy_target(has_shards);
+        let mut missing_count = target.preferred_count.saturating_sub(home_count);
         let can_dial = self.iter_responsive(now).count() >= SAVED_DOMAIN_COUNT
             && (has_ended || !self.is_recovering(now));
         let (mut pending_count, mut failure_count) = (0, 0);

@@ -64,11 +64,14 @@ impl Reputation {
             .is_none_or(|instant| self.receipt_at > instant && now - instant >= STORAGE_PENALTY)
     }
 
-    /// Returns whether the relay has lately refused a segment, and stored none since.
+    /// Returns whether the relay has refused a segment, and stored none since.
+    pub fn has_refused(&self, now: Instant) -> bool {
+        self.refused_at > self.receipt_at && !self.is_storing(now)
+    }
+
+    /// Returns whether [`Self::has_refused`] holds for a recent refusal.
     pub fn is_full(&self, now: Instant) -> bool {
-        self.refused_at > self.receipt_at
-            && now - self.refused_at < FULL_RETRY_DELAY
-            && !self.is_storing(now)
+        self.has_refused(now) && now - self.refused_at < FULL_RETRY_DELAY
     }
 
     pub fn record_refusal(&mut self, now: Instant) {

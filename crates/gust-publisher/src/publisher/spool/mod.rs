@@ -1,9 +1,10 @@
-//! Segments that await receipts.
+//! Segments that await receipts or shards.
 
 mod holder_check;
 mod indexes;
 mod offers;
 mod recovery;
+mod removal;
 mod segment;
 mod vouches;
 mod withheld;
@@ -23,12 +24,13 @@ use self::holder_check::HolderCheck;
 pub(super) use self::indexes::IndexLog;
 use self::offers::Offers;
 use self::recovery::Loss;
+pub(super) use self::removal::SPREAD_TIMEOUT;
 use self::segment::Segment;
 use self::vouches::VouchQueue;
+use super::copy_target::Redundancy;
 use super::homes::{Home, Homes};
 use super::output::Output;
 use super::replication::CopyBudget;
-use super::spreading::Spreading;
 use crate::{
     AbandonReason, DiskRequest, DiskResponse, PublisherConfig, PublisherEvent, PublisherWarning,
     Receipt, SpooledSegment, StoredState,
@@ -38,14 +40,12 @@ use crate::{
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The streamer is told of a segment that is not saved after this long.
 const WARNING_DELAY: Duration = Duration::from_secs(5);
-/// After this many refusals in a row a stopping publisher waits no longer.
+/// After this many refusals in a row a stopping publisher waits only while other relays could save a segment.
 const MAX_REFUSAL_COUNT: u32 = 15;
-/// A saved segment that still lacks receipts after this long is left to the relays' repair.
-const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
 /// Offers wait at most this long for an uplink that live parts saturate.
 const MAX_OFFER_DELAY: Duration = Duration::from_secs(10);
 /// Delay before a spool file is read again after an error.
-const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After this many failed reads in a row a stopping publisher leaves the file to the next run.
 const MAX_READ_FAILURE_COUNT: u32 = 10;
 /// Indexes that an exit sends at once, which a relay's request budget admits.
@@ -64,20 +64,36 @@ pub(super) struct Spool {
     lost: BTreeMap<u64, Loss>,
     /// Present until its findings are taken.
     holder_check: Option<HolderCheck>,
-    /// The lengths of the saved segments whose files are kept until they are spread.
-    retained: BTreeMap<u64, u64>,
+    /// The saved segments that have their plain copies, and wait for shards.
+    retained: BTreeMap<u64, Segment>,
     retained_bytes: u64,
     offers: Offers,
     vouches: VouchQueue,
     indexes: IndexLog,
+    /// The size of `segments`.
     byte_count: u64,
     max_bytes: u64,
     highest_saved: Option<u64>,
     /// Segments that this run has given up without saving them.
     lost_count: usize,
     last_receipt_at: Instant,
-    /// When a segment was last saved, or got its last receipt.
+    /// Saved segments that this run has removed before they were spread or past retention.
+    dropped_count: usize,
+    warned_dropped_count: usize,
+    next_spread_warning_at: Instant,
+    redundancy: Redundancy,
+    /// The relays' Unix time in milliseconds, or 0 until it is known.
+    relay_time_ms: u64,
+    /// The earlier of that and the wall clock, so that neither alone expires a file.
+    expiry_time_ms: u64,
+    /// When a segment was last saved, or got its last required copy.
     progress_at: Instant,
+    /// When a segment was last spread.
+    spread_at: Instant,
+    /// When an overdue segment last got a receipt.
+    upload_receipt_at: Instant,
+    /// When no relay was last in reach.
+    unreachable_at: Instant,
     /// When offers last had a turn.
     offered_at: Instant,
     has_warned: bool,
@@ -110,12 +126,24 @@ impl Spool {
             highest_saved: None,
             lost_count: 0,
             last_receipt_at: now,
+            dropped_count: 0,
+            warned_dropped_count: 0,
+            next_spread_warning_at: now,
+            redundancy: Redundancy::default(),
+            relay_time_ms: 0,
+            expiry_time_ms: 0,
             progress_at: now,
+            spread_at: now,
+            upload_receipt_at: now,
+            unreachable_at: now,
             offered_at: now,
             has_warned: false,
             refusal_count: 0,
         };
         spool.recover_segments(now, stored, output);
+        for segment in spool.segments.values_mut() {
+            segment.earlier_save_ms = stored.find_save_time(&segment.content);
+        }
         let sequences = (spool
             .unchecked
             .iter()
@@ -134,7 +162,7 @@ impl Spool {
     }
 
     pub fn is_full(&self) -> bool {
-        self.byte_count > self.max_bytes
+        self.byte_count + self.retained_bytes > self.max_bytes
     }
 
     /// Returns whether relays have acknowledged every segment and statement.
@@ -148,14 +176,7 @@ impl Spool {
     }
 
     pub fn progress_at(&self) -> Instant {
-        self.progress_at
-    }
-
-    /// Returns the saved segments that have fewer than `copy_count` receipts.
-    pub fn iter_under_replicated(&self, copy_count: usize) -> impl Iterator<Item = u64> {
-        (self.segments.iter())
-            .filter(move |(_, segment)| segment.is_saved && segment.receipts.len() < copy_count)
-            .map(|(&sequence, _)| sequence)
+        self.progress_at.max(self.spread_at)
     }
 
     /// Returns whether the segment may have been offered, and so stored outside live delivery.
@@ -184,10 +205,14 @@ impl Spool {
 
     /// Returns whether waiting could save a segment or, where the network has too few domains for
     /// that, give a segment its first copy.
-    pub fn can_make_progress(&self, domain_count: usize) -> bool {
+    pub fn can_make_progress(&self, now: Instant, domain_count: usize, homes: &Homes) -> bool {
+        let storing = (homes.iter_holders(now)).filter(|home| home.reputation.is_storing(now));
+        // One relay can raise the count at will.
+        let is_refused = self.refusal_count >= MAX_REFUSAL_COUNT
+            && count_domains(storing.map(|home| home.relay.domain())) < SAVED_DOMAIN_COUNT;
         !self.unchecked.is_empty()
             || !self.lost.is_empty()
-            || self.refusal_count < MAX_REFUSAL_COUNT
+            || !is_refused
                 && self.iter_unsaved().any(|(_, segment)| {
                     segment.read_failure_count < MAX_READ_FAILURE_COUNT
                         && (domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty())
@@ -253,9 +278,14 @@ impl Spool {
             .collect()
     }
 
-    /// Sets the time on the broadcast's clock.
-    pub fn set_time(&mut self, unix_ms: u64) {
+    /// Sets the time on the broadcast's clock, and on this machine's.
+    pub fn set_time(&mut self, unix_ms: u64, wall_clock_ms: u64) {
+        (self.relay_time_ms, self.expiry_time_ms) = (unix_ms, unix_ms.min(wall_clock_ms));
         self.indexes.set_time(unix_ms);
+    }
+
+    pub fn set_redundancy(&mut self, redundancy: Redundancy) {
+        self.redundancy = redundancy;
     }
 
     /// Returns `record`, unless it has to wait until `home` holds the segment's index, or until `has_record` is true
@@ -287,15 +317,12 @@ impl Spool {
         None
     }
 
-    /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies,
-    /// unless all their holders are suspected. A saved segment goes to `spreading`, if given.
+    /// Records a receipt, which may save the segment or complete its copies.
     pub fn handle_receipt(
         &mut self,
         now: Instant,
         home: &Home,
         record: Signed<StorageReceipt>,
-        copy_count: usize,
-        spreading: Option<&mut Spreading>,
         output: &mut Output,
     ) -> Result<(), Rejection> {
         let sequence = record.last.position.sequence;
@@ -322,7 +349,7 @@ impl Spool {
             segment.remove_expired_receipts(now);
         }
         if !segment.is_saved && segment.has_enough_domains() {
-            (segment.is_saved, self.progress_at) = (true, now);
+            (segment.is_saved, segment.saved_at, self.progress_at) = (true, Some(now), now);
             self.highest_saved = self.highest_saved.max(Some(sequence));
             (self.indexes).resolve_segment(&segment.content, SaveState::Saved);
             if segment.is_overdue {
@@ -333,45 +360,16 @@ impl Spool {
                 receipts: segment.receipts.clone(),
             });
         }
-        let is_complete =
-            segment.is_saved && segment.receipts.len() >= copy_count && segment.trusted_count > 0;
-        if let Some(spreading) = spreading {
-            self.retain_segment(now, sequence, spreading);
+        if segment.is_overdue {
+            self.upload_receipt_at = now;
         }
-        if is_complete {
-            self.progress_at = now;
-            self.remove_segment(sequence, output);
-        }
-        Ok(())
-    }
-
-    /// Queues the segments for shards that were saved while the network was too small for them.
-    pub fn retain_saved(&mut self, now: Instant, spreading: &mut Spreading) {
-        for sequence in self.select_sequences(|segment| segment.is_saved && !segment.needs_shards) {
-            self.retain_segment(now, sequence, spreading);
-        }
-    }
-
-    /// Queues the segment with `sequence` for shards once it is saved, and keeps its file for them.
-    fn retain_segment(&mut self, now: Instant, sequence: u64, spreading: &mut Spreading) {
-        if let Some(segment) = self.segments.get_mut(&sequence)
-            && segment.is_saved
-            && !std::mem::replace(&mut segment.needs_shards, true)
+        if segment.is_reported_saved()
+            && segment.receipts.len() == segment.get_copy_target(self.redundancy).required_count
         {
-            spreading.add_segment(now, sequence, segment.content.byte_count);
-            self.retained.insert(sequence, segment.content.byte_count);
-            self.retained_bytes += segment.content.byte_count;
+            self.progress_at = now;
         }
-    }
-
-    /// Stops keeping the file of `sequence` for spreading.
-    pub fn release_segment(&mut self, sequence: u64, output: &mut Output) {
-        if let Some(byte_count) = self.retained.remove(&sequence) {
-            self.retained_bytes -= byte_count;
-            if !self.segments.contains_key(&sequence) {
-                output.request_disk(DiskRequest::RemoveSegment(sequence));
-            }
-        }
+        self.settle_segment(now, sequence, output);
+        Ok(())
     }
 
     pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
@@ -427,7 +425,8 @@ impl Spool {
             parts,
             has_failed,
         } = response;
-        let Some(segment) = self.segments.get_mut(&sequence) else {
+        let Some(segment) = (self.segments.get_mut(&sequence)).or(self.retained.get_mut(&sequence))
+        else {
             return;
         };
         if has_failed {
@@ -438,7 +437,7 @@ impl Spool {
         segment.read_failure_count = 0;
         let last = segment.content.last;
         if parts.last().map(|part| part.header.link()) != Some(last) {
-            return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
+            return self.abandon_segment(now, sequence, AbandonReason::Unreadable, output);
         }
         let vouch = (self.vouches).sign_upload_vouch(segment, self.floor, output);
         for connection in self.offers.take_recipients(sequence) {
@@ -462,7 +461,7 @@ impl Spool {
         }
         // The relays keep the prefix as a partial segment, in case they hold nothing longer.
         if segment.is_torn {
-            self.remove_segment(sequence, output);
+            self.remove_segment(now, sequence, output);
         }
     }
 
@@ -482,12 +481,6 @@ impl Spool {
         let segments = self.segments.values_mut();
         for instant in segments.flat_map(|segment| segment.receipt_times.values_mut()) {
             *instant = *instant - duration;
-        }
-    }
-
-    pub fn remove_saved(&mut self, output: &mut Output) {
-        for sequence in self.select_sequences(|segment| segment.is_saved) {
-            self.remove_segment(sequence, output);
         }
     }
 
@@ -555,12 +548,6 @@ impl Spool {
         // After a failover the homes usually save the segment by themselves.
         let extension = RECEIPT_TIMEOUT * u32::from(is_in_handover);
         self.mark_overdue(now, extension, homes, output);
-        for sequence in self.select_sequences(|segment| {
-            segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
-        }) {
-            self.count_if_unspread(sequence, homes, output);
-            self.remove_segment(sequence, output);
-        }
         let late = self
             .iter_unsaved()
             .next()
@@ -572,65 +559,6 @@ impl Spool {
             });
         }
         self.has_warned = late.is_some();
-    }
-
-    /// Makes room by removing saved segments, then those that the homes in reach cannot save. A
-    /// segment that no relay holds goes only if every home refuses to store: the stream is live then,
-    /// and keeping the segment would stop it.
-    pub fn evict_segments(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
-        // Spreading never holds up the stream, nor that of a next run that finds these files.
-        while self.byte_count.max(self.max_bytes / 2) + self.retained_bytes > self.max_bytes
-            && let Some(&sequence) = self.retained.keys().next()
-        {
-            self.release_segment(sequence, output);
-        }
-        while self.is_full() {
-            let responsive = homes.iter_holders(now);
-            let storing = responsive
-                .clone()
-                .filter(|home| home.reputation.is_storing(now));
-            let is_stranded = |segment: &Segment| {
-                let is_refused = self.refusal_count > 0 && storing.clone().next().is_none();
-                segment.due_at.is_some()
-                    && !segment.is_withheld
-                    && (is_refused || !segment.receipts.is_empty())
-                    && count_domains(
-                        segment
-                            .iter_domains()
-                            .chain(storing.clone().map(|home| home.relay.domain())),
-                    ) < SAVED_DOMAIN_COUNT
-            };
-            // Homes return one by one after an outage.
-            let is_settled = responsive
-                .clone()
-                .any(|home| home.accepted_at() <= Some(now - WARNING_DELAY));
-            let mut segments = self.segments.iter();
-            let saved = segments.find(|(_, segment)| {
-                segment.is_saved
-                    && segment.is_overdue
-                    && (self.offers.is_empty() || segment.failure_count > 0)
-            });
-            let candidate = saved.or_else(|| {
-                let mut segments = self.segments.iter();
-                let stranded = segments.find(|(_, segment)| is_settled && is_stranded(segment))?;
-                let saved = self.segments.iter().find(|(_, segment)| segment.is_saved);
-                saved.or(Some(stranded))
-            });
-            let Some((&sequence, _)) = candidate else {
-                return;
-            };
-            self.count_if_unspread(sequence, homes, output);
-            self.abandon_segment(sequence, AbandonReason::SpoolFull, output);
-        }
-    }
-
-    /// Counts the segment with `sequence`, which is about to be removed, if it is saved and lacks required copies.
-    fn count_if_unspread(&self, sequence: u64, homes: &Homes, output: &mut Output) {
-        if self.segments.get(&sequence).is_some_and(|segment| {
-            segment.is_saved && segment.receipts.len() < homes.get_copy_target().required_count
-        }) {
-            output.unspread.add_segments([sequence]);
-        }
     }
 
     /// A home that misses a receipt that others sent gets a substitute. The substitute receives
@@ -689,35 +617,10 @@ impl Spool {
         }
     }
 
-    fn abandon_segment(&mut self, sequence: u64, reason: AbandonReason, output: &mut Output) {
-        if let Some(segment) = self
-            .segments
-            .get(&sequence)
-            .filter(|segment| !segment.is_saved && !segment.is_torn)
-        {
-            self.lost_count += 1;
-            (self.indexes).resolve_segment(&segment.content, SaveState::Abandoned);
-            self.indexes.mark_changed(sequence);
-            output.emit_event(PublisherEvent::Abandoned { sequence, reason });
-        }
-        self.remove_segment(sequence, output);
-    }
-
-    fn remove_segment(&mut self, sequence: u64, output: &mut Output) {
-        if let Some(segment) = self.segments.remove(&sequence) {
-            self.byte_count -= segment.content.byte_count;
-            self.offers.remove_segment(sequence);
-            self.vouches.remove_segment(sequence, output);
-            if !self.retained.contains_key(&sequence) {
-                output.request_disk(DiskRequest::RemoveSegment(sequence));
-            }
-        }
-    }
-
     fn iter_unsaved(&self) -> impl Iterator<Item = (u64, &Segment)> {
         self.segments
             .iter()
-            .filter(|(_, segment)| !segment.is_saved)
+            .filter(|(_, segment)| !segment.is_reported_saved())
             .map(|(&sequence, segment)| (sequence, segment))
     }
 

@@ -24,7 +24,11 @@ enum Need {
     TimelyDomain,
     /// Its first copy. A lossless viewer plays nothing until then.
     FirstCopy,
+    /// A domain for its save, or a required copy that has waited for [`RECEIPT_TIMEOUT`]. The oldest goes first, so a
+    /// long backlog does not keep its saved segments on three relays.
     Domain,
+    /// A copy without which the saved segment is not spread. It waits for no budget.
+    RequiredCopy,
     /// A holder that is not suspected.
     TrustedCopy,
     SpareCopy,
@@ -143,10 +147,6 @@ impl Offers {
         self.window = if is_congested { 1 } else { self.window.max(2) };
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.offers.is_empty()
-    }
-
     pub fn remove_segment(&mut self, sequence: u64) {
         self.offers.retain(|offer| offer.sequence != sequence);
     }
@@ -191,6 +191,9 @@ impl Offers {
             && homes
                 .iter_holders(now)
                 .any(|home| home.accepted_at() <= segment.due_at);
+        let target = segment.get_copy_target(homes.redundancy());
+        let needs_copy = segment.is_saved && copy_count < target.required_count;
+        let is_late = (segment.saved_at).is_some_and(|saved_at| now - saved_at >= RECEIPT_TIMEOUT);
         let find_need = |home: &Home| {
             let adds_domain =
                 needs_domain && domains.clone().all(|domain| domain != home.relay.domain());
@@ -205,10 +208,10 @@ impl Offers {
                 () if adds_domain && is_timely => Some(Need::TimelyDomain),
                 () if !home.reputation.accepts_backlog(now) => None,
                 () if copy_count == 0 => Some(Need::FirstCopy),
-                () if adds_domain => Some(Need::Domain),
+                () if adds_domain || needs_copy && is_late => Some(Need::Domain),
+                () if needs_copy => Some(Need::RequiredCopy),
                 () if needs_trusted && !home.reputation.is_suspected() => Some(Need::TrustedCopy),
-                () => (copy_count < homes.get_copy_target().preferred_count)
-                    .then_some(Need::SpareCopy),
+                () => (copy_count < target.preferred_count).then_some(Need::SpareCopy),
             }
         };
         let needs = available

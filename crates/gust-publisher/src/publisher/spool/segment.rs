@@ -10,6 +10,7 @@ use gust_log::{
 use gust_wire::{ConnectionId, Instant};
 
 use super::IndexLog;
+use crate::publisher::copy_target::{CopyTarget, Redundancy};
 use crate::publisher::homes::Home;
 use crate::publisher::output::Output;
 use crate::{Receipt, SpooledSegment};
@@ -17,6 +18,19 @@ use crate::{Receipt, SpooledSegment};
 /// A relay keeps a segment for two hours and this long after its receipt. An older receipt cannot
 /// make a segment saved.
 const MAX_RECEIPT_AGE: Duration = Duration::from_secs(60);
+
+/// How long relays keep a segment after its save.
+const RETENTION: Duration = Duration::from_secs(7200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ShardState {
+    Unqueued,
+    /// It waits for a block, or its block for receipts.
+    Queued,
+    Stored,
+    /// Relays would refuse its shards as too old, so it needs further plain copies.
+    Expired,
+}
 
 #[derive(Debug)]
 pub(super) struct Segment {
@@ -31,9 +45,12 @@ pub(super) struct Segment {
     pub is_withheld: bool,
     pub is_synced: bool,
     pub is_overdue: bool,
+    /// This run has saved it.
     pub is_saved: bool,
-    /// It was queued for a block of shards.
-    pub needs_shards: bool,
+    pub saved_at: Option<Instant>,
+    /// An earlier run saved it by this Unix time in milliseconds. Its receipts were not kept, so this run collects new ones.
+    pub earlier_save_ms: Option<u64>,
+    pub shard_state: ShardState,
     pub receipts: Vec<Receipt>,
     /// The index that a relay must hold for its receipt to count, once it is signed.
     pub index: Option<Statement>,
@@ -65,7 +82,9 @@ impl Segment {
             is_synced: false,
             is_overdue: false,
             is_saved: false,
-            needs_shards: false,
+            saved_at: None,
+            earlier_save_ms: None,
+            shard_state: ShardState::Unqueued,
             receipts: Vec::new(),
             index: None,
             index_holders: Vec::new(),
@@ -90,6 +109,36 @@ impl Segment {
         }
         let is_missing = indexes.is_key_valid() && !self.index_holders.contains(&connection);
         self.index.clone().filter(|_| is_missing)
+    }
+
+    /// Returns whether this run or an earlier one has saved it.
+    pub fn is_reported_saved(&self) -> bool {
+        self.is_saved || self.earlier_save_ms.is_some()
+    }
+
+    pub fn get_copy_target(&self, redundancy: Redundancy) -> CopyTarget {
+        let has_shards = self.shard_state == ShardState::Stored || self.needs_shards(redundancy);
+        redundancy.get_copy_target(has_shards)
+    }
+
+    fn needs_shards(&self, redundancy: Redundancy) -> bool {
+        redundancy.uses_shards()
+            && matches!(self.shard_state, ShardState::Unqueued | ShardState::Queued)
+    }
+
+    /// Returns whether it outlasts a colluding fifth of the relays and two crashes.
+    pub fn is_spread(&self, redundancy: Redundancy) -> bool {
+        self.is_saved
+            && self.receipts.len() >= self.get_copy_target(redundancy).required_count
+            && !self.needs_shards(redundancy)
+    }
+
+    /// Returns whether relays no longer have to keep it at `now`, which is no earlier than `unix_ms`.
+    pub fn is_past_retention(&self, now: Instant, unix_ms: u64) -> bool {
+        let earlier_age = (self.earlier_save_ms)
+            .map(|saved_ms| Duration::from_millis(unix_ms.saturating_sub(saved_ms)));
+        let age = self.saved_at.map(|saved_at| now - saved_at);
+        age.or(earlier_age) >= Some(RETENTION)
     }
 
     pub fn iter_domains(&self) -> impl Iterator<Item = &Arc<str>> + Clone {

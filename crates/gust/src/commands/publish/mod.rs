@@ -43,7 +43,7 @@ use self::source::Source;
 use self::thumbnail::Thumbnails;
 use crate::credentials::{CredentialOptions, create_first_identity};
 use crate::events::EventWriter;
-use crate::exit::UsageError;
+use crate::exit::{UnconfirmedError, UsageError};
 use crate::options::{
     NetworkOption, add_streamer_peers, get_state_home, list_peer_caches, parse_key_lifetime,
 };
@@ -84,7 +84,7 @@ pub struct PublishArgs {
     /// Directory for the high-water mark and unsaved segments [default: ~/.local/state/gust]
     #[arg(long, env = "GUST_STATE_DIRECTORY", value_name = "DIR")]
     state_directory: Option<PathBuf>,
-    /// Limit on unsaved segments, in MiB. At the limit input is paused, or the oldest are dropped if the reachable relays cannot save them
+    /// Limit on the segments that are not yet saved and spread, in MiB. At the limit input is paused, or the oldest are dropped if the reachable relays cannot take them
     #[arg(long, default_value_t = DEFAULT_MAX_SPOOL_BYTES >> 20, value_name = "MIB", value_parser = value_parser!(u64).range(16..=1 << 16))]
     spool_mib: u64,
     /// Also write the whole broadcast to this new file, as a signed recording
@@ -281,7 +281,7 @@ async fn forward_source(
                 event => {
                     link.print_link(publication.publisher(), reporter);
                     recorder.iter_mut().for_each(|recorder| recorder.record_event(&event));
-                    reporter.report_event(event)
+                    reporter.report_event(event, publication.publisher())
                 }
             },
             chunk = source.chunks.recv(), if publication.is_accepting_input() => match chunk {
@@ -330,6 +330,7 @@ fn explain_error(error: PublishError, publication: &Publication) -> anyhow::Erro
         (PublishError::Unreachable, Some(failure)) => {
             anyhow!("{error}; the last failure was {failure}")
         }
+        _ if error.is_unconfirmed() => UnconfirmedError(error.to_string()).into(),
         _ => error.into(),
     }
 }

@@ -55,7 +55,7 @@ impl Reporter {
         })
     }
 
-    pub fn report_event(&mut self, event: PublisherEvent) {
+    pub fn report_event(&mut self, event: PublisherEvent, publisher: &Publisher) {
         let (name, fields) = match event {
             PublisherEvent::Published(part) => {
                 let position = part.header.position;
@@ -73,9 +73,10 @@ impl Reporter {
             PublisherEvent::Saved { last, receipts } => {
                 let to_json = |receipt: &Receipt| json!({"relay": receipt.record.relay, "domain": receipt.domain});
                 let receipts: Vec<_> = receipts.iter().map(to_json).collect();
+                let sequence = last.position.sequence;
                 (
                     "saved",
-                    json!({"sequence": last.position.sequence, "receipts": receipts}),
+                    json!({"sequence": sequence, "receipts": receipts, "registered": publisher.is_registered(sequence)}),
                 )
             }
             PublisherEvent::Registered(record)
@@ -173,7 +174,9 @@ impl Reporter {
             "viewer_count": self.viewer_count,
             "has_saved": status.saved_through.is_some(),
             "late_segment_count": status.unsaved_segment_count.saturating_sub(NORMAL_UNSAVED_COUNT),
-            "is_registered": self.show == ShowState::Registered,
+            "abandoned_segment_count": status.abandoned_segment_count,
+            "is_registered": self.show == ShowState::Registered
+                && (status.saved_through).is_none_or(|sequence| publisher.is_registered(sequence)),
             "detail": detail,
             "link": link.map(ShareLink::to_string),
             "share_link": link.map(|link| link.to_player_url().unwrap_or_else(|| link.to_string())),
@@ -224,6 +227,8 @@ fn format_status(
                 DecimalBytes(status.spool_bytes)
             )
         }),
+        (status.abandoned_segment_count > 0)
+            .then(|| format!("{} segments abandoned", status.abandoned_segment_count)),
         (!detail.is_empty()).then(|| detail.to_owned()),
         status.key_last_sequence.map(|sequence| {
             let remaining = Duration::from_secs(sequence.saturating_sub(get_unix_ms() / 1000));
