@@ -55,6 +55,8 @@ pub struct StoredState {
     pub segments: Vec<SpooledSegment>,
     /// The segments of the spool of which no part could be read.
     pub unreadable_sequences: Vec<u64>,
+    /// Those of them whose read failed, which says nothing about the file.
+    pub failed_sequences: Vec<u64>,
     /// The record of signed segments.
     pub journal: Journal,
 }
@@ -67,7 +69,7 @@ pub enum DiskRequest {
     WriteState(PublisherState),
     /// Appends a part to its segment. It need not survive power loss before `SyncSegment`.
     AppendPart(Part),
-    /// Makes the segment with this sequence durable, because relays have not saved it in time.
+    /// Makes the segment with this sequence durable, because it is not spread in time.
     SyncSegment(u64),
     /// Reads the segment with this sequence. Answered by a [`DiskResponse`].
     ReadSegment(u64),
@@ -200,6 +202,7 @@ impl MemoryDisk {
             state: self.state.clone(),
             journal: self.journal.clone(),
             unreadable_sequences: Vec::new(),
+            failed_sequences: Vec::new(),
             segments: segments
                 .filter_map(|parts| SpooledSegment::from_parts(parts))
                 .collect(),

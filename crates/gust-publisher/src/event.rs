@@ -213,12 +213,19 @@ pub enum PublishError {
         "the show is saved, but its last record is not registered; the next `gust publish` with this state directory registers it"
     )]
     NotRegistered,
+    #[error(
+        "this show is saved, but an earlier run's show stays open until all of its holders have answered or left the network; the next `gust publish` with this state directory asks them again"
+    )]
+    NotClosed,
 }
 
 impl PublishError {
-    /// Returns whether this run's video is all saved, and only its durability or its record is unconfirmed.
+    /// Returns whether this run's video is all saved, and only its durability or a record is unconfirmed.
     pub fn is_unconfirmed(self) -> bool {
-        matches!(self, Self::NotSpread { .. } | Self::NotRegistered)
+        matches!(
+            self,
+            Self::NotSpread { .. } | Self::NotRegistered | Self::NotClosed
+        )
     }
 }
 

@@ -573,3 +573,64 @@ fn next_run_removes_the_files_that_are_past_retention_and_uploads_an_unsaved_bac
     };
     assert!(setup.order.iter().filter(is_holder).count() >= 7);
 }
+
+#[test]
+fn power_loss_spares_the_files_of_saved_segments_that_are_not_spread() {
+    for relay_count in [15, 24] {
+        let mut setup = Setup::start(relay_count, 13);
+        setup.set_quotas(HOME_COUNT, 0);
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.run_for_seconds(18);
+        let streamer = setup.network.get_client(publisher);
+        let mut spool = streamer.get_spool().clone();
+        spool.lose_power();
+        assert!(streamer.list_saved_sequences().len() >= 15);
+        assert!(spool.load_state().unreadable_sequences.len() <= 3);
+    }
+}
+
+#[test]
+fn restart_leaves_a_show_open_until_every_holder_has_answered() {
+    for has_power_loss in [false, true] {
+        let mut setup = Setup::start(9, 14);
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.run_for(Duration::from_millis(6300));
+        setup.network.kill_process(publisher);
+        let streamer = setup.network.get_client(publisher);
+        let (mut spool, broadcast) = (
+            streamer.get_spool().clone(),
+            streamer.list_parts()[0].header.broadcast,
+        );
+        if has_power_loss {
+            spool.lose_power();
+        }
+        let holder = setup.order[1];
+        setup.network.cut_power(holder);
+        let credentials = Credentials::Identity(setup.identity.clone());
+        let config = PublisherConfig::new(setup.network.get_network().clone(), credentials);
+        let second = setup.network.start_publisher_with(config, spool);
+        setup.network.run_for_seconds(5);
+        let exit = setup.wait_for_exit(second);
+        assert_eq!(exit.result, Err(PublishError::NotClosed));
+        assert!(exit.delay < Duration::from_secs(10));
+        let is_closed = |event: &PublisherEvent| match event {
+            PublisherEvent::Recorded(record) => {
+                record.broadcast == broadcast && record.state != gust_log::BroadcastState::Open
+            }
+            event => matches!(event, PublisherEvent::Abandoned { .. }),
+        };
+        assert!(!setup.iter_events(second).any(is_closed));
+        setup.network.start_relay(holder);
+        let third = setup.restart_publisher(second);
+        setup.network.run_for_seconds(10);
+        let expected = has_power_loss.then_some(PublishError::NotSaved { segment_count: 1 });
+        assert_eq!(setup.wait_for_exit(third).result.err(), expected);
+        let stored = setup.network.get_client(third).get_spool().load_state();
+        assert!(stored.segments.is_empty() && stored.unreadable_sequences.is_empty());
+        assert_eq!(stored.state.unsettled_broadcasts, []);
+        let mut events = setup.iter_events(third);
+        assert!(
+            events.any(|event| matches!(event, PublisherEvent::Recorded(_)) && is_closed(event))
+        );
+    }
+}

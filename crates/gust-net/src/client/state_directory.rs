@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use gust_log::{ChannelId, ChannelVerifier, NetworkId, Part, Position};
 use gust_publisher::{
-    DiskRequest, DiskResponse, Journal, JournalEntry, MemoryDisk, PublisherState, SpooledSegment,
+    DiskRequest, DiskResponse, JournalEntry, MemoryDisk, PublisherState, SpooledSegment,
     StoredState,
 };
 use gust_viewer::fetch::RecordingWriter;
@@ -15,7 +15,7 @@ use gust_wire::Network;
 
 use super::journal_files::{JournalWriter, read_journal};
 use super::sync_thread::{SyncRequest, SyncThread};
-use crate::files::TomlFile;
+use crate::files::{FileErrorKind, TomlFile};
 
 /// A segment file is this magic, the version, and the postcard encoding of each part. Signatures
 /// and hashes take the role of checksums.
@@ -70,6 +70,8 @@ pub(super) struct StateDirectory {
     unwritten: MemoryDisk,
     /// The same for the journal, oldest first.
     unwritten_entries: VecDeque<JournalEntry>,
+    /// The segments whose files stay until their entries in `unwritten_entries` are written.
+    deferred_removals: Vec<u64>,
     /// The segment whose write failed. Its later parts must not follow a torn record.
     failed_sequence: Option<u64>,
     has_reported_failure: bool,
@@ -92,13 +94,7 @@ impl StateDirectory {
             TryLockError::WouldBlock => OpenError::Locked(root.to_owned()),
             TryLockError::Error(error) => create_error(error),
         })?;
-        let journal = match read_journal(root, channel, network.id()) {
-            Err(error) if error.kind() != io::ErrorKind::Unsupported => {
-                tracing::warn!(%error, "cannot read the journal in {}; run `gust key vouch` once it is readable", channel_directory.display());
-                Journal::default()
-            }
-            result => result.map_err(create_error)?,
-        };
+        let journal = read_journal(root, channel, network.id()).map_err(create_error)?;
         gust_platform::create_directory(&spool_directory, 0o700).map_err(create_error)?;
         let state_path = channel_directory.join("state.toml");
         let directory = Self {
@@ -109,13 +105,14 @@ impl StateDirectory {
             journal: JournalWriter::new(root, channel, network.id()),
             unwritten: MemoryDisk::default(),
             unwritten_entries: VecDeque::new(),
+            deferred_removals: Vec::new(),
             failed_sequence: None,
             has_reported_failure: false,
             has_reported_read_failure: false,
             _lock: lock,
         };
         let stored = StoredState {
-            state: directory.read_state(),
+            state: directory.read_state().map_err(create_error)?,
             journal,
             ..directory.scan_spool().map_err(create_error)?
         };
@@ -156,9 +153,15 @@ impl StateDirectory {
             }
             DiskRequest::RemoveSegment(sequence) => {
                 self.unwritten.execute_request(request);
-                Ok(Some(SyncRequest::RemoveFile(
-                    self.get_segment_path(sequence),
-                )))
+                let is_unwritten = self.unwritten_entries.iter().rev().any(|entry| {
+                    matches!(entry, JournalEntry::Signed(segment) if segment.last.position.sequence == sequence)
+                });
+                let path = self.get_segment_path(sequence);
+                if is_unwritten && path.exists() {
+                    self.deferred_removals.push(sequence);
+                    return None;
+                }
+                Ok(Some(SyncRequest::RemoveFile(path)))
             }
         };
         let result = sync_request
@@ -221,8 +224,12 @@ impl StateDirectory {
         while let Some(entry) = self.unwritten_entries.front() {
             let paths = self.journal.append_entry(entry)?;
             self.sync_thread
-                .submit_request(SyncRequest::SyncPaths(paths));
+                .submit_request(SyncRequest::SyncJournal(paths));
             self.unwritten_entries.pop_front();
+        }
+        for sequence in std::mem::take(&mut self.deferred_removals) {
+            (self.sync_thread)
+                .submit_request(SyncRequest::RemoveFile(self.get_segment_path(sequence)));
         }
         Ok(())
     }
@@ -251,21 +258,25 @@ impl StateDirectory {
         Some(response)
     }
 
-    fn read_state(&self) -> PublisherState {
-        let state = PublisherState::read_file(&self.state_path).unwrap_or_else(|error| {
-            if !error.is_not_found() {
+    /// Returns the default only for a missing or damaged file. After any other error it would replace a good one.
+    fn read_state(&self) -> io::Result<PublisherState> {
+        let state = match PublisherState::read_file(&self.state_path) {
+            Ok(state) => state,
+            Err(error) if error.is_not_found() => PublisherState::default(),
+            Err(error) if is_damage(&error.kind) => {
                 tracing::warn!("{error}; starting from the relays' state");
+                PublisherState::default()
             }
-            PublisherState::default()
-        });
+            Err(error) => return Err(io::Error::other(error)),
+        };
         if state.is_consistent() {
-            return state;
+            return Ok(state);
         }
         tracing::warn!(
             "{} is damaged: its sequences contradict each other; starting from the relays' state",
             self.state_path.display()
         );
-        PublisherState::default()
+        Ok(PublisherState::default())
     }
 
     fn scan_spool(&self) -> io::Result<StoredState> {
@@ -280,26 +291,32 @@ impl StateDirectory {
                 continue;
             };
             let path = entry.path();
-            match self
-                .read_segment(sequence)
-                .map(|parts| SpooledSegment::from_parts(&parts))
-            {
+            match (self.recover_segment(sequence)).or_else(|_| self.recover_segment(sequence)) {
                 Ok(Some(segment)) => {
                     stored.segments.push(segment);
                     continue;
                 }
-                Ok(None) => {
-                    tracing::warn!("removing {}, which holds no valid part", path.display());
-                    fs::remove_file(path)?;
-                }
+                // It stays until the publisher knows what became of its segment.
+                Ok(None) => tracing::warn!("{} holds no valid part", path.display()),
                 Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
                 Err(error) => {
-                    tracing::warn!(%error, "cannot read {}; it stays for the next run", path.display())
+                    tracing::warn!(%error, "cannot read {}; it stays for the next run", path.display());
+                    stored.failed_sequences.push(sequence);
                 }
             }
             stored.unreadable_sequences.push(sequence);
         }
         Ok(stored)
+    }
+
+    /// Describes the file of `sequence`, and cuts it after its last valid part, so that downloaded parts can follow.
+    fn recover_segment(&self, sequence: u64) -> io::Result<Option<SpooledSegment>> {
+        let (parts, torn_offset) = self.decode_segment(sequence)?;
+        if let Some(length) = torn_offset {
+            let path = self.get_segment_path(sequence);
+            File::options().write(true).open(path)?.set_len(length)?;
+        }
+        Ok(SpooledSegment::from_parts(&parts))
     }
 
     fn append_part(&mut self, part: Part) -> io::Result<()> {
@@ -332,6 +349,11 @@ impl StateDirectory {
 
     /// Returns the parts that precede the first torn or corrupt one.
     fn read_segment(&self, sequence: u64) -> io::Result<Vec<Part>> {
+        Ok(self.decode_segment(sequence)?.0)
+    }
+
+    /// Also returns the offset of the bytes that follow those parts, if there are any.
+    fn decode_segment(&self, sequence: u64) -> io::Result<(Vec<Part>, Option<u64>)> {
         let path = self.get_segment_path(sequence);
         let bytes = fs::read(&path)?;
         let mut remaining = match bytes.strip_prefix(SEGMENT_MAGIC) {
@@ -356,12 +378,30 @@ impl StateDirectory {
             parts.push(part.to_part());
             remaining = rest;
         }
-        Ok(parts)
+        // Part 0 is written with the magic.
+        let offset = if parts.is_empty() {
+            0
+        } else {
+            bytes.len() - remaining.len()
+        };
+        Ok((parts, (offset < bytes.len()).then_some(offset as u64)))
     }
 
     fn get_segment_path(&self, sequence: u64) -> PathBuf {
         self.spool_directory
             .join(format!("{sequence}{SEGMENT_SUFFIX}"))
+    }
+}
+
+/// Returns whether `kind` shows that no program can read the file.
+fn is_damage(kind: &FileErrorKind) -> bool {
+    match kind {
+        // Bytes that are not UTF-8.
+        FileErrorKind::Io(error) => error.kind() == io::ErrorKind::InvalidData,
+        FileErrorKind::UnsupportedVersion { found, expected } => {
+            !found.parse().is_ok_and(|version: u32| version > *expected)
+        }
+        _ => true,
     }
 }
 

@@ -19,6 +19,8 @@ const SLOW_ROUND_DURATION: Duration = Duration::from_secs(3);
 pub(super) enum SyncRequest {
     WriteState(PublisherState),
     SyncPaths(Vec<PathBuf>),
+    /// Is repeated in each round until it succeeds.
+    SyncJournal(Vec<PathBuf>),
     /// Removes a spool file, once its journal entry is durable: nothing else can then vouch for it.
     RemoveFile(PathBuf),
 }
@@ -50,13 +52,15 @@ impl SyncThread {
 fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
     let directory = state_path.parent().unwrap_or(&state_path).display();
     let (mut has_reported_failure, mut has_reported_delay) = (false, false);
+    let (mut journal_paths, mut removed) = (BTreeSet::new(), BTreeSet::new());
     while let Ok(first) = requests.recv() {
         let started_at = Instant::now();
-        let (mut state, mut synced, mut removed) = (None, BTreeSet::new(), BTreeSet::new());
+        let (mut state, mut synced) = (None, BTreeSet::new());
         for request in [first].into_iter().chain(requests.try_iter()) {
             match request {
                 SyncRequest::WriteState(newer) => state = Some(newer),
                 SyncRequest::SyncPaths(paths) => synced.extend(paths),
+                SyncRequest::SyncJournal(paths) => journal_paths.extend(paths),
                 SyncRequest::RemoveFile(path) => removed.extend([path]),
             }
         }
@@ -66,10 +70,22 @@ fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
         let syncs = synced
             .difference(&removed)
             .map(|path| File::open(path)?.sync_all());
-        let results = writes
-            .chain(syncs)
-            .chain(removed.iter().map(fs::remove_file));
-        for error in results.filter_map(Result::err) {
+        let mut errors = Vec::from_iter(writes.chain(syncs).filter_map(Result::err));
+        journal_paths.retain(|path| {
+            let error = File::open(path).and_then(|file| file.sync_all()).err();
+            // The journal removes its oldest files.
+            let is_retried =
+                (error.as_ref()).is_some_and(|error| error.kind() != io::ErrorKind::NotFound);
+            errors.extend(error);
+            is_retried
+        });
+        if journal_paths.is_empty() {
+            let results = std::mem::take(&mut removed)
+                .into_iter()
+                .map(fs::remove_file);
+            errors.extend(results.filter_map(Result::err));
+        }
+        for error in errors {
             if !std::mem::replace(&mut has_reported_failure, true) {
                 tracing::warn!(%error, "cannot write {directory}; unsaved segments may not survive a restart");
             }

@@ -395,7 +395,7 @@ impl Publisher {
         self.count_waiting_receipts(now, None);
         if let Phase::Saving { ended_at, .. } = self.phase {
             // A segment that cannot be saved must not hold up the shards of the others.
-            if self.spool.unsaved_count() == 0
+            if self.spool.unsaved_count() == self.spool.count_undecided()
                 || now - ended_at.max(self.spool.last_receipt_at()) >= FINAL_COPY_TIMEOUT
             {
                 self.spreading.end_broadcast();
@@ -410,11 +410,12 @@ impl Publisher {
             }
             _ => &[],
         };
+        let other_homes = [other_homes, self.spool.get_awaited_holders()].concat();
         (self.homes).set_expired_shards(self.spool.has_expired_shards());
         let has_enough_relays = (self.homes).maintain_links(
             now,
             order,
-            other_homes,
+            &other_homes,
             &mut self.retries,
             &mut self.output,
         );
@@ -462,7 +463,11 @@ impl Publisher {
         self.spool.mark_skipped(now, self.queue.resumed_sequence());
         if self.discovery.is_confirmed() && self.gate.is_open() {
             let records = self.known_broadcasts.iter_records(self.control.floor());
-            (self.spool).check_recovered(now, records, &self.homes, &mut self.output);
+            let order = self.discovery.directory.order();
+            let has_left = |id| {
+                !self.discovery.is_order_truncated() && order.iter().all(|relay| relay.id() != id)
+            };
+            (self.spool).check_recovered(now, records, has_left, &self.homes, &mut self.output);
         }
         // A copy of the state directory that is still running shows a head above the mark within seconds.
         let mark = self
@@ -644,12 +649,14 @@ impl Publisher {
                         self.discovery.directory.domain_count(),
                         &self.homes,
                     ));
-        (!is_waiting).then(
-            || match self.spool.unsaved_count() + self.spool.lost_count() {
+        (!is_waiting).then(|| {
+            match self.spool.unsaved_count() - self.spool.count_undecided()
+                + self.spool.lost_count()
+            {
                 0 => result,
                 segment_count => result.and(Err(PublishError::NotSaved { segment_count })),
-            },
-        )
+            }
+        })
     }
 
     /// Returns what an exit leaves unconfirmed, and warns of the segments that are not spread.
@@ -662,6 +669,8 @@ impl Publisher {
                 kept_count,
                 dropped_count,
             })
+        } else if self.spool.is_recovering() {
+            Err(PublishError::NotClosed)
         } else if !self.registration.is_registered(now) {
             Err(PublishError::NotRegistered)
         } else {
@@ -685,7 +694,7 @@ impl Publisher {
         if !self.state.unsettled_broadcasts.is_empty() {
             self.write_state();
         }
-        self.spool.remove_spread(now, &mut self.output);
+        self.spool.close_files(now, &mut self.output);
         self.output.emit_event(PublisherEvent::Stopped(result));
     }
 }

@@ -17,7 +17,9 @@ use super::output::Output;
 use super::show_log::{ShowLog, UPDATE_INTERVAL};
 use super::spool::Findings;
 use crate::clock::BroadcastClock;
-use crate::{PublisherConfig, PublisherEvent, PublisherState, PublisherWarning, StoredState};
+use crate::{
+    AbandonReason, PublisherConfig, PublisherEvent, PublisherState, PublisherWarning, StoredState,
+};
 
 /// Bootstrap relays that list the registrars besides the homes, so that three colluding homes are no majority.
 const BOOTSTRAP_INTRODUCER_COUNT: usize = 4;
@@ -148,6 +150,10 @@ impl Registration {
             PublisherEvent::Saved { last, .. } => {
                 (self.log).resolve_segment(now, last.position.sequence, SaveState::Saved)
             }
+            PublisherEvent::Abandoned {
+                sequence,
+                reason: AbandonReason::Unconfirmed,
+            } => (self.log).resolve_segment(now, *sequence, SaveState::Pending),
             PublisherEvent::Abandoned { sequence, .. } => {
                 (self.log).resolve_segment(now, *sequence, SaveState::Abandoned)
             }

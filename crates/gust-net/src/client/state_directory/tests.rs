@@ -82,7 +82,7 @@ fn an_unreadable_file_is_not_taken_for_a_damaged_one_and_does_not_prevent_a_star
     assert_eq!(
         open_directory(&root.path().join("copy"), 0)
             .1
-            .unreadable_sequences,
+            .failed_sequences,
         [5]
     );
     assert!(copy.exists());
@@ -147,7 +147,10 @@ fn a_high_water_mark_that_contradicts_the_rest_of_the_state_is_discarded() {
             ..PublisherState::default()
         };
         state.write_file(&directory.state_path).unwrap();
-        assert_eq!(directory.read_state().high_water_sequence, expected);
+        assert_eq!(
+            directory.read_state().unwrap().high_water_sequence,
+            expected
+        );
     }
 }
 
@@ -169,4 +172,94 @@ fn a_journal_entry_that_cannot_be_written_is_repeated_by_the_next_one_or_at_the_
         let journal = read_journal(root.path(), channel, network).unwrap();
         assert_eq!(journal.segments().len(), 1);
     }
+}
+
+#[test]
+fn only_a_missing_or_damaged_state_file_counts_as_a_first_run() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, _) = open_directory(root.path(), 0);
+    let path = &directory.state_path;
+    PublisherState::default().write_file(path).unwrap();
+    let newer = (fs::read_to_string(path).unwrap()).replace("version = 1", "version = 2");
+    for (bytes, is_ok) in [
+        (newer.as_bytes(), false),
+        (b"", true),
+        (b"\0\0", true),
+        (b"\xff", true),
+    ] {
+        fs::write(path, bytes).unwrap();
+        assert_eq!(directory.read_state().is_ok(), is_ok, "{bytes:?}");
+    }
+    fs::remove_file(path).unwrap();
+    assert!(directory.read_state().is_ok());
+    fs::create_dir(path).unwrap();
+    assert!(directory.read_state().is_err());
+}
+
+#[test]
+fn parts_that_are_appended_to_a_torn_file_are_readable() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    let parts = create_parts();
+    for part in &parts[..2] {
+        directory.execute_request(DiskRequest::AppendPart(part.clone()));
+    }
+    let file = File::options()
+        .write(true)
+        .open(directory.get_segment_path(5))
+        .unwrap();
+    file.set_len(file.metadata().unwrap().len() - 10).unwrap();
+    assert_eq!(directory.scan_spool().unwrap().segments.len(), 1);
+    for part in &parts[1..] {
+        directory.execute_request(DiskRequest::AppendPart(part.clone()));
+    }
+    assert!(directory.read_segment(5).unwrap() == parts);
+}
+
+#[test]
+fn a_spool_file_stays_until_its_journal_entry_is_written() {
+    for is_repaired in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let (mut directory, _) = open_directory(root.path(), 0);
+        let name = format!("journal-{:.16}", NetworkId([0; 32]));
+        let journal_path = directory.state_path.with_file_name(name);
+        fs::write(&journal_path, "a file in place of the directory").unwrap();
+        for part in create_parts() {
+            directory.execute_request(DiskRequest::AppendPart(part));
+        }
+        directory.execute_request(create_journal_request());
+        directory.execute_request(DiskRequest::RemoveSegment(5));
+        if is_repaired {
+            fs::remove_file(journal_path).unwrap();
+        }
+        let segment_path = directory.get_segment_path(5);
+        directory.close();
+        assert_eq!(segment_path.exists(), !is_repaired);
+    }
+}
+
+#[test]
+fn a_spool_file_stays_while_the_journal_cannot_be_synced() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("5.segment");
+    fs::write(&path, "").unwrap();
+    let thread = SyncThread::spawn(root.path().join("state.toml"));
+    thread.submit_request(SyncRequest::SyncJournal(vec![path.join("not-a-directory")]));
+    thread.submit_request(SyncRequest::RemoveFile(path.clone()));
+    thread.finish_requests();
+    assert!(path.exists());
+}
+
+#[test]
+fn a_file_without_a_valid_part_outlasts_a_start_and_takes_a_download() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    fs::write(directory.get_segment_path(5), b"GUSTSPOL\x01\0").unwrap();
+    for _ in 0..2 {
+        assert_eq!(directory.scan_spool().unwrap().unreadable_sequences, [5]);
+    }
+    for part in create_parts() {
+        directory.execute_request(DiskRequest::AppendPart(part));
+    }
+    assert!(directory.read_segment(5).unwrap() == create_parts());
 }

@@ -1,4 +1,6 @@
 //! Asks the homes what they hold of an earlier run, whose last writes may not have reached the disk.
+//!
+//! Any one holder may be the only honest one that has a later part, so no timeout replaces its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -7,8 +9,8 @@ use std::time::Duration;
 
 use gust_log::{
     BroadcastId, BroadcastRecord, BroadcastState, ChannelId, Hash, NetworkId, Part, Position,
-    Progress, Rejection, RelayId, SAVED_DOMAIN_COUNT, SaveState, SignedHeader, Statement,
-    count_domains,
+    Progress, RECORD_LIFETIME, Rejection, RelayId, SAVED_DOMAIN_COUNT, SaveState, SignedHeader,
+    Statement, count_domains,
 };
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, Outbox, SegmentId,
@@ -21,7 +23,8 @@ use crate::{PublisherConfig, SpooledSegment, StoredState};
 const QUERY_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many queries three answers, or all of fewer, are enough.
 const QUORUM_QUERY_COUNT: u32 = 4;
-/// Homes that neither answer nor prove their claim delay the result by at most this many queries.
+/// Relays that are no holders, and claims without a proof, delay the result by at most this many queries. An exit waits
+/// as long for the holders.
 const MAX_QUERY_COUNT: u32 = 20;
 
 #[derive(Debug)]
@@ -43,6 +46,10 @@ pub(super) struct HolderCheck {
     stored_progress: BTreeMap<BroadcastId, Progress>,
     /// The relays that those name. No other relay's receipt has counted.
     holders: BTreeMap<BroadcastId, BTreeSet<RelayId>>,
+    /// The broadcasts whose end, or one of whose segments, only the holders can confirm.
+    doubtful_broadcasts: BTreeSet<BroadcastId>,
+    /// Their holders that have yet to answer.
+    awaited_holders: Vec<RelayId>,
     findings: Findings,
     /// The sequences whose hash an index of any key has.
     indexed_sequences: BTreeSet<u64>,
@@ -54,7 +61,9 @@ pub(super) struct HolderCheck {
     /// The linked parts that each link is sending, from part 0.
     downloads: BTreeMap<ConnectionId, Vec<Part>>,
     next_query_at: Instant,
+    /// It stops at [`QUORUM_QUERY_COUNT`] while a holder is awaited, whose answer may still be disputed.
     query_count: u32,
+    total_query_count: u32,
     is_complete: bool,
 }
 
@@ -75,7 +84,7 @@ pub(in crate::publisher) struct Findings {
     pub progress: BTreeMap<BroadcastId, Progress>,
     /// From here on, the next two fields are complete.
     pub first_sequence: u64,
-    /// The sequences whose hash an index or the journal has.
+    /// The sequences whose hash an index or the journal has, and those that may be saved without either being known.
     pub stated_sequences: BTreeSet<u64>,
     /// Those that relays in three domains list, and the lost ones that a statement calls saved.
     pub saved_sequences: BTreeSet<u64>,
@@ -126,6 +135,12 @@ impl HolderCheck {
                 ..=state.high_water_sequence,
             stored_progress: BTreeMap::new(),
             holders: BTreeMap::new(),
+            doubtful_broadcasts: (records.clone().filter(|record| {
+                Some(record.broadcast) <= last_broadcast && is_doubtful(record, stored)
+            }))
+            .map(|record| record.broadcast)
+            .collect(),
+            awaited_holders: Vec::new(),
             findings: Findings::default(),
             indexed_sequences: BTreeSet::new(),
             index_hashes: BTreeSet::new(),
@@ -138,6 +153,7 @@ impl HolderCheck {
             answers: BTreeMap::new(),
             next_query_at: Instant::default(),
             query_count: 0,
+            total_query_count: 0,
             is_complete: false,
         };
         records.for_each(|record| check.add_record(record));
@@ -148,19 +164,52 @@ impl HolderCheck {
         self.is_complete
     }
 
+    /// Returns whether an exit should no longer wait for the result.
+    pub fn is_overdue(&self) -> bool {
+        self.total_query_count >= MAX_QUERY_COUNT && !self.awaited_holders.is_empty()
+    }
+
+    pub fn awaited_holders(&self) -> &[RelayId] {
+        &self.awaited_holders
+    }
+
+    /// Finds the holders that have yet to answer for the doubtful broadcasts and `doubtful_sequences`. The homes answer
+    /// for one that `has_left`. None is asked for a broadcast that is older at `unix_ms` than any record or copy lasts.
+    pub fn update_awaited_holders(
+        &mut self,
+        doubtful_sequences: impl Iterator<Item = u64>,
+        has_left: impl Fn(RelayId) -> bool,
+        unix_ms: u64,
+    ) {
+        for sequence in doubtful_sequences {
+            let id = (self.holders.keys()).rfind(|id| id.first_sequence <= sequence);
+            self.doubtful_broadcasts.extend(id);
+        }
+        let min_sequence = (unix_ms / 1000).saturating_sub(RECORD_LIFETIME.as_secs());
+        let holders = (self.doubtful_broadcasts.iter())
+            .filter(|id| id.compute_sequences(&self.stored_progress[id]).end > min_sequence)
+            .flat_map(|id| &self.holders[id]);
+        let has_answered = |relay| self.answers.values().any(|answer| answer.relay == relay);
+        self.awaited_holders = (BTreeSet::from_iter(holders.copied()).into_iter())
+            .filter(|&relay| !has_answered(relay) && !has_left(relay))
+            .collect();
+    }
+
+    /// Keeps `sequence` pending, since the answers do not show that it is unsaved.
+    pub fn keep_pending(&mut self, sequence: u64) {
+        self.findings.stated_sequences.insert(sequence);
+    }
+
     pub fn into_findings(mut self) -> Findings {
         for sequence in BTreeSet::from_iter(self.iter_listed().map(|id| id.sequence)) {
             if !self.is_stated_saved(sequence) {
                 self.confirm_save(sequence);
             }
         }
+        (self.findings.stated_sequences)
+            .extend(self.stated_hashes.iter().map(|(sequence, _)| *sequence));
         Findings {
             first_sequence: *self.sequences.start(),
-            stated_sequences: self
-                .stated_hashes
-                .iter()
-                .map(|(sequence, _)| *sequence)
-                .collect(),
             ..self.findings
         }
     }
@@ -262,13 +311,12 @@ impl HolderCheck {
     }
 
     /// Asks the homes that have not answered, and returns whether the answers have just come to suffice. While one
-    /// `is_disputed` they do not, and a lost segment that `lacks_holder` gives that one time to connect.
+    /// `is_disputed`, or a holder is awaited, they do not.
     pub fn advance_check(
         &mut self,
         now: Instant,
         homes: &Homes,
         is_disputed: bool,
-        lacks_holder: bool,
         outbox: &mut Outbox,
     ) -> bool {
         let connections = homes.iter_responsive(now).map(|home| home.connection);
@@ -279,6 +327,7 @@ impl HolderCheck {
         }
         if now >= self.next_query_at {
             (self.next_query_at, self.query_count) = (now + QUERY_INTERVAL, self.query_count + 1);
+            self.total_query_count += 1;
             for &connection in &unanswered {
                 let request = ArchiveMessage::List {
                     channel: self.channel,
@@ -288,8 +337,12 @@ impl HolderCheck {
                 outbox.send_control(connection, request);
             }
         }
+        if !self.awaited_holders.is_empty() {
+            self.query_count = self.query_count.min(QUORUM_QUERY_COUNT);
+            return false;
+        }
         let (has_all, has_enough) = (unanswered.is_empty(), answered.len() >= SAVED_DOMAIN_COUNT);
-        let has_quorum = has_all && has_enough && !lacks_holder
+        let has_quorum = has_all && has_enough
             || (has_all || has_enough) && self.query_count >= QUORUM_QUERY_COUNT;
         self.is_complete = has_quorum && !is_disputed || self.query_count >= MAX_QUERY_COUNT;
         self.is_complete
@@ -321,10 +374,9 @@ impl HolderCheck {
         .then(|| std::mem::take(parts))
     }
 
-    /// Returns whether `id` is a stated segment that no statement calls saved.
+    /// Returns whether `id` is a stated segment. A saved one is needed too, since its file shows that it may not be spread.
     pub fn needs_download(&self, id: &SegmentId) -> bool {
         self.stated_hashes.contains(&(id.sequence, id.last_hash))
-            && !self.is_stated_saved(id.sequence)
     }
 
     /// Returns whether a statement says that `sequence` is saved, or three domains list the segment that an index
@@ -340,11 +392,6 @@ impl HolderCheck {
             self.findings.saved_sequences.insert(sequence);
         }
         is_saved
-    }
-
-    /// Returns whether a holder of the broadcast at `sequence` has not answered.
-    pub fn lacks_holder(&self, sequence: u64) -> bool {
-        (self.iter_holder_answers(sequence)).any(|answer| answer.is_none())
     }
 
     /// Returns whether every holder has shown that it has no index with the hash of `sequence`, without which no receipt
@@ -364,10 +411,21 @@ impl HolderCheck {
             .map(|&relay| self.answers.values().find(|answer| answer.relay == relay))
     }
 
-    fn is_stated_saved(&self, sequence: u64) -> bool {
+    pub fn is_stated_saved(&self, sequence: u64) -> bool {
         (self.stored_progress.iter().chain(&self.findings.progress)).any(|(broadcast, progress)| {
             let offset = sequence.checked_sub(broadcast.first_sequence);
             offset.and_then(|offset| progress.get_state(offset)) == Some(SaveState::Saved)
         })
     }
+}
+
+/// Returns whether a restart would close `record`, or abandon a pending segment that the journal lacks.
+fn is_doubtful(record: &BroadcastRecord, stored: &StoredState) -> bool {
+    let mut pending_offsets = (record.progress.iter_runs())
+        .filter(|(_, state)| *state == SaveState::Pending)
+        .flat_map(|(offsets, _)| offsets);
+    let first_sequence = record.broadcast.first_sequence;
+    record.state < BroadcastState::Aborted
+        || pending_offsets
+            .any(|offset| (stored.journal.find_segment(first_sequence + offset)).is_none())
 }

@@ -80,6 +80,8 @@ pub(super) struct Spool {
     /// Saved segments that this run has removed before they were spread or past retention.
     dropped_count: usize,
     warned_dropped_count: usize,
+    /// Saved segments of an earlier run whose files could not be read, and stay for the next one.
+    unread_count: usize,
     next_spread_warning_at: Instant,
     redundancy: Redundancy,
     /// The relays' Unix time in milliseconds, or 0 until it is known.
@@ -128,6 +130,7 @@ impl Spool {
             last_receipt_at: now,
             dropped_count: 0,
             warned_dropped_count: 0,
+            unread_count: 0,
             next_spread_warning_at: now,
             redundancy: Redundancy::default(),
             relay_time_ms: 0,
@@ -192,7 +195,12 @@ impl Spool {
 
     pub fn unsaved_count(&self) -> usize {
         let whole = self.iter_unsaved().filter(|(_, segment)| !segment.is_torn);
-        whole.count() + self.unchecked.len() + self.lost.len()
+        whole.count() + self.count_undecided()
+    }
+
+    /// Returns the number of an earlier run's segments that wait for the answers of their holders.
+    pub fn count_undecided(&self) -> usize {
+        self.unchecked.len() + self.lost.len()
     }
 
     pub fn saved_through(&self) -> Option<u64> {
@@ -210,8 +218,8 @@ impl Spool {
         // One relay can raise the count at will.
         let is_refused = self.refusal_count >= MAX_REFUSAL_COUNT
             && count_domains(storing.map(|home| home.relay.domain())) < SAVED_DOMAIN_COUNT;
-        !self.unchecked.is_empty()
-            || !self.lost.is_empty()
+        self.count_undecided() > 0
+            && !(self.holder_check.as_ref()).is_some_and(HolderCheck::is_overdue)
             || !is_refused
                 && self.iter_unsaved().any(|(_, segment)| {
                     segment.read_failure_count < MAX_READ_FAILURE_COUNT
@@ -547,7 +555,8 @@ impl Spool {
         }
         // After a failover the homes usually save the segment by themselves.
         let extension = RECEIPT_TIMEOUT * u32::from(is_in_handover);
-        self.mark_overdue(now, extension, homes, output);
+        self.sync_segments(|segment| segment.is_overdue_by(now, Duration::ZERO), output);
+        self.mark_overdue(now, extension, homes);
         let late = self
             .iter_unsaved()
             .next()
@@ -561,21 +570,27 @@ impl Spool {
         self.has_warned = late.is_some();
     }
 
+    /// Makes the files that are `is_due` durable. Until a segment is spread, its file may be the only honest copy.
+    fn sync_segments(&mut self, is_due: impl Fn(&Segment) -> bool, output: &mut Output) {
+        for (&sequence, segment) in self.retained.iter_mut().chain(&mut self.segments) {
+            if is_due(segment) && !std::mem::replace(&mut segment.is_synced, true) {
+                output.request_disk(DiskRequest::SyncSegment(sequence));
+            }
+        }
+    }
+
+    /// Leaves only the files that the next run needs, and makes them durable.
+    pub fn close_files(&mut self, now: Instant, output: &mut Output) {
+        self.remove_spread(now, output);
+        self.sync_segments(|_| true, output);
+    }
+
     /// A home that misses a receipt that others sent gets a substitute. The substitute receives
     /// later segments from the swarm, which costs no uplink, unlike an offer for each.
-    fn mark_overdue(
-        &mut self,
-        now: Instant,
-        extension: Duration,
-        homes: &mut Homes,
-        output: &mut Output,
-    ) {
+    fn mark_overdue(&mut self, now: Instant, extension: Duration, homes: &mut Homes) {
         for (&sequence, segment) in &mut self.segments {
             if segment.is_overdue || !segment.is_overdue_by(now, Duration::ZERO) {
                 continue;
-            }
-            if !segment.is_saved && !std::mem::replace(&mut segment.is_synced, true) {
-                output.request_disk(DiskRequest::SyncSegment(sequence));
             }
             if segment.opened_at.is_some() && !segment.is_overdue_by(now, extension) {
                 continue;

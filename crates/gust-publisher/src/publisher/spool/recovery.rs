@@ -2,15 +2,16 @@
 //!
 //! A statement cannot be withdrawn, and a file may lack parts that relays hold. An open segment is therefore
 //! stated only if neither the disk nor the homes show a later part. One without a whole file is downloaded if the
-//! streamer has stated its hash, and is abandoned unless it was saved. It is called unsaved only if all holders deny it.
+//! streamer has stated its hash, and is abandoned only if all holders deny it. Otherwise it stays pending.
 
 use gust_log::{
-    ChannelVerifier, Part, Rejection, RenditionSet, SaveState, SignedHeader,
+    ChannelVerifier, Part, Rejection, RelayId, RenditionSet, SaveState, SignedHeader,
     VerifiedBroadcastRecord,
 };
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Listing, SegmentId};
 
 use super::holder_check::{Findings, HolderCheck};
+use super::segment::RETENTION;
 use super::{Segment, Spool};
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
@@ -27,6 +28,10 @@ pub(super) struct Loss {
     /// The journal has it, so it was not withheld.
     pub is_released: bool,
     pub prefix: Option<SpooledSegment>,
+    /// The earlier run had not removed its file, so it may not be spread.
+    pub has_file: bool,
+    /// Reading its file failed, so a later run may find it whole.
+    pub has_read_failed: bool,
 }
 
 impl Spool {
@@ -38,7 +43,11 @@ impl Spool {
     ) {
         let is_released = |sequence| stored.journal.find_segment(sequence).is_some();
         for &sequence in &stored.unreadable_sequences {
-            self.lost.entry(sequence).or_default().is_released = is_released(sequence);
+            let loss = self.lost.entry(sequence).or_default();
+            (loss.is_released, loss.has_file) = (is_released(sequence), true);
+        }
+        for &sequence in &stored.failed_sequences {
+            self.lost.entry(sequence).or_default().has_read_failed = true;
         }
         let mut contents = stored.segments.clone();
         contents.sort_by_key(|content| content.last.position);
@@ -48,6 +57,8 @@ impl Spool {
                 let loss = Loss {
                     is_released: is_released(sequence),
                     prefix: Some(content),
+                    has_file: true,
+                    has_read_failed: false,
                 };
                 self.lost.insert(sequence, loss);
             } else if is_released(sequence) || content.has_last_part {
@@ -61,6 +72,16 @@ impl Spool {
     /// Returns the result of [`Self::check_recovered`], once.
     pub fn take_findings(&mut self) -> Option<Findings> {
         (self.holder_check.take_if(|check| check.is_complete())).map(HolderCheck::into_findings)
+    }
+
+    /// Returns the holders of an earlier run's broadcasts whose answers are needed to close them.
+    pub fn get_awaited_holders(&self) -> &[RelayId] {
+        (self.holder_check.as_ref()).map_or(&[], HolderCheck::awaited_holders)
+    }
+
+    /// Returns whether an earlier run's broadcasts still wait for their holders.
+    pub fn is_recovering(&self) -> bool {
+        self.holder_check.is_some()
     }
 
     /// Notes the verified `head` of a home.
@@ -77,7 +98,8 @@ impl Spool {
             last.sequence == id.sequence && last < id.link().position
         };
         self.unchecked.iter().any(is_prefix)
-            || self.lost.contains_key(&id.sequence) && check.needs_download(id)
+            || (self.lost.get(&id.sequence)).is_some_and(|loss| !loss.has_read_failed)
+                && check.needs_download(id)
     }
 
     /// Requests the segments that differ from the spool, since only signed parts show that they do.
@@ -125,6 +147,7 @@ impl Spool {
             .verify_part(part)?
             .to_part();
         let (position, previous) = (part.header.position, part.header.previous);
+        let is_saved = check.is_stated_saved(position.sequence);
         let parts = check.add_part(connection, part).unwrap_or_default();
         self.mark_torn(|content| position.part > 0 && previous == Some(content.last));
         let Some((content, loss)) =
@@ -146,6 +169,9 @@ impl Spool {
             }
             self.lost.remove(&position.sequence);
             self.insert_recovered(now, content, false, output);
+            if let Some(segment) = self.segments.get_mut(&position.sequence) {
+                segment.earlier_save_ms = is_saved.then_some(u64::MAX);
+            }
         }
         Ok(())
     }
@@ -159,11 +185,12 @@ impl Spool {
     }
 
     /// Asks the homes for their listings. With those and the channel's `records`, it then resolves the unchecked and
-    /// the lost segments.
+    /// the lost segments. `has_left` tells whether a relay is no longer in the roster.
     pub fn check_recovered<'a>(
         &mut self,
         now: Instant,
         records: impl Iterator<Item = &'a VerifiedBroadcastRecord>,
+        has_left: impl Fn(RelayId) -> bool,
         homes: &Homes,
         output: &mut Output,
     ) {
@@ -175,9 +202,10 @@ impl Spool {
         let is_disputed = check
             .iter_listed()
             .any(|id| self.needs_download(&check, id));
-        let mut lost_sequences = self.lost.keys().copied().chain(check.find_open_head());
-        let lacks_holder = lost_sequences.any(|sequence| check.lacks_holder(sequence));
-        if check.advance_check(now, homes, is_disputed, lacks_holder, &mut output.outbox) {
+        let unchecked = (self.unchecked.iter()).map(|content| content.last.position.sequence);
+        let doubtful = (self.lost.keys().copied().chain(unchecked)).chain(check.find_open_head());
+        check.update_awaited_holders(doubtful, has_left, self.expiry_time_ms);
+        if check.advance_check(now, homes, is_disputed, &mut output.outbox) {
             for (broadcast, progress) in check.iter_progress() {
                 self.indexes.merge_progress(broadcast, &progress);
             }
@@ -196,23 +224,35 @@ impl Spool {
             self.lost.entry(sequence).or_default();
         }
         for (sequence, loss) in std::mem::take(&mut self.lost) {
-            if check.confirm_save(sequence) {
-                if loss.prefix.is_some() {
-                    output.request_disk(DiskRequest::RemoveSegment(sequence));
+            let is_saved = check.confirm_save(sequence);
+            // Until now an empty file was the only record of the loss.
+            if !loss.has_read_failed && (is_saved || loss.prefix.is_none()) {
+                output.request_disk(DiskRequest::RemoveSegment(sequence));
+            }
+            if is_saved {
+                let is_retained = sequence + RETENTION.as_secs() > self.expiry_time_ms / 1000;
+                match loss.has_read_failed {
+                    true => self.unread_count += usize::from(is_retained),
+                    false => self.dropped_count += usize::from(is_retained && loss.has_file),
                 }
                 continue;
             }
+            let is_unsaved = !loss.has_read_failed && check.is_known_unsaved(sequence);
             if let Some(content) = loss.prefix {
-                self.indexes.resolve_segment(&content, SaveState::Abandoned);
+                if is_unsaved {
+                    self.indexes.resolve_segment(&content, SaveState::Abandoned);
+                }
                 self.insert_segment(Segment {
                     is_torn: true,
                     ..Segment::new(content, None, Some(now))
                 });
             }
             self.lost_count += 1;
-            let reason = match check.is_known_unsaved(sequence) {
-                true => AbandonReason::Unreadable,
-                false => AbandonReason::Unconfirmed,
+            let reason = if is_unsaved {
+                AbandonReason::Unreadable
+            } else {
+                check.keep_pending(sequence);
+                AbandonReason::Unconfirmed
             };
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }

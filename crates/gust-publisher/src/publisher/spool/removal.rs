@@ -24,7 +24,7 @@ const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
 impl Spool {
     /// Returns the number of saved segments that are in the spool and not spread.
     pub fn count_unspread(&self) -> usize {
-        self.iter_unspread().count()
+        self.iter_unspread().count() + self.unread_count
     }
 
     /// Returns the number of saved segments that left the spool before they were spread.
@@ -127,8 +127,8 @@ impl Spool {
         }
     }
 
-    /// Removes the spread segments that only wait for spare copies. The other files stay for the next run.
-    pub fn remove_spread(&mut self, now: Instant, output: &mut Output) {
+    /// Removes the spread segments that only wait for spare copies.
+    pub(super) fn remove_spread(&mut self, now: Instant, output: &mut Output) {
         for sequence in self.select_sequences(|segment| segment.is_spread(self.redundancy)) {
             self.remove_segment(now, sequence, output);
         }

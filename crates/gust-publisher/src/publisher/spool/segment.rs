@@ -20,7 +20,7 @@ use crate::{Receipt, SpooledSegment};
 const MAX_RECEIPT_AGE: Duration = Duration::from_secs(60);
 
 /// How long relays keep a segment after its save.
-const RETENTION: Duration = Duration::from_secs(7200);
+pub(super) const RETENTION: Duration = Duration::from_secs(7200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ShardState {

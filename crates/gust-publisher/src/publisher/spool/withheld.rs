@@ -50,6 +50,11 @@ impl Spool {
         let mut sequences = Vec::from_iter(unchecked.map(|content| content.last.position.sequence));
         sequences.extend(segments.into_keys());
         let mut abandoned = self.lost.split_off(&first_sequence);
+        for (&sequence, loss) in &abandoned {
+            if loss.prefix.is_none() && !loss.has_read_failed {
+                output.request_disk(DiskRequest::RemoveSegment(sequence));
+            }
+        }
         let prefixes = abandoned.values().filter_map(|loss| loss.prefix);
         sequences.extend(prefixes.map(|content| content.last.position.sequence));
         sequences.sort_unstable();

@@ -30,7 +30,7 @@ use gust_publisher::{
     Credentials, DEFAULT_MAX_SPOOL_BYTES, PublishError, PublisherConfig, PublisherEvent,
     PublisherPhase,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::dashboard::{CommandOptions, Dashboard};
@@ -56,6 +56,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const STOP_START_TIMEOUT: Duration = Duration::from_secs(3);
 /// Time for pending disk writes after the streamer has given up.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time for them after a normal stop. A disk that takes longer hangs.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -211,10 +213,15 @@ pub async fn run_publish(mut args: PublishArgs) -> anyhow::Result<()> {
         unsigned_bytes += chunk.map_or(0, |chunk| chunk.byte_count() as u64);
     }
     drop(source);
+    let mut has_given_up = status.phase != PublisherPhase::Stopped;
     tokio::select! {
         () = publication.close() => {}
-        () = sleep(ABORT_TIMEOUT), if status.phase != PublisherPhase::Stopped => {}
-        () = shutdown.recv() => {}
+        () = sleep(ABORT_TIMEOUT), if has_given_up => {}
+        () = sleep(CLOSE_TIMEOUT) => reporter.print_line(&format!(
+            "warning: {} has not completed its writes in {CLOSE_TIMEOUT:?}; the next run may find it as after a crash",
+            state_directory.display()
+        )),
+        () = shutdown.recv() => has_given_up = true,
     }
     if unsigned_bytes > 0 {
         reporter.print_line(&format!(
@@ -230,9 +237,43 @@ pub async fn run_publish(mut args: PublishArgs) -> anyhow::Result<()> {
     } else if let Some(sequence) = status.saved_through.filter(|_| result.is_ok()) {
         reporter.print_line(&format!("Saved through sequence {sequence}"));
     }
-    result
-        .and(recorder.map_or(Ok(()), Recorder::finish))
-        .and(reporter.close_events())
+    let recording_result = match recorder.zip(args.record.as_deref()) {
+        Some((recorder, path)) => {
+            finish_recording(recorder, path, has_given_up, &mut shutdown).await
+        }
+        None => Ok(()),
+    };
+    let output_result = recording_result.and(reporter.close_events());
+    match result {
+        // Exit code 4 would say that the recording and the events are whole.
+        Err(error) if error.is::<UnconfirmedError>() && output_result.is_err() => {
+            reporter.print_line(&format!("error: {error:#}"));
+            output_result
+        }
+        result => result.and(output_result),
+    }
+}
+
+/// Waits for the recording at `path` until a signal, and only briefly if the streamer `has_given_up`.
+async fn finish_recording(
+    recorder: Recorder,
+    path: &Path,
+    has_given_up: bool,
+    shutdown: &mut ShutdownSignal,
+) -> anyhow::Result<()> {
+    let (sender, receiver) = oneshot::channel();
+    // The runtime would wait for one of its own blocking threads at the exit.
+    std::thread::spawn(move || sender.send(recorder.finish()));
+    tokio::select! {
+        result = receiver => return result?,
+        () = sleep(ABORT_TIMEOUT), if has_given_up => {}
+        () = shutdown.recv() => {}
+    }
+    eprintln!(
+        "warning: the recording {} is unfinished, and may lack its end",
+        path.display()
+    );
+    bail!("interrupted before the recording was written")
 }
 
 /// Waits for an encoder that uses the same state directory, as the publisher does for a remote one.
