@@ -1,9 +1,11 @@
-//! Executes a publisher's disk requests off the runtime, so that the disk never delays a part.
+//! Executes a publisher's disk requests off the runtime, so that the disk delays a part by at most [`APPEND_TIMEOUT`].
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use gust_publisher::{DiskRequest, DiskResponse, MemoryDisk};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::state_directory::{MAX_UNWRITTEN_ENTRY_COUNT, StateDirectory};
 
@@ -13,12 +15,16 @@ const MAX_PENDING_REQUEST_COUNT: usize = 4096;
 const WARNING_REQUEST_COUNT: usize = 256;
 /// A disk hangs if it completes no request while this many segments begin.
 const HANG_SEGMENT_COUNT: usize = 30;
+/// A part is sent once it is written, which a kill then cannot undo, or after this long.
+const APPEND_TIMEOUT: Duration = Duration::from_millis(5);
 
 pub(super) struct DiskThread {
     requests: mpsc::UnboundedSender<DiskRequest>,
     /// One message for each request.
     completions: mpsc::UnboundedReceiver<Option<DiskResponse>>,
     pending_count: usize,
+    /// When the oldest part since the disk was last idle is sent without its write.
+    append_deadline: Option<Instant>,
     /// Segments that have begun since the last completion.
     stalled_segment_count: usize,
     /// Holds the segments that began during a hang, and `unwritten_sequences` names them.
@@ -43,6 +49,7 @@ impl DiskThread {
             requests,
             completions,
             pending_count: 0,
+            append_deadline: None,
             stalled_segment_count: 0,
             unwritten: MemoryDisk::default(),
             unwritten_sequences: BTreeSet::new(),
@@ -57,6 +64,11 @@ impl DiskThread {
             false => MAX_PENDING_REQUEST_COUNT,
         };
         self.pending_count >= max_count
+    }
+
+    /// Returns until when the network waits for the pending writes. A disk that stays behind is waited for only once.
+    pub fn find_append_deadline(&self) -> Option<Instant> {
+        (self.append_deadline).filter(|&deadline| Instant::now() < deadline)
     }
 
     /// Queues `request`, or executes it at once if its segment is held in memory.
@@ -101,6 +113,9 @@ impl DiskThread {
         if is_unwritten {
             return self.unwritten.execute_request(request);
         }
+        if matches!(request, DiskRequest::AppendPart(_)) {
+            (self.append_deadline).get_or_insert_with(|| Instant::now() + APPEND_TIMEOUT);
+        }
         self.pending_count += usize::from(self.requests.send(request).is_ok());
         None
     }
@@ -108,6 +123,7 @@ impl DiskThread {
     pub async fn receive_completion(&mut self) -> Option<Option<DiskResponse>> {
         let response = self.completions.recv().await?;
         self.pending_count -= 1;
+        self.append_deadline.take_if(|_| self.pending_count == 0);
         self.stalled_segment_count = 0;
         Some(response)
     }

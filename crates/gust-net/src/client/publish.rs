@@ -6,7 +6,7 @@ use gust_publisher::{
     Chunk, ChunkError, DiskResponse, MemoryDisk, Publisher, PublisherConfig, PublisherEvent,
     StoredState,
 };
-use gust_wire::{Contact, Now};
+use gust_wire::{Command, Contact, Input, Instant, Node, Now};
 
 use super::PeerCache;
 use super::disk_thread::DiskThread;
@@ -35,7 +35,7 @@ use gust_platform::generate_seed;
 /// # }
 /// ```
 pub struct Publication {
-    driver: Driver<Publisher>,
+    driver: Driver<SpoolingPublisher>,
     disk: Disk,
     peer_caches: Vec<PeerCache>,
     /// The entries that were last written to `peer_caches`.
@@ -45,6 +45,28 @@ pub struct Publication {
 enum Disk {
     Memory(MemoryDisk),
     Thread(DiskThread),
+}
+
+/// Sends nothing while a part has yet to be given to the disk. A restart could not save a segment of which relays
+/// have more than its file.
+struct SpoolingPublisher(Publisher);
+
+impl Node for SpoolingPublisher {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.0.handle_input(now, input);
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.0.handle_timeout(now);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.0.poll_timeout()
+    }
+
+    fn poll_command(&mut self) -> Option<Command> {
+        (!self.0.has_unspooled_part()).then(|| self.0.poll_command())?
+    }
 }
 
 impl Publication {
@@ -70,7 +92,7 @@ impl Publication {
         let seed = generate_seed().map_err(OpenError::Random)?;
         let publisher = Publisher::new(options.clock.now(), config, stored, seed);
         Ok(Self {
-            driver: Driver::new(publisher, options).with_priority(),
+            driver: Driver::new(SpoolingPublisher(publisher), options).with_priority(),
             disk,
             peer_caches: Vec::new(),
             saved_peers: Vec::new(),
@@ -84,7 +106,7 @@ impl Publication {
 
     /// Returns the state machine, for its status and session key.
     pub fn publisher(&self) -> &Publisher {
-        self.driver.node()
+        &self.driver.node().0
     }
 
     /// Reads the clock on which capture instants are given.
@@ -101,31 +123,31 @@ impl Publication {
     /// See [`Publisher::push_chunk`].
     pub fn push_chunk(&mut self, chunk: Chunk) -> Result<(), ChunkError> {
         let now = self.now();
-        self.driver.node_mut().push_chunk(now, chunk)
+        self.driver.node_mut().0.push_chunk(now, chunk)
     }
 
     /// See [`Publisher::finish`].
     pub fn finish(&mut self) {
         let now = self.now();
-        self.driver.node_mut().finish(now);
+        self.driver.node_mut().0.finish(now);
     }
 
     /// See [`Publisher::rotate_key`].
     pub fn rotate_key(&mut self) {
         let now = self.now();
-        self.driver.node_mut().rotate_key(now);
+        self.driver.node_mut().0.rotate_key(now);
     }
 
     /// See [`Publisher::set_thumbnail`].
     pub fn set_thumbnail(&mut self, image: Vec<u8>) -> Result<(), gust_log::Rejection> {
-        self.driver.node_mut().set_thumbnail(image.into())
+        self.driver.node_mut().0.set_thumbnail(image.into())
     }
 
     /// Performs I/O until there is an event. Cancel-safe.
     pub async fn next_event(&mut self) -> PublisherEvent {
         loop {
             self.submit_disk_requests();
-            if let Some(event) = self.driver.node_mut().poll_event() {
+            if let Some(event) = self.driver.node_mut().0.poll_event() {
                 self.save_peers(&event);
                 return event;
             }
@@ -133,10 +155,17 @@ impl Publication {
                 self.driver.step().await;
                 continue;
             };
+            let append_deadline = thread.find_append_deadline();
+            let step = async {
+                if let Some(deadline) = append_deadline {
+                    tokio::time::sleep_until(deadline).await;
+                }
+                self.driver.step().await
+            };
             tokio::select! {
                 biased;
                 Some(response) = thread.receive_completion() => self.deliver_response(response),
-                () = self.driver.step() => {}
+                () = step => {}
             }
         }
     }
@@ -168,7 +197,7 @@ impl Publication {
     }
 
     fn submit_disk_requests(&mut self) {
-        while let Some(request) = self.driver.node_mut().poll_disk_request() {
+        while let Some(request) = self.driver.node_mut().0.poll_disk_request() {
             let response = match &mut self.disk {
                 Disk::Memory(disk) => disk.execute_request(request),
                 Disk::Thread(thread) => thread.submit_request(request),
@@ -180,7 +209,7 @@ impl Publication {
     fn deliver_response(&mut self, response: Option<DiskResponse>) {
         if let Some(response) = response {
             let now = self.now();
-            self.driver.node_mut().handle_disk_response(now, response);
+            self.driver.node_mut().0.handle_disk_response(now, response);
         }
     }
 }

@@ -320,6 +320,12 @@ impl Publisher {
         self.output.disk_requests.pop_front()
     }
 
+    /// Returns whether a part awaits [`Self::poll_disk_request`].
+    pub fn has_unspooled_part(&self) -> bool {
+        (self.output.disk_requests.iter())
+            .any(|request| matches!(request, DiskRequest::AppendPart(_)))
+    }
+
     /// Processes the answer to a disk request.
     pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
         self.run_step(now, |publisher| {
