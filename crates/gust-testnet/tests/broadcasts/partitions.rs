@@ -1,7 +1,7 @@
 //! What readers and publishers claim on one side of a partition, and while it heals.
 
 use gust_log::BroadcastState::Ended;
-use gust_publisher::{AbandonReason, PublisherEvent, PublisherWarning};
+use gust_publisher::{PublisherEvent, PublisherWarning};
 use gust_testnet::{Behaviour, NetworkConfig, RelayDisk, Spool, run_fetch};
 use gust_viewer::fetch::Bound;
 
@@ -86,9 +86,11 @@ fn restored_backup_does_not_call_a_segment_unsaved_whose_holders_are_out_of_reac
     let second = start_with_identity(&mut network, backup);
     network.set_zone(second, zone);
     network.run_for_seconds(40);
-    let abandoned = list_abandoned(&network, second);
-    assert!(abandoned.iter().any(|(other, _)| *other == sequence));
-    assert!(!abandoned.contains(&(sequence, AbandonReason::Unreadable)));
+    let result = finish_publisher(&mut network, second);
+    assert!(result.is_err_and(|error| error.is_unconfirmed()));
+    assert_eq!(list_abandoned(&network, second), []);
+    let stored = copy_spool(&network, second).load_state();
+    assert_eq!(stored.unreadable_sequences, [sequence]);
 }
 
 /// The majority's relays behave exactly as if the minority had departed, and a fetch must then exit 0. Only the

@@ -356,14 +356,15 @@ fn a_restart_after_a_power_loss_abandons_only_what_was_not_saved() {
         network.run_for(Duration::from_millis(12_000 + delay_ms));
         network.cut_power(publisher);
         let mut spool = copy_spool(&network, publisher);
-        spool.lose_power();
+        // The disk also loses the files that were synced.
+        let last_sequence = get_last_sequence(&network, publisher).unwrap();
+        spool.erase_segments(last_sequence - 8..=last_sequence);
         assert!(spool.load_state().unreadable_sequences.len() > 5);
         network.run_for_seconds(5);
         let restarted = start_with_identity(&mut network, spool);
         network.run_for_seconds(5);
         let _ = finish_publisher(&mut network, restarted);
         let saved = network.get_client(publisher).list_saved_sequences();
-        let last_sequence = get_last_sequence(&network, publisher).unwrap();
         let abandoned = list_abandoned(&network, restarted);
         assert!(
             abandoned

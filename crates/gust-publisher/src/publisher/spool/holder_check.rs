@@ -51,8 +51,8 @@ pub(super) struct HolderCheck {
     /// Their holders that have yet to answer.
     awaited_holders: Vec<RelayId>,
     findings: Findings,
-    /// The sequences whose hash an index of any key has.
-    indexed_sequences: BTreeSet<u64>,
+    /// The sequences and hashes in the indexes of any key.
+    indexed_hashes: BTreeSet<(u64, Hash)>,
     /// The verified indexes, by their hash.
     index_hashes: BTreeSet<Hash>,
     /// The sequences and hashes in the journal, and in the indexes of this run's key or the identity key.
@@ -142,7 +142,7 @@ impl HolderCheck {
             .collect(),
             awaited_holders: Vec::new(),
             findings: Findings::default(),
-            indexed_sequences: BTreeSet::new(),
+            indexed_hashes: BTreeSet::new(),
             index_hashes: BTreeSet::new(),
             stated_hashes: BTreeSet::from_iter(
                 (stored.journal.segments().iter())
@@ -282,13 +282,10 @@ impl HolderCheck {
                 index.delegation.check_network(self.network)?;
                 statement.verify(self.channel)?;
                 self.index_hashes.insert(statement.hash());
-                self.indexed_sequences.extend(index.hashed_sequences());
+                let hashes = (index.hashed_sequences()).zip(index.last_hashes.iter().copied());
+                self.indexed_hashes.extend(hashes.clone());
                 if index.delegation_hash == self.delegation_hash || statement.is_vouch() {
-                    (self.stated_hashes).extend(
-                        index
-                            .hashed_sequences()
-                            .zip(index.last_hashes.iter().copied()),
-                    );
+                    self.stated_hashes.extend(hashes);
                 }
                 self.merge_progress(index.broadcast, &index.progress);
             }
@@ -394,11 +391,14 @@ impl HolderCheck {
         is_saved
     }
 
-    /// Returns whether every holder has shown that it has no index with the hash of `sequence`, without which no receipt
-    /// counts. Fewer do not suffice, since some may lie.
+    /// Returns whether every holder has shown that it lacks the segment with `sequence`, or an index with its hash, without
+    /// which no receipt counts. Fewer do not suffice, since some may lie.
     pub fn is_known_unsaved(&self, sequence: u64) -> bool {
         let mut answers = self.iter_holder_answers(sequence).peekable();
-        !self.indexed_sequences.contains(&sequence)
+        let is_held = |id: &SegmentId| {
+            id.sequence == sequence && self.indexed_hashes.contains(&(sequence, id.last_hash))
+        };
+        !self.iter_listed().any(is_held)
             && answers.peek().is_some()
             && answers.all(|answer| {
                 answer.is_some_and(|answer| answer.conclusive_sequences.contains(&sequence))
