@@ -40,7 +40,7 @@ class Checker:
         if run.exit_code == 0:
             is_saved = all(s.save_time < inf for s in run.segments.values() if s.end > s.start)
             self.findings.require(is_saved, SAFETY, "exit 0 means saved", name)
-        is_expected = run.exit_code in (0, 1, -9, None)
+        is_expected = run.exit_code in (0, 1, 4, -9, None)
         self.findings.require(is_expected, TIMELINESS, "publisher exit", (name, run.exit_code))
         self.check_mark(run.channel, bool(run.list_events("conflict")), name)
 

@@ -591,8 +591,8 @@ fn power_loss_spares_the_files_of_saved_segments_that_are_not_spread() {
 
 #[test]
 fn restart_leaves_a_show_open_until_every_holder_has_answered() {
-    for has_power_loss in [false, true] {
-        let mut setup = Setup::start(9, 14);
+    for (relay_count, has_power_loss) in [(15, false), (9, true)] {
+        let mut setup = Setup::start(relay_count, 14);
         let publisher = setup.network.start_publisher(&setup.identity);
         setup.network.run_for(Duration::from_millis(6300));
         setup.network.kill_process(publisher);

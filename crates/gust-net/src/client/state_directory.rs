@@ -336,15 +336,16 @@ impl StateDirectory {
 
     fn write_part(&self, part: &Part) -> io::Result<()> {
         let position = part.header.position;
-        let bytes = match position.part {
-            0 => postcard::to_vec(&(SEGMENT_MAGIC, SEGMENT_VERSION, part)),
-            _ => postcard::to_vec(part),
-        };
-        let mut file = File::options()
-            .create(true)
-            .append(true)
-            .open(self.get_segment_path(position.sequence))?;
-        file.write_all(&bytes.map_err(io::Error::other)?)
+        let path = self.get_segment_path(position.sequence);
+        if position.part > 0 {
+            let mut file = File::options().create(true).append(true).open(path)?;
+            return file.write_all(&postcard::to_vec(part).map_err(io::Error::other)?);
+        }
+        // A kill must not leave an empty file, which stands for a lost segment. A full disk does.
+        let bytes = postcard::to_vec(&(SEGMENT_MAGIC, SEGMENT_VERSION, part));
+        let new_path = self.spool_directory.join("new");
+        let result = fs::write(&new_path, bytes.map_err(io::Error::other)?);
+        result.and(fs::rename(new_path, path))
     }
 
     /// Returns the parts that precede the first torn or corrupt one.

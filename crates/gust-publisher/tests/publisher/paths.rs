@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::HOME_COUNT;
 use gust_wire::{LiveMessage, SessionMessage};
 
-use crate::delivery::measure_stream;
+use crate::delivery::measure_live_delivery;
 use crate::encoder::{CHUNK_LENGTH, Encoder, PART_DURATION};
 use crate::network::TestNetwork;
 use crate::relay::Behaviour;
@@ -56,7 +56,7 @@ fn an_uplink_that_narrows_has_no_room_for_copies_within_two_seconds() {
     encoder.stream_for(2);
     encoder.network.set_behaviour([3], Behaviour::RequestAll);
     // Copies may fill only the time for which the uplink is idle.
-    let (latency_ms, copy_count) = crate::delivery::measure_live_delivery(&mut encoder, 3);
+    let (latency_ms, copy_count) = measure_live_delivery(&mut encoder, 3);
     assert!(
         latency_ms < 500 && copy_count < 1.3,
         "{latency_ms} ms, {copy_count} copies"

@@ -2,8 +2,7 @@
 
 use gust_log::BroadcastState::Ended;
 use gust_publisher::{PublisherEvent, PublisherWarning};
-use gust_testnet::{Behaviour, NetworkConfig, RelayDisk, Spool, run_fetch};
-use gust_viewer::fetch::Bound;
+use gust_testnet::{Behaviour, NetworkConfig, RelayDisk, Spool};
 
 use crate::publishing::{copy_spool, get_last_sequence, start_with_identity};
 use crate::takeover::{finish_publisher, list_abandoned};

@@ -1,6 +1,7 @@
 //! Asks the homes what they hold of an earlier run, whose last writes may not have reached the disk.
 //!
-//! Any one holder may be the only honest one that has a later part, so no timeout replaces its answer.
+//! Any one holder may be the only honest one that has a later part, so no timeout replaces its answer. Only among
+//! under ten relays does a fifth leave room for one silent holder.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -195,6 +196,21 @@ impl HolderCheck {
             .collect();
     }
 
+    /// Returns whether any three holders include an honest one that has answered, if a fifth of `relay_count` relays lie.
+    fn has_honest_witness(&self, relay_count: usize) -> bool {
+        let is_conclusive = |relay: &RelayId| {
+            self.answers.values().any(|answer| {
+                let sequences = &answer.conclusive_sequences;
+                answer.relay == *relay
+                    && sequences.contains(self.sequences.start())
+                    && sequences.end == u64::MAX
+            })
+        };
+        let holders = (self.doubtful_broadcasts.iter()).flat_map(|id| &self.holders[id]);
+        let unknown = BTreeSet::from_iter(holders.filter(|relay| !is_conclusive(relay)));
+        unknown.len() + relay_count / 5 < SAVED_DOMAIN_COUNT
+    }
+
     /// Keeps `sequence` pending, since the answers do not show that it is unsaved.
     pub fn keep_pending(&mut self, sequence: u64) {
         self.findings.stated_sequences.insert(sequence);
@@ -308,12 +324,13 @@ impl HolderCheck {
     }
 
     /// Asks the homes that have not answered, and returns whether the answers have just come to suffice. While one
-    /// `is_disputed`, or a holder is awaited, they do not.
+    /// `is_disputed`, or a holder is needed, they do not. If the spool `has_loss`, every holder is.
     pub fn advance_check(
         &mut self,
         now: Instant,
         homes: &Homes,
         is_disputed: bool,
+        has_loss: bool,
         outbox: &mut Outbox,
     ) -> bool {
         let connections = homes.iter_responsive(now).map(|home| home.connection);
@@ -334,12 +351,13 @@ impl HolderCheck {
                 outbox.send_control(connection, request);
             }
         }
-        if !self.awaited_holders.is_empty() {
+        let lacks_holder = !self.awaited_holders.is_empty();
+        if lacks_holder && (has_loss || !self.has_honest_witness(homes.count_known_relays())) {
             self.query_count = self.query_count.min(QUORUM_QUERY_COUNT);
             return false;
         }
         let (has_all, has_enough) = (unanswered.is_empty(), answered.len() >= SAVED_DOMAIN_COUNT);
-        let has_quorum = has_all && has_enough
+        let has_quorum = has_all && has_enough && !lacks_holder
             || (has_all || has_enough) && self.query_count >= QUORUM_QUERY_COUNT;
         self.is_complete = has_quorum && !is_disputed || self.query_count >= MAX_QUERY_COUNT;
         self.is_complete

@@ -76,7 +76,11 @@ impl Spool {
 
     /// Returns the holders of an earlier run's broadcasts whose answers are needed to close them.
     pub fn get_awaited_holders(&self) -> &[RelayId] {
-        (self.holder_check.as_ref()).map_or(&[], HolderCheck::awaited_holders)
+        (self
+            .holder_check
+            .as_ref()
+            .filter(|check| !check.is_complete()))
+        .map_or(&[], HolderCheck::awaited_holders)
     }
 
     /// Returns whether an earlier run's broadcasts still wait for their holders.
@@ -205,7 +209,8 @@ impl Spool {
         let unchecked = (self.unchecked.iter()).map(|content| content.last.position.sequence);
         let doubtful = (self.lost.keys().copied().chain(unchecked)).chain(check.find_open_head());
         check.update_awaited_holders(doubtful, has_left, self.expiry_time_ms);
-        if check.advance_check(now, homes, is_disputed, &mut output.outbox) {
+        let has_loss = !self.lost.is_empty() || check.find_open_head().is_some();
+        if check.advance_check(now, homes, is_disputed, has_loss, &mut output.outbox) {
             for (broadcast, progress) in check.iter_progress() {
                 self.indexes.merge_progress(broadcast, &progress);
             }
