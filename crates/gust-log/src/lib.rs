@@ -11,6 +11,7 @@ mod conflict;
 mod control;
 mod delegation;
 mod delta;
+mod encoder_notice;
 mod field;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
@@ -55,6 +56,7 @@ pub use delegation::{
     Delegated, Delegation, IdentityFreshness, SessionRecord, compute_min_serial, restrict_key,
 };
 pub use delta::PartDelta;
+pub use encoder_notice::EncoderNotice;
 pub use field::{AddedFields, Field, MAX_ADDED_FIELDS_LENGTH};
 pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};
 pub use hash::Hash;

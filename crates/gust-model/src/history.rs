@@ -11,6 +11,7 @@ use gust_publisher::{PublishError, PublisherEvent};
 use gust_testnet::{FetchOutcome, Host, WatchOutcome};
 use gust_viewer::{ChannelStatus, StartAt};
 
+use crate::finding::Limit;
 use crate::scenario::{Cut, Ending, KeyKind, Phase, ReadKind, Role, Scenario, Side, SpoolSource};
 
 pub struct History {
@@ -176,6 +177,17 @@ impl RelayHistory {
     pub fn iter_partitions(&self, times: &RangeInclusive<u64>) -> impl Iterator<Item = &Partition> {
         self.iter_states(times)
             .filter_map(|state| state.partition.as_ref())
+    }
+
+    /// Returns the accepted limit by which both sides of a partition can have a quorum at some of `times`.
+    pub fn find_quorum_limit(&self, times: &RangeInclusive<u64>) -> Option<Limit> {
+        self.iter_partitions(times)
+            .find_map(|partition| match partition.cut {
+                Cut::SpannedByColluders if !self.colluders.is_empty() => {
+                    Some(Limit::ColludersSpanPartition)
+                }
+                _ => partition.has_join.then_some(Limit::RanksChangeInPartition),
+            })
     }
 
     /// Returns whether the relay at `index` is honest, and a client on `side` can use it at all of `times`.

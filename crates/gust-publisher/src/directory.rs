@@ -41,6 +41,11 @@ impl Directory {
         &self.order
     }
 
+    /// See [`StorageOrder::iter_undisputed`].
+    pub fn iter_undisputed(&self) -> impl Iterator<Item = &Advertisement> {
+        self.order.iter_undisputed()
+    }
+
     /// Returns relays that other relays drew at random.
     pub fn sample(&self) -> &[Advertisement] {
         &self.sample

@@ -31,6 +31,9 @@ pub struct PublisherState {
     /// out of reach.
     #[serde(default)]
     pub relays: Vec<Contact>,
+    /// The Unix time, rounded down, at which this publisher last knew of another encoder, unless it has forgotten that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paired_at_seconds: Option<u64>,
     /// What is known of the broadcasts whose last record is not yet registered. The next run finishes them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsettled_broadcasts: Vec<BroadcastRecord>,

@@ -141,9 +141,14 @@ pub enum PublisherWarning {
     )]
     OtherEncoder { serial: u64 },
     #[error(
-        "too few relays answer to tell whether the other encoder has stopped; waiting for them. If it has stopped, restart this command"
+        "too few relays answer to tell whether the other encoder has stopped; waiting for them"
     )]
     OtherEncoderUnobservable,
+    #[error(
+        "this channel has a second encoder, and too few of its first {} relays answer to rule out that both publish; input is kept and nothing is sent until most do",
+        gust_log::REGISTRAR_COUNT
+    )]
+    NoLeaseQuorum,
     #[error(
         "another encoder took over at sequence {first_sequence} while this one was cut off. The {segment_count} segments that this one signed from there on are not published, and are kept as a recording in the state directory"
     )]

@@ -9,8 +9,8 @@ use crate::control::ControlPlane;
 
 #[derive(Debug, Default)]
 pub(crate) struct PublisherKeys {
-    /// The channel and serial of each connection's key.
-    keys: FxHashMap<ConnectionId, (ChannelId, u64)>,
+    /// The channel and serial of each connection's key, and the last sequence that it may speak of.
+    keys: FxHashMap<ConnectionId, (ChannelId, u64, u64)>,
 }
 
 impl PublisherKeys {
@@ -29,8 +29,11 @@ impl PublisherKeys {
         }
         proof.delegation.check_network(control.network_id())?;
         proof.verify(proof.channel)?;
-        self.keys
-            .insert(connection, (proof.channel, proof.serial()));
+        let last_sequence = match proof.delegation.is_for_statements() {
+            true => u64::MAX,
+            false => proof.delegation.last_sequence,
+        };
+        (self.keys).insert(connection, (proof.channel, proof.serial(), last_sequence));
         Ok(())
     }
 
@@ -41,13 +44,18 @@ impl PublisherKeys {
         connection: ConnectionId,
         channel: ChannelId,
     ) -> Option<u64> {
-        let &(proved_channel, serial) = self.keys.get(&connection)?;
+        let &(proved_channel, serial, _) = self.keys.get(&connection)?;
         (proved_channel == channel && serial >= control.records().floor(channel)).then_some(serial)
     }
 
     /// Returns whether `connection` has proved a key of `channel`, even one that is now revoked.
     pub fn has_proof(&self, connection: ConnectionId, channel: ChannelId) -> bool {
-        (self.keys.get(&connection)).is_some_and(|&(proved_channel, _)| proved_channel == channel)
+        (self.keys.get(&connection)).is_some_and(|&(proved_channel, ..)| proved_channel == channel)
+    }
+
+    /// Returns whether the key that `connection` has proved expires before `sequence`.
+    pub fn is_expired(&self, connection: ConnectionId, sequence: u64) -> bool {
+        (self.keys.get(&connection)).is_some_and(|&(.., last_sequence)| last_sequence < sequence)
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {

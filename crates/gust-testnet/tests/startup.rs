@@ -64,7 +64,7 @@ fn falsify_heads(network: &mut TestNetwork, relays: &[usize], claim: Head) {
 }
 
 #[test]
-fn standby_that_reaches_only_late_ranks_waits_for_the_primary_and_then_takes_over() {
+fn standby_that_reaches_only_late_ranks_waits_for_the_primary_and_then_for_a_quorum() {
     for (seed, ranks) in (0..).zip([5..8, 9..12, 15..18, 24..25, 20..25]) {
         let (mut network, order) = start_network(25, seed);
         let primary = start_publisher(&mut network, &order[..5]);
@@ -73,6 +73,9 @@ fn standby_that_reaches_only_late_ranks_waits_for_the_primary_and_then_takes_ove
         network.run_for_seconds(25);
         assert!(!has_started(&network, standby), "ranks {ranks:?}");
         network.kill_process(primary);
+        network.run_for_seconds(30);
+        assert!(!has_started(&network, standby), "ranks {ranks:?}");
+        network.heal_partitions();
         measure_start(&mut network, standby);
     }
 }

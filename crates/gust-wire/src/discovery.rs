@@ -95,6 +95,14 @@ impl StorageOrder {
         self.relays.retain(|relay| relay.id() != id);
     }
 
+    /// Returns the order without the relays that most answers omit, such as lapsed ones that a liar lists.
+    pub fn iter_undisputed(&self) -> impl Iterator<Item = &Advertisement> {
+        self.iter().filter(|relay| {
+            let (listing_count, omission_count) = self.count_votes(relay);
+            omission_count <= listing_count
+        })
+    }
+
     fn rank_relays(&mut self) {
         let (mut agreed, mut disputed) = (Vec::new(), Vec::new());
         for relay in std::mem::take(&mut self.relays) {

@@ -10,6 +10,9 @@ use crate::finding::{Class, Limit, Verdict};
 use crate::history::Run;
 use crate::scenario::{Ending, Family, KeyKind, Role, SpoolSource};
 
+/// Time for a standby to start, see its primary running, and tell it so.
+const NOTICE_DURATION_SECONDS: u64 = 5;
+
 /// A part that was signed this long before a kill is in the state directory.
 const SPOOL_DELAY_MS: u64 = 100;
 /// A publisher must exit this long after its input has ended and the network has recovered. It covers a wait of 60 s
@@ -199,7 +202,25 @@ fn is_protected(log: &ChannelLog, segment: &Segment) -> bool {
             && relays.iter_partitions(&times).next().is_none()
 }
 
-/// Two of the streamer's own runs release the same sequence only on opposite sides of a partition.
+/// Returns whether both `runs` reached every relay for `NOTICE_DURATION_SECONDS` while one of them was publishing, before `end_ms`.
+fn have_met(log: &ChannelLog, runs: [usize; 2], end_ms: u64) -> bool {
+    let machines = runs.map(|index| &log.get_run(index).machine);
+    let own = (log.segments.iter()).filter(|segment| runs.contains(&segment.run_index));
+    let signed_times = BTreeSet::from_iter(own.map(|segment| segment.sequence * 1000));
+    signed_times.range(..end_ms).any(|&start_ms| {
+        let times = start_ms..=start_ms + NOTICE_DURATION_SECONDS * 1000;
+        let states = || log.history.relays.iter_states(&times);
+        *times.end() < end_ms
+            && signed_times.range(times.clone()).count() as u64 > NOTICE_DURATION_SECONDS
+            && states().all(|state| {
+                state.partition.is_none() && 2 * state.impaired.len() < state.relay_count
+            })
+            && (machines.iter())
+                .all(|machine| machine.started_ms <= start_ms && !machine.has_outage(&times))
+    })
+}
+
+/// Two of the streamer's own runs release the same sequence only if they were separated, and had never met.
 fn check_forks(log: &ChannelLog, verdict: &mut Verdict) {
     for (pair, &sequence) in log.get_forks() {
         verdict.add_coverage("forks", 1);
@@ -225,11 +246,11 @@ fn check_forks(log: &ChannelLog, verdict: &mut Verdict) {
                 "{} and {} both release sequence {sequence}",
                 first.machine.host, second.machine.host
             );
-            verdict.add_violation(
-                Class::HonestFork,
-                is_separated.then_some(Limit::ForkAcrossPartition),
-                description,
-            );
+            let limit = match have_met(log, *pair, signed_ms) {
+                false => is_separated.then_some(Limit::ForkAcrossPartition),
+                true => log.history.relays.find_quorum_limit(&times),
+            };
+            verdict.add_violation(Class::HonestFork, limit, description);
         }
     }
 }

@@ -8,7 +8,7 @@ use gust_log::Part;
 use super::log::{ChannelLog, SPREAD_MS, Segment};
 use crate::finding::{Class, Limit, Verdict};
 use crate::history::Read;
-use crate::scenario::{Cut, Phase, Role};
+use crate::scenario::{Phase, Role};
 
 /// The output is valid, but could not be confirmed as the newest or as complete.
 pub const UNCONFIRMED_EXIT_CODE: i32 = 4;
@@ -53,14 +53,7 @@ impl<'a> ReadCheck<'a> {
             return Some(Limit::NoHonestContact);
         }
         let times = machine.started_ms.saturating_sub(RECONNECT_MS)..=time_ms;
-        relays
-            .iter_partitions(&times)
-            .find_map(|partition| match partition.cut {
-                Cut::SpannedByColluders if !relays.colluders.is_empty() => {
-                    Some(Limit::ColludersSpanPartition)
-                }
-                _ => partition.has_join.then_some(Limit::RanksChangeInPartition),
-            })
+        relays.find_quorum_limit(&times)
     }
 
     /// Returns the accepted limit that explains why the read knew nothing of `segment` at `time_ms`. One that has

@@ -64,24 +64,35 @@ impl Publisher {
             &self.state,
             &mut self.output,
         );
-        let Some(plan) = plan.filter(|_| !self.spool.is_full() && self.gate.is_open()) else {
+        let plan = plan.filter(|_| !self.spool.is_full() && self.gate.is_open());
+        self.fencing
+            .prepare_start(startup.is_head_still(now.instant), plan.is_some());
+        let Some(plan) = plan else {
             return startup.claims = Claims::default();
         };
         let (channel, outbox) = (self.control.channel(), &mut self.output.outbox);
         (startup.claims).send_claims(now.instant, channel, &self.homes, outbox);
-        let starts_at = plan.clock.to_instant(plan.first_sequence);
+        // A stored takeover makes the other encoder yield, so its links no longer matter.
+        let takeover_sequence = self.fencing.find_stored_takeover(&plan);
+        let starts_at = (plan.clock).to_instant(takeover_sequence.unwrap_or(plan.first_sequence));
         let (floor, output) = (self.control.floor(), &mut self.output);
         if now.instant < starts_at {
             self.next_part_at = Some(starts_at);
-        } else if startup.allows_start(now.instant, plan.clock, floor, &self.homes, output) {
-            match self.keys.final_sequence().zip(self.head.as_ref()) {
-                Some((final_sequence, head)) if plan.first_sequence > final_sequence => {
-                    self.end_expired_broadcast(now.instant, head.link(), final_sequence, plan)
-                }
-                _ => {
-                    self.end_overtaken_show(now.instant);
-                    self.start_broadcast(plan)
-                }
+        } else if takeover_sequence.is_some()
+            || startup.allows_start(now.instant, plan.clock, floor, &self.homes, output)
+        {
+            let final_sequence = self.keys.final_sequence().unwrap_or(u64::MAX);
+            let is_expired = plan.first_sequence > final_sequence;
+            if let Some(head) = self.head.as_ref().filter(|_| is_expired) {
+                self.end_expired_broadcast(now.instant, head.link(), final_sequence, plan)
+            } else if is_expired
+                || takeover_sequence.is_some()
+                || self
+                    .fencing
+                    .request_start(now.instant, &plan, final_sequence)
+            {
+                self.end_overtaken_show(now.instant);
+                self.start_broadcast(plan)
             }
         }
     }
@@ -313,6 +324,7 @@ impl Publisher {
             key_serial: self.state.key_serial.max(header.serial()),
             broadcast: Some(header.broadcast),
             relays: relays.map(|relay| Contact::from_relay(relay)).collect(),
+            paired_at_seconds: self.state.paired_at_seconds,
             unsettled_broadcasts: self.state.unsettled_broadcasts.clone(),
         };
         if self.state != state {

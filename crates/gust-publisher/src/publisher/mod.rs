@@ -5,10 +5,12 @@ mod claims;
 mod confirmation;
 mod contacts;
 mod copy_target;
+mod fencing;
 mod head_answers;
 mod holder_records;
 mod homes;
 mod known_broadcasts;
+mod lease_quorum;
 mod open_record;
 mod output;
 mod probe;
@@ -39,6 +41,7 @@ use gust_wire::{
 
 use self::broadcast::Broadcast;
 use self::confirmation::HeldAcknowledgements;
+use self::fencing::Fencing;
 use self::homes::{Homes, LinkFailure};
 use self::known_broadcasts::KnownBroadcasts;
 use self::output::Output;
@@ -106,6 +109,7 @@ pub struct Publisher {
     /// The newest part that an earlier run left in the spool.
     recovered_head: Option<Link>,
     gate: ReleaseGate,
+    fencing: Fencing,
     /// The headers that were signed while `gate` was closed.
     withheld_headers: Vec<SignedHeader>,
     /// Another encoder has taken over since `head` was signed.
@@ -152,6 +156,7 @@ impl Publisher {
         let mut output = Output::default();
         let spool = Spool::new(now.instant, &config, &stored, rng.fork(), &mut output);
         let registration = Registration::new(&config, &stored, &seed, now.unix_ms);
+        let fencing = Fencing::new(now, config.credentials.to_statement_key(), &stored, &seed);
         let StoredState {
             mut state,
             segments,
@@ -188,6 +193,7 @@ impl Publisher {
                 .map(|segment| segment.last)
                 .max_by_key(|last| last.position),
             gate: ReleaseGate::new(),
+            fencing,
             withheld_headers: Vec::new(),
             has_yielded: false,
             known_broadcasts: KnownBroadcasts::new(channel, network.id()),
@@ -361,12 +367,14 @@ impl Publisher {
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
             self.handle_tick(now.instant);
+            self.maintain_fencing(now);
             self.release_acknowledgements(now);
             self.check_reachability(now.instant)?;
             self.check_standby_key(now.instant);
         }
         self.next_part_at = None;
         self.try_start_broadcast(now);
+        self.send_lease_requests(now.instant);
         self.send_parts(now.instant);
         self.sign_parts(now.instant)?;
         self.advance_registration(now.instant);
@@ -687,6 +695,7 @@ impl Publisher {
     fn close_connections(&mut self, now: Instant) {
         self.homes.close_links(now, &mut self.output.outbox);
         self.registration.close_connections(now, &mut self.output);
+        self.fencing.close_connections(&mut self.output.outbox);
         self.spreading.close_uploads(&mut self.output);
         self.discovery.restart_search(now, &mut self.output.outbox);
         self.prober.suspend_probes(now, &mut self.output.outbox);

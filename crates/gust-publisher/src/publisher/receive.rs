@@ -39,6 +39,9 @@ impl Publisher {
                     .spreading
                     .handle_input(now.instant, input, &mut self.output);
             }
+            input if self.fencing.has_connection(connection) => {
+                self.handle_lease_input(now.instant, input)
+            }
             input if self.registration.has_connection(connection) => {
                 return (self.registration).handle_input(now.instant, input, &mut self.output);
             }
@@ -119,6 +122,7 @@ impl Publisher {
         // These arrive even if nothing reaches the relay.
         let is_unsolicited = match message {
             Message::Live(LiveMessage::Challenge { .. } | LiveMessage::Coalesce { .. })
+            | Message::Ingest(IngestMessage::Standby(_))
             | Message::Session(SessionMessage::Load { .. }) => true,
             // A silent home is sent no header, so it only repeats an old request.
             Message::Live(LiveMessage::GetParts { .. }) => !home.is_responsive(now.instant),
@@ -180,6 +184,9 @@ impl Publisher {
                 } else if index > 0 {
                     self.gate.handle_claim(connection);
                 }
+            }
+            Message::Ingest(IngestMessage::Standby(notice)) => {
+                self.handle_standby_notice(now.instant, &notice)?
             }
             Message::Ingest(IngestMessage::Received { first, last, .. }) => self
                 .queue
@@ -432,6 +439,9 @@ impl Publisher {
             header.delegation.check_network(self.keys.network())?;
             header.verify(channel)?;
             self.reported_foreign_serial = Some(serial);
+            if matches!(self.phase, Phase::Live(_)) {
+                self.record_other_encoder(now.instant);
+            }
             self.output.emit_warning(PublisherWarning::ForeignHeader {
                 serial,
                 position: header.position,

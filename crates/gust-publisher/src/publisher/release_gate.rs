@@ -131,6 +131,11 @@ impl ReleaseGate {
         check.is_complete(now, homes)
     }
 
+    /// Closes the gate, or starts its check over.
+    pub fn close(&mut self) {
+        self.check = Some(Check::default());
+    }
+
     pub fn open(&mut self, now: Instant) {
         (self.check, self.heard_at) = (None, Some(now));
     }

@@ -328,6 +328,12 @@ impl Startup {
         }
     }
 
+    /// Returns whether no other encoder has advanced the head within [`MAX_PAUSE`].
+    pub fn is_head_still(&self, now: Instant) -> bool {
+        !self.has_running_encoder()
+            || (self.head_times).is_none_or(|(_, advanced_at)| now - advanced_at >= MAX_PAUSE)
+    }
+
     /// Returns whether the start waits for another encoder.
     pub fn has_other_encoder(&self) -> bool {
         self.has_running_encoder() || self.is_awaiting_disconnection
@@ -374,7 +380,7 @@ impl Startup {
         (self.head.as_ref()).filter(|head| self.head_signer != Signer::Own && !head.flags.is_end)
     }
 
-    fn has_seen_running_encoder(&self) -> bool {
+    pub fn has_seen_running_encoder(&self) -> bool {
         self.head_times.is_some_and(|(first_seen_at, advanced_at)| {
             advanced_at - first_seen_at >= HEAD_SETTLING_TIME
         })

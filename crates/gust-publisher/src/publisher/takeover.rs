@@ -12,6 +12,7 @@ impl Publisher {
     /// Records a signed `header`. Records count its segment only once it may be released.
     pub(super) fn record_header(&mut self, now: Instant, header: &SignedHeader) {
         if self.gate.is_open() {
+            self.fencing.record_release(header.position.sequence);
             return self.registration.add_part(now, header);
         }
         // A segment's newest header stands for its earlier ones.
@@ -23,6 +24,9 @@ impl Publisher {
 
     /// Releases the withheld parts once the gate opens, except those whose sequences another encoder has taken over.
     pub(super) fn advance_gate(&mut self, now: Instant) {
+        if self.lacks_lease(now) {
+            return self.gate.close();
+        }
         let (phase, outbox) = (self.get_phase(), &mut self.output.outbox);
         let create_request = || self.known_broadcasts.create_request();
         if !(self.gate).advance_check(now, phase, &mut self.homes, create_request, outbox) {
@@ -36,6 +40,7 @@ impl Publisher {
         let end_sequence = successor.map_or(u64::MAX, |successor| successor.first_sequence);
         for header in std::mem::take(&mut self.withheld_headers) {
             if header.position.sequence < end_sequence {
+                self.fencing.record_release(header.position.sequence);
                 self.registration.add_part(now, &header);
             }
         }
@@ -63,7 +68,9 @@ impl Publisher {
                 (own.first_sequence + 1..=*sequence).contains(&other.first_sequence)
             })
         };
-        (self.known_broadcasts.iter_ids(self.control.floor()))
+        let floor = self.control.floor();
+        (self.known_broadcasts.iter_ids(floor))
+            .chain(self.fencing.iter_takeovers(floor))
             .filter(|other| other.first_sequence >= first_withheld && overlaps(other))
             .min()
     }

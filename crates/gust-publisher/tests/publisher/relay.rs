@@ -248,6 +248,12 @@ impl TestNetwork {
                 assert_eq!(proof.relay, self.relays[index].advertisement.id());
                 return self.relays[index].authenticated.push(connection);
             }
+            Message::Ingest(IngestMessage::Lease(_)) => IngestMessage::Leases {
+                channel,
+                is_leased: false,
+                takeovers: Vec::new(),
+            }
+            .into(),
             Message::Ingest(IngestMessage::Claim(_)) => IngestMessage::Claimed {
                 channel,
                 index: self.relays[index].older_claim_count,

@@ -8,6 +8,7 @@ mod balance;
 mod channel;
 mod cpu_load;
 mod deferred;
+mod encoder_leases;
 mod feed;
 mod load;
 mod memberships;
@@ -35,6 +36,7 @@ use crate::{ChannelStats, RelaySettings, RelayStats};
 use admission::try_start_feed;
 use channel::refuse_publisher;
 use deferred::{Deferred, DeferredMessage};
+use encoder_leases::EncoderLeases;
 use load::Load;
 use memberships::Memberships;
 use referral::get_retry_after_ms;
@@ -56,6 +58,7 @@ pub(crate) struct Live {
     eviction_threshold: usize,
     deferred: Deferred,
     shedder: Shedder,
+    encoder_leases: EncoderLeases,
 }
 
 impl Live {
@@ -67,6 +70,7 @@ impl Live {
             eviction_threshold: 0,
             deferred: Deferred::default(),
             shedder: Shedder::default(),
+            encoder_leases: EncoderLeases::default(),
         };
         live.set_limits(settings);
         live
@@ -114,6 +118,7 @@ impl Live {
         let ids = self.memberships.get_channels(connection).iter();
         ids.filter_map(|&id| self.table.get_feed(id))
             .any(|feed| feed.iter_publishers().any(|link| link == connection))
+            || self.encoder_leases.is_holder(connection)
     }
 
     /// Returns whether any peer still sends or receives payloads here.
@@ -241,6 +246,7 @@ impl Live {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.encoder_leases.record_start(context.now.instant);
         self.table.handle_timeout(context);
     }
 
@@ -303,6 +309,7 @@ impl Live {
     /// Discards the state of an accepted connection.
     pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
         self.deferred.remove_connection(connection);
+        self.encoder_leases.remove_connection(connection);
         for id in self.memberships.remove_connection(connection) {
             self.table.update_channel(context, id, |channel, scope| {
                 scope.subscribers.remove(connection);
@@ -392,6 +399,18 @@ impl Live {
                     feed.send_claim_count(scope, peer.connection)
                 });
                 return;
+            }
+            Message::Ingest(IngestMessage::Standby(notice)) => {
+                self.table
+                    .update_feed(context, notice.channel, |feed, scope| {
+                        feed.forward_standby(scope, peer.connection, notice)
+                    });
+                return;
+            }
+            Message::Ingest(IngestMessage::Lease(request)) => {
+                let result =
+                    (self.encoder_leases).handle_request(context, peer.connection, request.clone());
+                return context.record_result(peer.connection, result);
             }
             &Message::Ingest(IngestMessage::Follow(id)) => {
                 self.table.update_feed(context, id, |feed, scope| {

@@ -34,7 +34,7 @@ pub fn is_live(network: &TestNetwork, encoder: Client<Streamer>) -> bool {
 pub fn revoke_used_keys(network: &mut TestNetwork, encoders: &[Client<Streamer>]) {
     let keys = (encoders.iter())
         .filter_map(|&encoder| network.get_client(encoder).get_publisher().session_key());
-    let serial = keys.map(|key| key.delegation.serial).max().unwrap();
+    let serial = keys.map(|key| key.delegation.serial).max().unwrap_or(0);
     revoke_keys(network, serial + 1);
 }
 

@@ -219,10 +219,9 @@ fn substitutes_that_answer_before_the_homes_do_not_hide_a_fresh_takeover() {
     assert!(!list_abandoned(&network, primary).is_empty());
 }
 
-/// The relays in reach answer exactly as if the homes had departed, and the primary must then continue.
+/// The relays in reach answer as if the homes had departed, but some of them have stored the takeover.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_primary_that_returns_to_relays_which_have_not_learnt_of_a_takeover_forks() {
+fn a_primary_that_returns_to_relays_without_the_head_or_the_record_of_a_takeover_yields() {
     let mut network = start_network(12);
     let order = network.get_storage_order(0, get_channel());
     let [primary, standby] = start_outage(&mut network);
@@ -234,7 +233,8 @@ fn known_issue_primary_that_returns_to_relays_which_have_not_learnt_of_a_takeove
     network.run_for_seconds(20);
     network.heal_partitions();
     network.run_for_seconds(10);
-    assert!(!has_conflict(&network, &[primary, standby]), "known issue");
+    assert!(!has_conflict(&network, &[primary, standby]));
+    assert!(!list_abandoned(&network, primary).is_empty());
 }
 
 #[test]

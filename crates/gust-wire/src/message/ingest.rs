@@ -4,12 +4,15 @@
 //! (`Part` or `Header` out; `GetParts`, `Challenge` and `Compare` in), the channel's control
 //! records, and [`crate::ArchiveMessage::Receipt`]s.
 
-use gust_log::{ChannelId, Delegated, Position, PublisherProof};
+use gust_log::{ChannelId, Delegated, EncoderNotice, Position, PublisherProof};
+use serde::{Deserialize, Serialize};
 
 use crate::{Head, ReferralReason};
 
 /// A home forgets an [`IngestMessage::Claim`] that is not repeated within this time.
 pub const CLAIM_LIFETIME: std::time::Duration = std::time::Duration::from_secs(2);
+/// A relay stores no takeover for this long after another encoder has renewed its lease.
+pub const ENCODER_LEASE_DURATION: std::time::Duration = std::time::Duration::from_secs(5);
 
 define_messages! {
     pub enum IngestMessage {
@@ -56,5 +59,38 @@ define_messages! {
         Follow(ChannelId) = 7,
         /// Asks for `Claimed` without making a claim. Every claim counts as older.
         CountClaims(ChannelId) = 8,
+        /// From an encoder that waits for another. The home passes it on to the channel's other links.
+        Standby(Box<Delegated<EncoderNotice>>) = 9,
+        /// To one of the channel's registrars, after `Authenticate`. It needs no `Publish`.
+        Lease(LeaseRequest) = 10,
+        /// Answers `Lease`.
+        Leases {
+            channel: ChannelId,
+            /// Another encoder may have a lease, so a takeover was not stored.
+            is_leased: bool,
+            /// Those of other encoders, from the request's `min_sequence` on.
+            takeovers: Vec<Delegated<EncoderNotice>>,
+        } = 11,
     }
+}
+
+/// The request of an encoder that knows of another one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRequest {
+    pub channel: ChannelId,
+    /// See [`EncoderNotice::encoder_id`].
+    pub encoder_id: u64,
+    pub min_sequence: u64,
+    pub action: LeaseAction,
+}
+
+/// What a [`LeaseRequest`] changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseAction {
+    /// Nothing.
+    Query,
+    /// Gives the sender a lease for [`ENCODER_LEASE_DURATION`], even beside another encoder's.
+    Renew,
+    /// Stores the notice and gives the sender a lease, unless another encoder has one.
+    TakeOver(Box<Delegated<EncoderNotice>>),
 }

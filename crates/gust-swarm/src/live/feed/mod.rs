@@ -528,6 +528,15 @@ impl Feed {
         self.publishers.send_claim_count(scope, connection);
     }
 
+    pub fn forward_standby(
+        &self,
+        scope: &mut Scope,
+        sender: ConnectionId,
+        notice: &gust_log::Delegated<gust_log::EncoderNotice>,
+    ) {
+        self.publishers.forward_standby(scope, sender, notice);
+    }
+
     pub fn handle_claim(&mut self, scope: &mut Scope, connection: ConnectionId) {
         self.publishers.handle_claim(scope, connection);
     }

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use gust_log::{Position, SignedHeader, VerifiedHeader};
+use gust_log::{Delegated, EncoderNotice, Position, SignedHeader, VerifiedHeader};
 use gust_wire::{CLAIM_LIFETIME, ConnectionId, IngestMessage, Instant, LiveMessage};
 
 use super::acknowledgements::{Acknowledgements, Run};
@@ -208,6 +208,25 @@ impl Publishers {
             other_link_count: without_claim.count() as u8,
         };
         scope.send_control(connection, answer);
+    }
+
+    /// Passes `notice` on to the other links, if `sender` is one with an unrevoked key. An invalid one is dropped, since
+    /// its recipients would blame this relay.
+    pub fn forward_standby(
+        &self,
+        scope: &mut Scope,
+        sender: ConnectionId,
+        notice: &Delegated<EncoderNotice>,
+    ) {
+        let authenticated = (self.iter_suppliers()).filter(|link| link.key_serial.is_some());
+        let connections = authenticated.map(|link| link.connection);
+        if connections.clone().any(|connection| connection == sender)
+            && (notice.verify_notice(scope.channel, scope.context.control.network_id())).is_ok()
+        {
+            for connection in connections.filter(|&connection| connection != sender) {
+                scope.send_control(connection, IngestMessage::Standby(Box::new(notice.clone())));
+            }
+        }
     }
 
     /// Asks the links with standing for long parts while the relay is short of CPU time.

@@ -1,0 +1,292 @@
+//! The links to the channel's registrars, on which an encoder that knows of another renews its lease or takes over.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use gust_log::{Advertisement, SessionKey, compute_quorum_size};
+use gust_wire::{
+    BroadcastMessage, Capabilities, ConnectionId, Contact, ENCODER_LEASE_DURATION, IngestMessage,
+    Instant, LeaseAction, LeaseRequest, Message, MessageType, Outbox, RecordRequest, RetryBudget,
+};
+
+use crate::discovery::REQUEST_TIMEOUT;
+
+/// The holder counts a lease from its request. Of the rest, one second is for the segment in which
+/// another encoder takes over, and one for the difference between their clocks.
+pub(super) const USABLE_LEASE_DURATION: Duration =
+    ENCODER_LEASE_DURATION.saturating_sub(Duration::from_secs(2));
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval of the requests that a start waits for.
+const QUERY_INTERVAL: Duration = Duration::from_millis(250);
+/// A relay is dialled again after one to two times this, or while there is a quorum after `SPARE_REDIAL_DELAY`.
+const REDIAL_DELAY: Duration = Duration::from_millis(500);
+const SPARE_REDIAL_DELAY: Duration = Duration::from_secs(10);
+/// Dials a second. The burst reaches a quorum at once.
+const DIAL_RATE: u64 = 10;
+const DIAL_BURST: u64 = 14;
+
+#[derive(Debug)]
+pub(super) struct LeaseQuorum {
+    registrars: Vec<Registrar>,
+    dial_budget: RetryBudget,
+    rng: Rng,
+}
+
+#[derive(Debug)]
+struct Registrar {
+    relay: Advertisement,
+    link: Option<Link>,
+    retry_at: Instant,
+    /// When the latest renewal that it has answered was sent.
+    renewed_at: Option<Instant>,
+    /// When the latest request was sent, if its answer showed no other lease.
+    unleased_at: Option<Instant>,
+    /// The first sequence of the latest takeover that it has stored, and when it said so.
+    takeover: Option<(u64, Instant)>,
+    round_trip: Duration,
+}
+
+#[derive(Debug)]
+struct Link {
+    connection: ConnectionId,
+    /// When the latest request was sent, or else the dial.
+    sent_at: Instant,
+    is_connected: bool,
+    action: Option<LeaseAction>,
+    /// The parts of the answer that have arrived, or were not requested.
+    is_leased: Option<bool>,
+    has_records: bool,
+}
+
+impl Link {
+    fn is_answered(&self) -> bool {
+        self.is_connected && self.is_leased.is_some() && self.has_records
+    }
+}
+
+impl LeaseQuorum {
+    pub fn new(rng: Rng) -> Self {
+        Self {
+            registrars: Vec::new(),
+            dial_budget: RetryBudget::new(DIAL_RATE, DIAL_BURST),
+            rng,
+        }
+    }
+
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        (self.registrars.iter().flat_map(|registrar| &registrar.link))
+            .any(|link| link.connection == connection)
+    }
+
+    /// Returns whether a quorum has renewed the lease.
+    pub fn is_renewed(&self, now: Instant) -> bool {
+        self.has_quorum(|registrar| is_current(registrar.renewed_at, now))
+    }
+
+    /// Returns whether a quorum has recently answered, whatever it said.
+    pub fn is_reachable(&self, now: Instant) -> bool {
+        self.has_quorum(|registrar| {
+            (registrar.link.as_ref()).is_some_and(|link| {
+                registrar.round_trip < REQUEST_TIMEOUT && is_current(Some(link.sent_at), now)
+            })
+        })
+    }
+
+    /// Returns the round trip to a quorum, if one knows of no other encoder's lease.
+    pub fn measure_unleased(&self, now: Instant) -> Option<Duration> {
+        let unleased = (self.registrars.iter()).filter(|entry| is_current(entry.unleased_at, now));
+        let mut round_trips = Vec::from_iter(unleased.map(|registrar| registrar.round_trip));
+        round_trips.sort_unstable();
+        let index = compute_quorum_size(self.registrars.len()) - 1;
+        round_trips.get(index).copied()
+    }
+
+    /// Returns whether a quorum had stored the takeover of `sequence` by `deadline`.
+    pub fn is_takeover_stored(&self, sequence: u64, deadline: Instant) -> bool {
+        self.has_quorum(|registrar| {
+            (registrar.takeover)
+                .is_some_and(|(stored, time)| stored == sequence && time <= deadline)
+        })
+    }
+
+    /// Counts quorums among `relays` from now on, and closes the links to all others.
+    pub fn set_registrars<'a>(
+        &mut self,
+        relays: impl Iterator<Item = &'a Advertisement>,
+        outbox: &mut Outbox,
+    ) {
+        let mut previous = std::mem::take(&mut self.registrars);
+        for relay in relays {
+            let index = (previous.iter()).position(|other| other.relay.id() == relay.id());
+            self.registrars.push(match index {
+                Some(index) => Registrar {
+                    relay: relay.clone(),
+                    ..previous.swap_remove(index)
+                },
+                None => Registrar {
+                    relay: relay.clone(),
+                    link: None,
+                    retry_at: Instant::default(),
+                    renewed_at: None,
+                    unleased_at: None,
+                    takeover: None,
+                    round_trip: REQUEST_TIMEOUT,
+                },
+            });
+        }
+        for link in previous.into_iter().flat_map(|registrar| registrar.link) {
+            outbox.close(link.connection);
+        }
+    }
+
+    /// Closes the links that do not answer, and if `can_dial` replaces them.
+    pub fn maintain_links(&mut self, now: Instant, can_dial: bool, outbox: &mut Outbox) {
+        let links = self.registrars.iter().flat_map(|registrar| &registrar.link);
+        let expired =
+            links.filter(|link| !link.is_answered() && now - link.sent_at >= REQUEST_TIMEOUT);
+        for connection in Vec::from_iter(expired.map(|link| link.connection)) {
+            self.fail_link(now, connection, Duration::ZERO, outbox);
+        }
+        let spare_delay = SPARE_REDIAL_DELAY * u32::from(self.is_reachable(now));
+        // Otherwise the first ranks could use up the budget.
+        self.registrars.sort_by_key(|registrar| registrar.retry_at);
+        for registrar in &mut self.registrars {
+            let is_new = registrar.retry_at == Instant::default();
+            if can_dial
+                && registrar.link.is_none()
+                && (is_new || now >= registrar.retry_at + spare_delay)
+                && self.dial_budget.try_acquire(now)
+            {
+                registrar.link = Some(Link {
+                    connection: outbox.connect(Contact::from_relay(&registrar.relay)),
+                    sent_at: now,
+                    is_connected: false,
+                    action: None,
+                    is_leased: Some(false),
+                    has_records: true,
+                });
+            }
+        }
+    }
+
+    /// Sends `request` on each link on which it is due. After a lapse, `create_record_request` also reads the takeovers
+    /// that a relay's restart has removed from its memory.
+    pub fn send_requests(
+        &mut self,
+        now: Instant,
+        request: LeaseRequest,
+        create_record_request: impl Fn() -> RecordRequest,
+        outbox: &mut Outbox,
+    ) {
+        let is_renewal = request.action == LeaseAction::Renew;
+        let has_lapsed = is_renewal && !self.is_renewed(now);
+        let interval = if is_renewal {
+            RENEWAL_INTERVAL
+        } else {
+            QUERY_INTERVAL
+        };
+        let action = Some(request.action.clone());
+        let message = Message::from(IngestMessage::Lease(request));
+        for registrar in &mut self.registrars {
+            let Some(link) = registrar.link.as_mut().filter(|link| {
+                link.is_answered() && (link.action != action || now - link.sent_at >= interval)
+            }) else {
+                continue;
+            };
+            // The answer of a relay without leases still shows on which side of a partition it is.
+            let has_leases =
+                Capabilities::from_relay(&registrar.relay).contains(MessageType::from(&message));
+            (link.sent_at, link.action) = (now, action.clone());
+            (link.is_leased, link.has_records) = (Some(false), true);
+            if has_leases {
+                link.is_leased = None;
+                outbox.send_control(link.connection, message.clone());
+            }
+            if has_lapsed || !has_leases {
+                link.has_records = false;
+                let request = BroadcastMessage::GetRecords(create_record_request());
+                outbox.send_control(link.connection, request);
+            }
+        }
+    }
+
+    pub fn handle_connected(
+        &mut self,
+        connection: ConnectionId,
+        key: &SessionKey,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(registrar) = self.find_registrar(connection)
+            && let Some(link) = &mut registrar.link
+        {
+            link.is_connected = true;
+            let proof = key.sign_publisher_proof(registrar.relay.id());
+            outbox.send_control(connection, IngestMessage::Authenticate(proof));
+        }
+    }
+
+    /// Records one part of an answer: `Leases` with its `is_leased`, or with `None` the records.
+    pub fn handle_answer(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        is_leased: Option<bool>,
+    ) {
+        let Some(registrar) = self.find_registrar(connection) else {
+            return;
+        };
+        let Some(link) = registrar.link.as_mut().filter(|link| !link.is_answered()) else {
+            return;
+        };
+        link.is_leased = link.is_leased.or(is_leased);
+        link.has_records |= is_leased.is_none();
+        if !link.is_answered() {
+            return;
+        }
+        registrar.round_trip = now - link.sent_at;
+        registrar.unleased_at = (link.is_leased == Some(false)).then_some(link.sent_at);
+        match &link.action {
+            Some(LeaseAction::Renew) => registrar.renewed_at = Some(link.sent_at),
+            Some(LeaseAction::TakeOver(notice)) if registrar.unleased_at.is_some() => {
+                registrar.renewed_at = Some(link.sent_at);
+                (registrar.takeover).take_if(|(sequence, _)| *sequence != notice.stated_sequence);
+                registrar
+                    .takeover
+                    .get_or_insert((notice.stated_sequence, now));
+            }
+            _ => {}
+        }
+    }
+
+    /// Closes `connection`, and dials its relay again after at least `min_delay`.
+    pub fn fail_link(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        min_delay: Duration,
+        outbox: &mut Outbox,
+    ) {
+        let delay = min_delay.min(SPARE_REDIAL_DELAY) + REDIAL_DELAY.mul_f64(1.0 + self.rng.f64());
+        if let Some(registrar) = self.find_registrar(connection) {
+            outbox.close(connection);
+            (registrar.link, registrar.retry_at) = (None, now + delay);
+            registrar.round_trip = REQUEST_TIMEOUT;
+        }
+    }
+
+    fn find_registrar(&mut self, connection: ConnectionId) -> Option<&mut Registrar> {
+        self.registrars.iter_mut().find(|registrar| {
+            (registrar.link.as_ref()).is_some_and(|link| link.connection == connection)
+        })
+    }
+
+    fn has_quorum(&self, predicate: impl Fn(&Registrar) -> bool) -> bool {
+        let count = (self.registrars.iter().filter(|entry| predicate(entry))).count();
+        count >= compute_quorum_size(self.registrars.len())
+    }
+}
+
+/// Returns whether the answer to a request from `sent_at` still holds.
+fn is_current(sent_at: Option<Instant>, now: Instant) -> bool {
+    sent_at.is_some_and(|sent_at| now - sent_at < USABLE_LEASE_DURATION)
+}

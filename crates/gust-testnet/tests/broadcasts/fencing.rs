@@ -1,0 +1,331 @@
+//! Encoders that know of each other never release the same sequence. `FENCING_SEEDS=2000` runs more seeds.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use fastrand::Rng;
+use gust_log::BroadcastId;
+use gust_publisher::{PublisherEvent, PublisherWarning};
+use gust_testnet::{Client, Host, HostState, Spool, Streamer};
+use gust_wire::{IngestMessage, Input};
+
+use crate::publishing::{copy_spool, start_with_identity};
+use crate::restarts::{is_live, revoke_used_keys, start_seeded_network};
+use crate::*;
+
+const DEFAULT_SEED_COUNT: u64 = 24;
+
+/// A primary and its standbys, and what relays have received from them.
+struct Encoders {
+    network: TestNetwork,
+    clients: Vec<Client<Streamer>>,
+    /// The broadcasts of which relays have received a header, by sequence.
+    released: Rc<RefCell<BTreeMap<u64, BTreeSet<BroadcastId>>>>,
+    lease_request_count: Rc<RefCell<usize>>,
+}
+
+impl Encoders {
+    /// Returns once the first of `encoder_count` is live, and the others have waited for 5 s.
+    fn start(seed: u64, relay_count: usize, encoder_count: usize) -> Self {
+        let mut encoders = Self {
+            network: start_seeded_network(seed, relay_count),
+            clients: Vec::new(),
+            released: Rc::default(),
+            lease_request_count: Rc::default(),
+        };
+        let (released, count) = (
+            encoders.released.clone(),
+            encoders.lease_request_count.clone(),
+        );
+        encoders.network.set_observer(move |_, _, _, input| {
+            let Input::Message { message, .. } = input else {
+                return;
+            };
+            *count.borrow_mut() += usize::from(is_lease_message(message));
+            if let Some(header) = message.header() {
+                let mut released = released.borrow_mut();
+                (released.entry(header.position.sequence).or_default()).insert(header.broadcast);
+            }
+        });
+        for _ in 0..encoder_count {
+            let client = start_with_identity(&mut encoders.network, Spool::default());
+            encoders.clients.push(client);
+            encoders.network.run_for_seconds(5);
+        }
+        encoders
+    }
+
+    fn find_fork(&self) -> Option<u64> {
+        let released = self.released.borrow();
+        (released.iter()).find_map(|(&sequence, ids)| (ids.len() > 1).then_some(sequence))
+    }
+
+    fn get_newest_release(&self) -> (u64, BroadcastId) {
+        let released = self.released.borrow();
+        let (&sequence, ids) = released.last_key_value().unwrap();
+        (sequence, *ids.last().unwrap())
+    }
+
+    /// Returns whether a relay has received a header of the last two seconds.
+    fn is_streaming(&self) -> bool {
+        self.get_newest_release().0 + 2 >= self.network.now().unix_ms / 1000
+    }
+
+    /// Returns the time until a relay receives a header of a further broadcast.
+    fn measure_takeover(&mut self) -> Duration {
+        let (previous, released) = (self.get_newest_release().1, self.released.clone());
+        self.network.wait_until(90 * SECOND, |_| {
+            let released = released.borrow();
+            released.last_key_value().unwrap().1.last() != Some(&previous)
+        })
+    }
+
+    /// Resets the connections that a partition has cut, so that no relay reports them to a standby.
+    fn reset_cut_connections(&mut self) {
+        for &client in &self.clients {
+            for relay in 0..self.network.count_relays() {
+                for (connection, peer) in self.network.list_connections(relay) {
+                    if peer == Some(client.into()) && !self.network.is_reachable(relay, client) {
+                        self.network.reset_connection(relay, connection);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Kills the encoder at `index`, and starts it with its state directory in the same zone.
+    fn restart_encoder(&mut self, index: usize, zone: Zone) {
+        self.network.kill_process(self.clients[index]);
+        let spool = copy_spool(&self.network, self.clients[index]);
+        self.clients[index] = start_with_identity(&mut self.network, spool);
+        self.network.set_zone(self.clients[index], zone);
+    }
+
+    fn has_quorum_warning(&self, index: usize) -> bool {
+        let expected = PublisherEvent::Warning(PublisherWarning::NoLeaseQuorum);
+        let mut events = self
+            .network
+            .get_client(self.clients[index])
+            .get_events()
+            .iter();
+        events.any(|(_, event)| *event == expected)
+    }
+}
+
+fn is_lease_message(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Ingest(IngestMessage::Lease(_) | IngestMessage::Standby(_))
+    )
+}
+
+/// Makes `relays` hide notices, takeovers and records, and always answer `is_leased`.
+fn falsify_leases(network: &mut TestNetwork, relays: &[usize], is_leased: bool) {
+    for &relay in relays {
+        network.set_message_filter(relay, move |_, message| {
+            match message {
+                Message::Ingest(IngestMessage::Standby(_)) => return None,
+                Message::Ingest(IngestMessage::Leases { channel, .. }) => {
+                    *message = Message::Ingest(IngestMessage::Leases {
+                        channel: *channel,
+                        is_leased,
+                        takeovers: Vec::new(),
+                    });
+                }
+                Message::Broadcast(BroadcastMessage::Records { records, .. }) => records.clear(),
+                _ => {}
+            }
+            Some(Duration::ZERO)
+        });
+    }
+}
+
+/// Runs eight random faults, and returns the number of broadcasts. A fifth of the relays are absent or lie, and no
+/// liar spans a partition.
+fn run_faults(seed: u64) -> usize {
+    let mut rng = Rng::with_seed(seed);
+    let relay_count = rng.choice([3, 6, 9, 12, 24]).unwrap();
+    let mut encoders = Encoders::start(seed, relay_count, rng.usize(2..=3));
+    let mut relays = Vec::from_iter(0..relay_count);
+    rng.shuffle(&mut relays);
+    let (faulty, honest) = relays.split_at(relay_count / 5);
+    match seed % 4 {
+        0 => {}
+        1 => (faulty.iter()).for_each(|&relay| encoders.network.cut_power(relay)),
+        kind => falsify_leases(&mut encoders.network, faulty, kind == 2),
+    }
+    let mut zones = vec![Zone::MAIN; encoders.clients.len()];
+    for _ in 0..8 {
+        let (network, clients) = (&mut encoders.network, encoders.clients.clone());
+        let live_index = clients.iter().position(|&client| is_live(network, client));
+        let index = (live_index.filter(|_| rng.u8(..4) > 0)).unwrap_or(rng.usize(..clients.len()));
+        let action = rng.u8(..11);
+        match action {
+            0 | 1 => zones[index] = network.partition_hosts([clients[index]]),
+            2..=4 => {
+                let count = rng.usize(1..relay_count);
+                let zone = network.partition_hosts(rng.choose_multiple(0..relay_count, count));
+                zones.fill_with(|| if rng.bool() { zone } else { Zone::MAIN });
+                (clients.iter().zip(&zones))
+                    .for_each(|(&client, &zone)| network.set_zone(client, zone));
+            }
+            5 => network.heal_partitions(),
+            6 => network.pause_process(clients[index]),
+            7 => network.update_client(clients[index], |streamer, now| streamer.finish_input(now)),
+            8 => network.kill_process(clients[index]),
+            9 => revoke_used_keys(network, &clients),
+            _ => {
+                let relay = *rng.choice(honest).unwrap();
+                network.kill_process(relay);
+                network.start_relay(relay);
+            }
+        }
+        if rng.u8(..4) > 0 {
+            encoders.reset_cut_connections();
+        }
+        let max_ms = if rng.u8(..10) == 0 { 80_000 } else { 12_000 };
+        (encoders.network).run_for(Duration::from_millis(rng.u64(..max_ms)));
+        encoders.network.resume_process(clients[index]);
+        if matches!(action, 7 | 8) {
+            encoders.restart_encoder(index, zones[index]);
+        }
+        if rng.u8(..3) == 0 {
+            encoders.network.heal_partitions();
+        }
+    }
+    encoders.network.heal_partitions();
+    encoders.network.run_for_seconds(30);
+    for _ in 0..60 {
+        if !encoders.is_streaming() {
+            encoders.network.run_for_seconds(1);
+        }
+    }
+    assert_eq!(encoders.find_fork(), None, "seed {seed}");
+    let network = &encoders.network;
+    let live = (encoders.clients.iter()).filter(|&&client| {
+        network.get_state(client) == HostState::Running && is_live(network, client)
+    });
+    assert_eq!(
+        (live.count(), encoders.is_streaming()),
+        (1, true),
+        "seed {seed}"
+    );
+    let released = encoders.released.borrow();
+    BTreeSet::from_iter(released.values().flatten()).len()
+}
+
+#[test]
+fn no_mix_of_takeovers_heals_and_revocations_forks_the_channel_or_stops_it() {
+    let seed_count =
+        std::env::var("FENCING_SEEDS").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
+    let thread_count = if seed_count > DEFAULT_SEED_COUNT {
+        4
+    } else {
+        1
+    };
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..thread_count).map(|first_seed| {
+            let seeds = (first_seed..seed_count).step_by(thread_count as usize);
+            let run_seed = |seed| std::panic::catch_unwind(|| run_faults(seed)).map_err(|_| seed);
+            scope.spawn(move || Vec::from_iter(seeds.map(run_seed)))
+        }));
+        (threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap()))
+        .collect()
+    });
+    let failed_seeds = Vec::from_iter(results.iter().filter_map(|result| result.err()));
+    let broadcast_count: usize = results.iter().flatten().sum();
+    println!(
+        "{broadcast_count} broadcasts; {} seeds failed",
+        failed_seeds.len()
+    );
+    assert_eq!(failed_seeds, [0; 0]);
+    assert!(broadcast_count as u64 > 2 * seed_count);
+}
+
+#[test]
+fn a_standby_takes_over_within_six_seconds_of_a_kill_with_a_fifth_absent_or_lying() {
+    for (fault_index, name) in ["none", "absent", "lying"].into_iter().enumerate() {
+        let mut delays = Vec::from_iter((0..10).map(|seed| {
+            let mut encoders = Encoders::start(seed, 25, 2);
+            let order = encoders.network.get_storage_order(0, get_channel());
+            let faulty = [1, 5, 6, 7, 8].map(|rank| order[rank]);
+            match fault_index {
+                0 => {}
+                1 => (faulty.iter()).for_each(|&relay| encoders.network.cut_power(relay)),
+                _ => falsify_leases(&mut encoders.network, &faulty, true),
+            }
+            (encoders.network).run_for(Duration::from_millis(10_000 + 100 * seed));
+            assert!(encoders.is_streaming());
+            encoders.network.kill_process(encoders.clients[0]);
+            encoders.measure_takeover()
+        }));
+        delays.sort_unstable();
+        println!("faulty relays: {name}; takeovers: {delays:.1?}");
+        assert!(delays[9] < 6 * SECOND);
+    }
+}
+
+/// Moves the first encoder and the channel's five homes, of 12 relays, behind a partition.
+fn enter_minority(encoders: &mut Encoders) -> Zone {
+    let order = encoders.network.get_storage_order(0, get_channel());
+    let homes = order[..5].iter().map(|&relay| Host::from(relay));
+    (encoders.network).partition_hosts(homes.chain([encoders.clients[0].into()]))
+}
+
+#[test]
+fn a_streamer_without_a_standby_streams_in_a_minority_and_asks_for_no_lease() {
+    let mut encoders = Encoders::start(0, 12, 1);
+    let zone = enter_minority(&mut encoders);
+    encoders.network.run_for_seconds(20);
+    assert!(encoders.is_streaming());
+    encoders.restart_encoder(0, zone);
+    encoders.network.run_for_seconds(20);
+    assert!(encoders.is_streaming());
+    assert_eq!(*encoders.lease_request_count.borrow(), 0);
+}
+
+#[test]
+fn a_primary_knows_of_its_standby_after_a_restart_and_forgets_it_after_ten_minutes() {
+    for (absent_seconds, is_restarted) in [(0, false), (0, true), (610, false), (610, true)] {
+        let mut encoders = Encoders::start(0, 12, 2);
+        encoders.network.kill_process(encoders.clients[1]);
+        // A kill after this loses no write.
+        (encoders.network).run_for(Duration::from_millis(1000 * absent_seconds + 100));
+        let zone = enter_minority(&mut encoders);
+        if is_restarted {
+            encoders.restart_encoder(0, zone);
+        }
+        encoders.network.run_for_seconds(20);
+        let is_paired = absent_seconds == 0;
+        assert_eq!(encoders.is_streaming(), !is_paired);
+        assert_eq!(encoders.has_quorum_warning(0), is_paired);
+        encoders.network.heal_partitions();
+        encoders.network.run_for_seconds(10);
+        assert!(encoders.is_streaming());
+        encoders.network.wait_until_saved(encoders.clients[0]);
+    }
+}
+
+#[test]
+fn a_relay_cannot_invent_a_takeover() {
+    let mut encoders = Encoders::start(0, 12, 2);
+    let key = SessionKey::from_identity(&create_channel(1).0);
+    let sequence = encoders.network.now().unix_ms / 1000 + 3;
+    let mut notice = get_identity_key().sign_encoder_notice(1, sequence, true);
+    notice.delegation = key.delegation;
+    let liar = encoders.network.get_storage_order(0, get_channel())[7];
+    encoders
+        .network
+        .set_message_filter(liar, move |_, message| {
+            if let Message::Ingest(IngestMessage::Leases { takeovers, .. }) = message {
+                takeovers.push(notice.clone());
+            }
+            Some(Duration::ZERO)
+        });
+    let broadcast = encoders.get_newest_release().1;
+    encoders.network.run_for_seconds(20);
+    assert!(encoders.is_streaming() && encoders.get_newest_release().1 == broadcast);
+}
