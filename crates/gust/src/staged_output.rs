@@ -8,13 +8,15 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
-use crate::output_file::{OutputKind, check_replaceable, is_same_file};
+use crate::output_file::{OutputKind, check_content, check_replaceable, is_same_file};
 use crate::shutdown::ShutdownSignal;
 
 /// Collects data in a temporary file. Dropping it leaves the destination unchanged.
 pub struct StagedOutput {
     file: NamedTempFile,
     destination: Destination,
+    /// What may be replaced, or `None` if the caller holds its lock.
+    kind: Option<OutputKind>,
 }
 
 enum Destination {
@@ -34,6 +36,16 @@ impl StagedOutput {
     /// Like [`Self::create`], for output of any `kind`.
     pub fn create_with_kind(path: &Path, kind: OutputKind) -> io::Result<Self> {
         check_replaceable(path, kind)?;
+        Self::stage_path(path, Some(kind))
+    }
+
+    /// Stages a new version of the file at `path`, which the caller has locked.
+    pub fn create_for_locked(path: &Path) -> io::Result<Self> {
+        check_content(path, OutputKind::Recording)?;
+        Self::stage_path(path, None)
+    }
+
+    fn stage_path(path: &Path, kind: Option<OutputKind>) -> io::Result<Self> {
         let standard_output = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
         let destination = match fs::metadata(path) {
             _ if path == Path::new("-") => Destination::StandardOutput,
@@ -58,7 +70,11 @@ impl StagedOutput {
             }
             _ => NamedTempFile::new()?,
         };
-        Ok(Self { file, destination })
+        Ok(Self {
+            file,
+            destination,
+            kind,
+        })
     }
 
     /// Makes a termination signal remove the temporary file and exit, for a command that blocks its runtime.
@@ -116,6 +132,8 @@ impl StagedOutput {
         match self.destination {
             Destination::File(path) => {
                 self.file.as_file().sync_all()?;
+                // Another command may have created it since.
+                (self.kind).map_or(Ok(()), |kind| check_replaceable(&path, kind))?;
                 self.file.persist(&path)?;
                 File::open(path.parent().unwrap_or(&path))?.sync_all()
             }

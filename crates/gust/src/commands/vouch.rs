@@ -192,7 +192,7 @@ fn vouch_for_recording(
 ) -> anyhow::Result<Vec<Statement>> {
     let input = lock_recording(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("cannot write {}", path.display());
-    let output = StagedOutput::create(path).with_context(describe_failure)?;
+    let output = StagedOutput::create_for_locked(path).with_context(describe_failure)?;
     let (mut statements, mut floor) = (Vec::new(), 0);
     append_statements(
         BufReader::new(&input),
