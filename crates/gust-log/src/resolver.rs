@@ -186,12 +186,16 @@ impl<'a> SegmentResolver<'a> {
         lost.map(|(broadcast, _)| broadcast.id()).collect()
     }
 
-    /// Returns whether `broadcast` has forked by `sequence` with one of a higher authority. Its tail is lost too.
+    /// Returns whether `broadcast` has forked by `sequence` with one of a higher authority. An exported key's tail is
+    /// lost too, since a thief may have signed it. The identity key's is the streamer's own, and has no rival.
     fn has_lost(&self, broadcast: &MergedBroadcast, authority: Authority, sequence: u64) -> bool {
         self.broadcasts.iter().any(|(other, other_authority)| {
             let (own, rival) = (broadcast.sequences(), other.sequences());
             let shared = own.start.max(rival.start)..own.end.min(rival.end);
-            *other_authority > authority && !shared.is_empty() && shared.start <= sequence
+            let has_lost_tail = authority == Authority::ExportedKey
+                && !shared.is_empty()
+                && shared.start <= sequence;
+            *other_authority > authority && (shared.contains(&sequence) || has_lost_tail)
         })
     }
 

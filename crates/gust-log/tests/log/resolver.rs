@@ -286,7 +286,7 @@ fn an_exported_key_needs_a_quorum_and_its_revoked_video_is_never_absent() {
 }
 
 #[test]
-fn a_fork_of_two_broadcasts_is_decided_with_its_tail() {
+fn a_fork_of_two_broadcasts_costs_only_an_exported_key_its_tail() {
     let key = get_identity_key();
     let reader = Reader::new()
         .add_show(&key, 0, 8, Ended)
@@ -297,6 +297,24 @@ fn a_fork_of_two_broadcasts_is_decided_with_its_tail() {
         reader
             .clone()
             .add_index(&explicit_key, 3, &[1])
+            .format_statuses(),
+        "SSSSSSSS--"
+    );
+    let vouched = reader.clone().add_index(&explicit_key, 3, &[1]);
+    assert_eq!(
+        [2, 3, 4, 5].map(|sequence| SegmentResolver::new(
+            &vouched.set,
+            &vouched.control,
+            vouched.context
+        )
+        .list_lost(START + sequence)
+        .len()),
+        [0, 1, 1, 0]
+    );
+    assert_eq!(
+        Reader::new()
+            .add_show(&get_exported_key(5), 0, 8, Ended)
+            .add_show(&key, 3, 2, Ended)
             .format_statuses(),
         "SSSSSXXX--"
     );
