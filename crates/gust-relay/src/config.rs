@@ -76,6 +76,9 @@ pub struct ChannelsConfig {
     pub allow: Option<BTreeSet<ChannelId>>,
     /// These channels are never carried or stored.
     pub block: BTreeSet<ChannelId>,
+    /// Stops the handover of stored video once its channel is excluded, for an operator who may not send it
+    /// to anyone. It is off because saved video can then be lost: `journal/bug-block-strands-saved-segments.md`.
+    pub withhold_blocked: bool,
 }
 
 /// The `[browser]` table.

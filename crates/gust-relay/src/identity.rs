@@ -100,6 +100,7 @@ impl RelayIdentity {
         let channel_policy = ChannelPolicy {
             allowed: config.channels.allow.clone(),
             blocked: config.channels.block.clone(),
+            withholds_blocked: config.channels.withhold_blocked,
         };
         let settings = RelaySettings {
             learned_port: addresses.learned_port,

@@ -4,8 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gust_log::{ControlRecord, RelayLease};
+use gust_log::{ChannelId, ControlRecord, RelayLease};
 use gust_net::client::{DeliveryError, submit_record};
+use gust_swarm::archive::Handover;
 use gust_transport::DriverOptions;
 use tokio::time::Instant;
 
@@ -16,6 +17,13 @@ use super::{RelayConfig, RelayError, RelayIdentity};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Time in which a departure that three domains hold reaches the relay itself.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// Three rounds of offers. A relay also refuses for a moment while it starts, or its disk is behind.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The channels that a line of `/readyz` names.
+const MAX_NAMED_CHANNEL_COUNT: usize = 3;
+const PENDING_LABEL: &str = "handover_pending";
+const REFUSED_LABEL: &str = "handover_refused";
+const PROHIBITED_LABEL: &str = "handover_prohibited";
 
 /// Why a relay has not left its network.
 #[derive(Debug, thiserror::Error)]
@@ -36,13 +44,82 @@ pub enum LeaveError {
         "the relay is not leaving: it is cut off, or has restarted and joined again; repeat the command"
     )]
     NotLeaving,
+    #[error(
+        "the relay has left, but stopping it may lose saved video: {0}. It keeps trying while it runs, and the video expires within two hours; repeat the command to check"
+    )]
+    NotHandedOver(String),
 }
 
-/// Signs the departure of the running relay of `config`, and calls `on_confirmed` once relays in three
-/// domains hold it. Returns when the relay has handed its saved video over.
+/// What [`leave_network`] reports while it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaveProgress<'a> {
+    /// Relays in three domains hold the departure.
+    Confirmed,
+    /// Describes the channels that remain, whenever they change.
+    Waiting(&'a str),
+}
+
+/// Returns the lines of `/readyz` that describe `handover`.
+pub(crate) fn format_handover(handover: &Handover) -> String {
+    let lists = [
+        (
+            PENDING_LABEL,
+            &handover.pending_channels,
+            "other relays are downloading or have not answered",
+        ),
+        (
+            REFUSED_LABEL,
+            &handover.refused_channels,
+            "too few relays accept a copy, since the others are full or block the channel",
+        ),
+        (
+            PROHIBITED_LABEL,
+            &handover.prohibited_channels,
+            "too few other relays hold a copy, and a denial, a missing grant or channels.withhold_blocked forbids making one",
+        ),
+    ];
+    let format_line = |(label, channels, cause): (&str, &Vec<ChannelId>, &str)| {
+        let names = Vec::from_iter(
+            channels
+                .iter()
+                .take(MAX_NAMED_CHANNEL_COUNT)
+                .map(ChannelId::to_string),
+        );
+        let rest = match channels.len() - names.len() {
+            0 => String::new(),
+            count => format!(" and {count} more channels"),
+        };
+        format!("{label}: for {}{rest}, {cause}\n", names.join(", "))
+    };
+    let lists = lists
+        .into_iter()
+        .filter(|(_, channels, _)| !channels.is_empty());
+    lists.map(format_line).collect()
+}
+
+/// Returns the text of the lines with one of `labels` in the `body` of `/readyz`.
+fn find_lines(body: &str, labels: &[&str]) -> String {
+    let lines = body.lines().filter_map(|line| line.split_once(": "));
+    let texts = lines.filter_map(|(label, text)| labels.contains(&label).then_some(text));
+    Vec::from_iter(texts).join("; ")
+}
+
+/// Returns whether the handover in `body` has failed: nothing is pending, and any refusal has lasted
+/// `settled_duration`.
+fn has_handover_failed(body: &str, settled_duration: Duration) -> bool {
+    let has_line = |label| !find_lines(body, &[label]).is_empty();
+    !has_line(PENDING_LABEL)
+        && match has_line(REFUSED_LABEL) {
+            true => settled_duration >= REFUSAL_TIMEOUT,
+            false => has_line(PROHIBITED_LABEL),
+        }
+}
+
+/// Signs the departure of the running relay of `config`. Returns when the relay has handed its saved video
+/// over, or all of it that other relays take.
 pub async fn leave_network(
     config: &RelayConfig,
-    on_confirmed: impl FnOnce(),
+    mut on_progress: impl FnMut(LeaveProgress),
 ) -> Result<(), LeaveError> {
     config.validate()?;
     let mut identity = RelayIdentity::load(config)?;
@@ -62,7 +139,8 @@ pub async fn leave_network(
         drop,
     )
     .await?;
-    on_confirmed();
+    on_progress(LeaveProgress::Confirmed);
+    let (mut reported, mut changed_at) = (String::new(), Instant::now());
     let mut deadline = Instant::now() + PROPAGATION_TIMEOUT;
     loop {
         let problems = fetch_problems().await?;
@@ -70,9 +148,41 @@ pub async fn leave_network(
             return Ok(());
         } else if Problem::Leaving.is_listed_in(&problems) {
             deadline = Instant::now() + PROPAGATION_TIMEOUT;
+            let remaining =
+                find_lines(&problems, &[PENDING_LABEL, REFUSED_LABEL, PROHIBITED_LABEL]);
+            let is_new = remaining != reported;
+            if is_new {
+                (reported, changed_at) = (remaining, Instant::now());
+            }
+            if has_handover_failed(&problems, changed_at.elapsed()) {
+                return Err(LeaveError::NotHandedOver(reported));
+            } else if is_new {
+                on_progress(LeaveProgress::Waiting(&reported));
+            }
         } else if Instant::now() >= deadline {
             return Err(LeaveError::NotLeaving);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handover_fails_only_once_nothing_is_pending_and_refusals_have_lasted() {
+        let list_failures = |[pending_count, refused_count, prohibited_count]: [usize; 3]| {
+            let body = format_handover(&Handover {
+                pending_channels: vec![ChannelId([1; 32]); pending_count],
+                refused_channels: vec![ChannelId([2; 32]); refused_count],
+                prohibited_channels: vec![ChannelId([3; 32]); prohibited_count],
+            });
+            [Duration::ZERO, REFUSAL_TIMEOUT].map(|duration| has_handover_failed(&body, duration))
+        };
+        assert_eq!(list_failures([0, 0, 0]), [false, false]);
+        assert_eq!(list_failures([9, 1, 1]), [false, false]);
+        assert_eq!(list_failures([0, 1, 1]), [false, true]);
+        assert_eq!(list_failures([0, 0, 1]), [true, true]);
     }
 }

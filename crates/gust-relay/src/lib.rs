@@ -48,7 +48,7 @@ pub use host::{RecordObserver, RelayHost, RelayNode};
 pub use http::{serve_http, serve_http_with_limit};
 pub use identity::RelayIdentity;
 pub use init::initialize_relay;
-pub use leave::{LeaveError, leave_network};
+pub use leave::{LeaveError, LeaveProgress, leave_network};
 pub use limits::raise_connection_limit;
 
 use crate::server::{Server, ServerOptions};

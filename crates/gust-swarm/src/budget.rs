@@ -9,12 +9,18 @@ use gust_wire::{Instant, LocalHealth, RetryBudget, TokenBucket};
 
 /// Operations a second that a class gets from an idle relay: about a tenth of a core.
 const MAX_OPERATION_RATE: u64 = 2000;
+/// The same for repair's downloads, which restore copies against a deadline and check a signature for each part.
+const MAX_DOWNLOAD_OPERATION_RATE: u64 = 12_000;
 /// Operations a second that a class always gets, so that none starves.
 const MIN_OPERATION_RATE: u64 = 50;
 /// The same for fork comparison, which has a deadline: the checkpoints of 2,000 control links.
 const MIN_FORK_COMPARISON_RATE: u64 = 400;
+/// What an operation hashes or copies.
+const BYTES_PER_OPERATION: u64 = 50_000;
 /// What an operation of a download brings in, on average.
 const DOWNLOAD_BYTES_PER_OPERATION: u64 = 25_000;
+/// 10 Gbit/s, the limit on repair's downloads while the spare downlink is unknown.
+const MAX_DOWNLOAD_BYTES_PER_SECOND: u64 = 1_250_000_000;
 /// A class's rate falls from the maximum to the minimum over this many points of CPU load.
 const RAMP_PERCENT: u64 = 30;
 /// Retries a second for each carried channel: a fifth of the messages of one healthy upstream.
@@ -43,6 +49,8 @@ pub enum WorkClass {
     Backlog,
     /// Restoring lost copies.
     Repair,
+    /// Verifying and storing the segments that repair downloads.
+    RepairDownload,
     /// Comparing headers with those of other relays.
     ForkComparison,
     /// Exchanging broadcast records with neighbours.
@@ -50,21 +58,33 @@ pub enum WorkClass {
 }
 
 impl WorkClass {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Join,
         Self::Read,
         Self::Backlog,
         Self::Repair,
+        Self::RepairDownload,
         Self::ForkComparison,
         Self::Broadcasts,
     ];
+
+    fn get_max_rate(self) -> u64 {
+        match self {
+            Self::RepairDownload => MAX_DOWNLOAD_OPERATION_RATE,
+            _ => MAX_OPERATION_RATE,
+        }
+    }
 
     /// Returns the CPU load from which the class gets only its minimum.
     fn get_cutoff_percent(self) -> u64 {
         match self {
             Self::Join => 95,
             Self::Read => 90,
-            Self::Backlog | Self::Repair | Self::ForkComparison | Self::Broadcasts => 85,
+            Self::Backlog
+            | Self::Repair
+            | Self::RepairDownload
+            | Self::ForkComparison
+            | Self::Broadcasts => 85,
         }
     }
 }
@@ -84,6 +104,8 @@ pub struct Budgets {
     cpu_percent: u8,
     /// The operations a second for which the downlink has room.
     download_rate: u64,
+    /// The bytes of repair's downloads, at [`Self::get_background_downlink`].
+    repair_downlink: TokenBucket,
 }
 
 impl Default for Budgets {
@@ -95,9 +117,13 @@ impl Default for Budgets {
             late_since: Instant::default(),
             retries: RetryBudget::new(MIN_RETRY_RATE, MIN_RETRY_RATE * RETRY_BURST.as_secs()),
             buckets: WorkClass::ALL
-                .map(|_| TokenBucket::new(MAX_OPERATION_RATE, MAX_OPERATION_RATE)),
+                .map(|class| TokenBucket::new(class.get_max_rate(), class.get_max_rate())),
             cpu_percent: 0,
             download_rate: u64::MAX,
+            repair_downlink: TokenBucket::new(
+                MAX_DOWNLOAD_BYTES_PER_SECOND,
+                MAX_DOWNLOAD_BYTES_PER_SECOND,
+            ),
         }
     }
 }
@@ -216,6 +242,29 @@ impl Budgets {
         bucket.try_acquire(now, operation_count.min(rate))
     }
 
+    /// Like [`Self::try_acquire`], for a download of `byte_count` whose parts take `operation_count` to verify.
+    pub fn try_acquire_download(
+        &mut self,
+        now: Instant,
+        operation_count: u64,
+        byte_count: u64,
+    ) -> bool {
+        let rate = (self.get_background_downlink())
+            .clamp(DOWNLOAD_BYTES_PER_OPERATION, MAX_DOWNLOAD_BYTES_PER_SECOND);
+        self.repair_downlink.set_rate(rate);
+        let mut downlink = self.repair_downlink.clone();
+        let is_granted = downlink.try_acquire(now, byte_count.min(rate))
+            && self.try_acquire(
+                now,
+                WorkClass::RepairDownload,
+                operation_count + byte_count / BYTES_PER_OPERATION,
+            );
+        if is_granted {
+            self.repair_downlink = downlink;
+        }
+        is_granted
+    }
+
     fn get_recovery_duration(&self) -> Duration {
         (self.health.late_until() - self.late_since).min(MAX_RECOVERY_DURATION)
     }
@@ -223,6 +272,8 @@ impl Budgets {
     fn compute_rate(&self, now: Instant, class: WorkClass) -> u64 {
         let min_rate = match class {
             WorkClass::ForkComparison => MIN_FORK_COMPARISON_RATE,
+            // Five typical segments a second.
+            WorkClass::RepairDownload => 3 * MIN_OPERATION_RATE,
             _ => MIN_OPERATION_RATE,
         };
         // Fork comparison has a deadline, and adds no lasting work.
@@ -232,7 +283,7 @@ impl Budgets {
         let spare_percent = class
             .get_cutoff_percent()
             .saturating_sub(self.cpu_percent.into());
-        (MAX_OPERATION_RATE * spare_percent / RAMP_PERCENT).clamp(min_rate, MAX_OPERATION_RATE)
+        (class.get_max_rate() * spare_percent / RAMP_PERCENT).clamp(min_rate, class.get_max_rate())
     }
 }
 

@@ -49,6 +49,8 @@ pub struct ChannelPolicy {
     pub allowed: Option<BTreeSet<ChannelId>>,
     /// These channels are never carried or stored.
     pub blocked: BTreeSet<ChannelId>,
+    /// What the relay has stored of a channel that it no longer carries is not offered to other relays.
+    pub withholds_blocked: bool,
 }
 
 impl RelaySettings {

@@ -629,7 +629,8 @@ fn departed_relay_reports_its_handover_only_once_five_others_hold_its_segments()
     let count_pending = |network: &TestNetwork| {
         network
             .get_relay(home)
-            .count_pending_handovers(network.now())
+            .get_handover()
+            .map(|handover| handover.count_channels())
     };
     assert_throughout(&mut network, Duration::from_secs(40), |network| {
         count_pending(network) == Some(1) && !list_ranked(network, order[2]).contains(&home)

@@ -98,6 +98,12 @@ fn report_readiness(snapshot: &Snapshot, _: &Monitor) -> Response {
     for problem in &snapshot.problems {
         body += &format!("{}: {problem}\n", problem.as_label());
     }
+    body.extend(
+        snapshot
+            .handover
+            .as_ref()
+            .map(crate::leave::format_handover),
+    );
     (status, body).into_response()
 }
 

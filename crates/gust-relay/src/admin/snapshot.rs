@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gust_log::Advertisement;
 use gust_swarm::RelayStats;
-use gust_swarm::archive::ArchiveStats;
+use gust_swarm::archive::{ArchiveStats, Handover};
 use gust_swarm::control::UNKNOWN_ADDRESS;
 use gust_wire::{Now, RelayHealth, Transport};
 
@@ -19,6 +19,8 @@ pub(super) struct Snapshot {
     /// `None` once the certificate has expired.
     pub certificate_lifetime: Option<Duration>,
     pub problems: Vec<Problem>,
+    /// `None` unless the relay has departed.
+    pub handover: Option<Handover>,
     pub limits: Limits,
     pub stats: RelayStats,
     pub archive: ArchiveStats,
@@ -37,6 +39,7 @@ impl Snapshot {
         let (stats, archive, limits) = (relay.stats(), relay.archive_stats(), status.limits);
         let expiry = Duration::from_secs(certificate.expires_at_seconds);
         let mut roster = relay.records().roster().certified_relays().iter();
+        let handover = relay.get_handover();
         let facts = HealthFacts {
             uptime: now.instant - status.started_at,
             is_denied: relay.records().is_denied(id),
@@ -47,7 +50,7 @@ impl Snapshot {
                 && !Transport::WebTransport.can_reach(&advertisement),
             is_traffic_exhausted: limits.is_traffic_exhausted(),
             is_draining: status.is_draining,
-            pending_handover_count: relay.count_pending_handovers(now),
+            pending_handover_count: handover.as_ref().map(Handover::count_channels),
             is_serving: relay.is_ready(now),
             has_neighbour: stats.neighbour_count > 0,
             is_unreachable: relay.is_unreachable(),
@@ -79,6 +82,7 @@ impl Snapshot {
             uptime: facts.uptime,
             certificate_lifetime: facts.certificate_lifetime,
             problems: facts.list_problems(),
+            handover,
             limits,
             stats,
             archive,

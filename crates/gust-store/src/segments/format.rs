@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use gust_log::{ChannelId, Hash, Part, PartDelta, Statement};
-use gust_swarm::archive::{Location, StoredSegment};
+use gust_swarm::archive::{Location, StoredSegment, WriteOptions};
 use gust_wire::SegmentId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub(super) const EVICTABLE_PREFIX_LENGTH: u64 = 64;
 const FILE_MAGIC: &[u8; 8] = b"GUSTSEGS";
 /// Starts a save time in a statements file. No statement has this tag, so version 0.5.0 skips the entry.
 const SAVE_TIME_TAG: u8 = 127;
+/// The same for the age of a record at its write.
+const AGE_TAG: u8 = 125;
 /// The same for the entry that marks all files of its number as evictable.
 const EVICTABLE_TAG: u8 = 126;
 const RECORD_MAGIC: &[u8; 4] = b"GREC";
@@ -61,6 +63,8 @@ impl RecordHeader {
                 length: self.length,
             },
             saved_at_seconds: None,
+            clock_seconds: self.clock_seconds,
+            age_seconds: 0,
             is_evictable: false,
         }
     }
@@ -191,9 +195,19 @@ pub(super) fn encode_statement(statement: &Statement, clock_seconds: u64) -> io:
     encode_checked_entry(&(clock_seconds, statement))
 }
 
-/// Returns the entry of a statements file that dates the save of the record at `offset`.
-pub(super) fn encode_save_time(offset: u32, saved_at_seconds: u64) -> io::Result<Vec<u8>> {
-    encode_checked_entry(&(saved_at_seconds, SAVE_TIME_TAG, offset))
+/// Returns the entries of a statements file that date the save of the record at `offset`, if it needs any.
+pub(super) fn encode_save_time(offset: u32, options: WriteOptions) -> io::Result<Option<Vec<u8>>> {
+    let age_seconds = (options.age_seconds > 0).then_some(u64::from(options.age_seconds));
+    let mut bytes = Vec::new();
+    for (seconds, tag) in [
+        (options.saved_at_seconds, SAVE_TIME_TAG),
+        (age_seconds, AGE_TAG),
+    ] {
+        if let Some(seconds) = seconds {
+            bytes.extend(encode_checked_entry(&(seconds, tag, offset))?);
+        }
+    }
+    Ok((!bytes.is_empty()).then_some(bytes))
 }
 
 pub(super) fn encode_evictable_marker() -> io::Result<Vec<u8>> {
@@ -215,12 +229,15 @@ pub(super) fn decode_statements(bytes: &[u8]) -> impl Iterator<Item = (u64, Stat
     decode_checked_entries(bytes)
 }
 
-/// Returns the save times in a statements file, by the offset of their record.
-pub(super) fn decode_save_times(bytes: &[u8]) -> BTreeMap<u32, u64> {
-    decode_checked_entries::<(u64, u8, u32)>(bytes)
-        .filter(|&(_, tag, _)| tag == SAVE_TIME_TAG)
-        .map(|(saved_at_seconds, _, offset)| (offset, saved_at_seconds))
-        .collect()
+/// Returns the save times and the ages in a statements file, by the offset of their record.
+pub(super) fn decode_save_times(bytes: &[u8]) -> [BTreeMap<u32, u64>; 2] {
+    let entries = Vec::from_iter(decode_checked_entries::<(u64, u8, u32)>(bytes));
+    [SAVE_TIME_TAG, AGE_TAG].map(|expected_tag| {
+        (entries.iter())
+            .filter(|&&(_, tag, _)| tag == expected_tag)
+            .map(|&(seconds, _, offset)| (offset, seconds))
+            .collect()
+    })
 }
 
 /// Returns whether the statements file with `bytes` consists of entries that pass their checksums.

@@ -109,14 +109,17 @@ fn recover_file(
         recovered.statements.push((file, statement));
     }
     headers.retain(|header| u64::from(header.offset) + u64::from(header.length) <= length);
-    let save_times = format::decode_save_times(&statements);
-    recovered
-        .segments
-        .extend(headers.iter().map(|header| StoredSegment {
+    let [save_times, ages] = format::decode_save_times(&statements);
+    recovered.segments.extend(headers.iter().map(|header| {
+        StoredSegment {
             saved_at_seconds: save_times.get(&header.offset).copied(),
+            age_seconds: ages
+                .get(&header.offset)
+                .map_or(0, |&seconds| seconds as u32),
             is_evictable: summary.is_evictable,
             ..header.to_stored_segment(file)
-        }));
+        }
+    }));
     recovered.clock_seconds = recovered.clock_seconds.max(summary.clock_seconds);
     Ok((summary, is_readable))
 }

@@ -326,9 +326,7 @@ impl Writer {
             .map_or(FILE_HEADER_LENGTH as u32, |active| active.length);
         let header = format::encode_record(parts, clock_seconds, offset, &mut self.buffer)
             .ok_or(ErrorKind::InvalidInput)?;
-        let save_time = (options.saved_at_seconds)
-            .map(|seconds| format::encode_save_time(offset, seconds))
-            .transpose()?;
+        let save_time = format::encode_save_time(offset, options)?;
         let extra_length = RECORD_HEADER_LENGTH
             + save_time
                 .as_ref()

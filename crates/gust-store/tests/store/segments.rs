@@ -948,3 +948,31 @@ fn only_the_store_that_a_caught_up_relay_left_is_complete() {
         assert_eq!(reopen_store() == Some(0), index == 0, "fault {index}");
     }
 }
+
+#[test]
+fn age_and_retention_clock_of_a_write_survive_a_power_loss() {
+    let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
+    let store = TestStore::open_with(directory.path(), disk.to_options());
+    let times = [(None, 0), (None, 7000), (Some(50_000), 30)];
+    for (parts, (saved_at_seconds, age_seconds)) in create_segments(3).into_iter().zip(times) {
+        store.store.submit(DiskRequest::Write {
+            token: 1,
+            clock_seconds: 5,
+            parts,
+            options: WriteOptions {
+                saved_at_seconds,
+                age_seconds,
+                ..Default::default()
+            },
+        });
+        store.responses.recv().unwrap();
+    }
+    let recovered = TestStore::open(disk.copy_durable_state().path()).recovered;
+    let segments = recovered.segments.iter();
+    assert!(segments.clone().all(|segment| segment.clock_seconds == 5));
+    assert!(
+        segments
+            .map(|segment| (segment.saved_at_seconds, segment.age_seconds))
+            .eq(times)
+    );
+}

@@ -20,6 +20,7 @@ use super::reads::{PendingRead, ReadPurpose, Reads};
 use super::scrub::Scrubber;
 use super::settings::ArchiveSettings;
 use super::statements::{self, Statements};
+use crate::control::ControlPlane;
 use crate::recent_set::RecentSet;
 
 /// A segment is promised to be saved within this time. An older upload belongs to a backlog.
@@ -59,6 +60,10 @@ pub struct Catalog {
     pending_head_count: usize,
     /// When the retention clock had the given value.
     clock_origin: (Instant, u64),
+    /// The network was running when this relay started.
+    was_off_alone: bool,
+    /// A relay that has departed hands over all that it retains.
+    has_departed: bool,
     next_expiry_at: Instant,
     next_renewal_at: Instant,
     events: VecDeque<CatalogEvent>,
@@ -70,7 +75,7 @@ struct PendingWrite {
     last_header: SignedHeader,
     header_digests: Vec<Digest>,
     byte_count: u64,
-    saved_at_seconds: u64,
+    saved_at_seconds: i64,
     origins: Vec<Origin>,
 }
 
@@ -89,7 +94,8 @@ pub enum Origin {
     },
     Repair {
         class: WriteClass,
-        saved_at_seconds: u64,
+        /// See [`Entry::saved_at_seconds`].
+        saved_at_seconds: i64,
     },
 }
 
@@ -141,6 +147,8 @@ impl Catalog {
             header_digests: RecentSet::default(),
             pending_head_count: 0,
             clock_origin: (now.instant, recovered.clock_seconds),
+            was_off_alone: false,
+            has_departed: false,
             next_expiry_at: now.instant + settings.expiry_interval(),
             next_renewal_at: now.instant,
             events: VecDeque::new(),
@@ -151,6 +159,8 @@ impl Catalog {
             id,
             location,
             saved_at_seconds,
+            clock_seconds,
+            age_seconds,
             is_evictable,
         } in recovered.segments
         {
@@ -159,7 +169,8 @@ impl Catalog {
                 location,
                 is_recovered: true,
                 offer_from: now.instant,
-                saved_at_seconds: saved_at_seconds.unwrap_or(id.sequence),
+                saved_at_seconds: clock_seconds as i64 - i64::from(age_seconds),
+                saved_at_unix_seconds: Some(saved_at_seconds.unwrap_or(id.sequence)),
                 is_from_publisher: false,
                 is_evictable,
             };
@@ -240,8 +251,33 @@ impl Catalog {
     ) -> impl Iterator<Item = &Entry> {
         let max_age = (self.settings.retention).saturating_add(self.settings.expiry_margin() / 2);
         self.index.get_entries(channel).iter().filter(move |entry| {
-            now.instant >= entry.offer_from + delay && entry.measure_age(now) < max_age
+            now.instant >= entry.offer_from + delay && self.measure_age(now, entry) < max_age
         })
+    }
+
+    /// Returns for how long relays have retained `entry`. Like expiry it counts running time, which is that of
+    /// the network if this relay was off alone. It would otherwise copy its segments back to relays that have expired them.
+    pub fn measure_age(&self, now: Now, entry: &Entry) -> Duration {
+        let clock_seconds = self.read_retention_clock(now.instant);
+        let network_seconds = (entry.saved_at_unix_seconds)
+            .filter(|_| self.was_off_alone && !self.has_departed)
+            .map_or(0, |seconds| (now.unix_ms / 1000).saturating_sub(seconds));
+        let own_seconds = clock_seconds.saturating_sub_signed(entry.saved_at_seconds);
+        Duration::from_secs(own_seconds.max(network_seconds))
+    }
+
+    /// Takes from `control` what [`Self::measure_age`] depends on.
+    pub fn update_membership(&mut self, now: Now, control: &ControlPlane) {
+        self.was_off_alone |= control.has_joined_running_network(now);
+        self.has_departed = control.has_departed();
+    }
+
+    /// Returns [`Entry::saved_at_seconds`] for a segment of `sequence` that another relay has retained for
+    /// `age_seconds`. That is at most the time since `sequence`, which also stands in for an unknown age.
+    pub fn compute_save_time(&self, now: Now, sequence: u64, age_seconds: Option<u64>) -> i64 {
+        let max_age_seconds = (now.unix_ms / 1000).saturating_sub(sequence);
+        let age_seconds = age_seconds.unwrap_or(u64::MAX).min(max_age_seconds);
+        self.read_retention_clock(now.instant) as i64 - age_seconds as i64
     }
 
     /// Returns the lowest sequence within retention, by the wall clock.
@@ -259,7 +295,7 @@ impl Catalog {
     ) -> bool {
         *sequences.end() >= self.compute_retained_from(now)
             || (self.index.get_range(channel, sequences).iter())
-                .any(|entry| entry.measure_age(now) < self.settings.retention)
+                .any(|entry| self.measure_age(now, entry) < self.settings.retention)
     }
 
     pub fn poll_event(&mut self) -> Option<CatalogEvent> {
@@ -372,17 +408,21 @@ impl Catalog {
         let (token, byte_count) = (self.next_token, parts.iter().map(measure_part).sum());
         self.next_token += 1;
         self.queued_bytes += byte_count;
+        let clock_seconds = self.read_retention_clock(now.instant);
         let (write_class, saved_at_seconds) = match origin {
             Origin::Repair {
                 class,
                 saved_at_seconds,
             } => (class, saved_at_seconds),
-            _ => (WriteClass::Required, now.unix_ms / 1000),
+            _ => (WriteClass::Required, clock_seconds as i64),
         };
+        let age_seconds = clock_seconds.saturating_sub_signed(saved_at_seconds);
+        let unix_seconds = (now.unix_ms / 1000).saturating_sub(age_seconds);
         let options = WriteOptions {
+            saved_at_seconds: (unix_seconds > sequence + CURRENT_SEGMENT_SECONDS)
+                .then_some(unix_seconds),
             class: write_class,
-            saved_at_seconds: (saved_at_seconds > sequence + CURRENT_SEGMENT_SECONDS)
-                .then_some(saved_at_seconds),
+            age_seconds: age_seconds.try_into().unwrap_or(u32::MAX),
         };
         self.writes.insert(
             token,
@@ -398,7 +438,6 @@ impl Catalog {
                 origins,
             },
         );
-        let clock_seconds = self.read_retention_clock(now.instant);
         self.disk.push(
             class,
             DiskRequest::Write {
@@ -601,6 +640,7 @@ impl Catalog {
             is_recovered: false,
             offer_from: now.instant + OFFER_DELAY,
             saved_at_seconds,
+            saved_at_unix_seconds: None,
             is_evictable: origins[0].is_evictable(),
             is_from_publisher: !origins
                 .iter()
@@ -784,10 +824,9 @@ impl Catalog {
         self.index
             .find_entry(channel, id.sequence, id.last_hash)
             .is_some_and(|entry| {
-                let age = entry.measure_age(now).max(now.instant - entry.offer_from);
                 !entry.is_recovered
                     && !entry.is_evictable
-                    && age < self.settings.expiry_margin() / 2
+                    && self.measure_age(now, &entry) < self.settings.expiry_margin() / 2
             })
     }
 

@@ -62,6 +62,10 @@ impl Coverage {
         self.get_mask(to_block_start(sequence)) & u128::from(to_mask_bit(sequence)) != 0
     }
 
+    pub fn includes_coverage(&self, other: &Self) -> bool {
+        (other.0.iter()).all(|(&first_sequence, mask)| mask & !self.get_mask(first_sequence) == 0)
+    }
+
     /// Adds `other`, and returns whether anything was new.
     pub fn merge_coverage(&mut self, other: &Self) -> bool {
         let mut has_grown = false;
@@ -102,13 +106,11 @@ impl Coverage {
     }
 }
 
-/// Returns the part of `blocks` that each relay should hold. Those in `limits` can hold no more than they
-/// do, and `list_targets` returns the holders of something that the given relays lack.
-pub(super) fn assign_copies(
+/// Splits `blocks` into groups, each with the relays in `limits` that lack it.
+pub(super) fn group_by_lacking(
     blocks: &[InventoryBlock],
     limits: &BTreeMap<RelayId, Coverage>,
-    mut list_targets: impl FnMut(&[RelayId]) -> Vec<Advertisement>,
-) -> Vec<(Advertisement, Coverage)> {
+) -> Vec<(Vec<RelayId>, Coverage)> {
     let mut groups = vec![(Vec::new(), Coverage::from_blocks(blocks))];
     for (&relay, limit) in limits {
         for (lacking, coverage) in std::mem::take(&mut groups) {
@@ -124,8 +126,18 @@ pub(super) fn assign_copies(
             groups.extend(parts.into_iter().filter(|(_, part)| !part.is_empty()));
         }
     }
+    groups
+}
+
+/// Returns the part of `blocks` that each relay should hold. Those in `limits` can hold no more than they
+/// do, and `list_targets` returns the holders of something that the given relays lack.
+pub(super) fn assign_copies(
+    blocks: &[InventoryBlock],
+    limits: &BTreeMap<RelayId, Coverage>,
+    mut list_targets: impl FnMut(&[RelayId]) -> Vec<Advertisement>,
+) -> Vec<(Advertisement, Coverage)> {
     let mut assignments: Vec<(Advertisement, Coverage)> = Vec::new();
-    for (lacking, coverage) in groups {
+    for (lacking, coverage) in group_by_lacking(blocks, limits) {
         for relay in list_targets(&lacking) {
             match assignments
                 .iter_mut()

@@ -53,6 +53,8 @@ pub struct WriteOptions {
     pub class: WriteClass,
     /// The Unix time of its save, if that was long after its sequence.
     pub saved_at_seconds: Option<u64>,
+    /// For how long other relays have retained it since its save.
+    pub age_seconds: u32,
 }
 
 /// Why a segment is stored.
@@ -144,6 +146,10 @@ pub struct StoredSegment {
     pub location: Location,
     /// [`WriteOptions::saved_at_seconds`] of its write.
     pub saved_at_seconds: Option<u64>,
+    /// The retention clock at its write.
+    pub clock_seconds: u64,
+    /// [`WriteOptions::age_seconds`] of its write.
+    pub age_seconds: u32,
     /// [`WriteClass::is_evictable`] of its write.
     pub is_evictable: bool,
 }

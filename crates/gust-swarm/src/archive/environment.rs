@@ -67,7 +67,8 @@ pub(super) struct Environment<'a> {
 impl Environment<'_> {
     /// Returns whether the relay takes segments of `channel` outside live delivery.
     pub fn is_storage_candidate(&mut self, channel: ChannelId) -> bool {
-        self.placement.is_permitted(self.control, channel)
+        !self.control.has_departed()
+            && self.placement.is_permitted(self.control, channel)
             && self.control.is_channel_synchronized(self.now, channel)
             && self.is_responsible(channel)
     }

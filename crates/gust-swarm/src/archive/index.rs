@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use gust_log::{ChannelId, Hash, SignedHeader};
-use gust_wire::{Instant, Now, SegmentId};
+use gust_wire::{Instant, SegmentId};
 
 use super::disk::Location;
 use super::settings::ArchiveStats;
@@ -23,9 +22,12 @@ pub struct Entry {
     pub is_recovered: bool,
     /// When inventories start to include the segment.
     pub offer_from: Instant,
-    /// The Unix time of the save. Restarts and repair preserve it, so repair cannot prolong itself.
-    pub saved_at_seconds: u64,
-    /// This run stored it for a publisher, so `offer_from` dates the save despite any clock step.
+    /// The retention clock at the save, which is negative if repair brought a segment older than this disk.
+    /// Restarts and repair preserve the age, so repair cannot prolong itself.
+    pub saved_at_seconds: i64,
+    /// The same in Unix time. It is known only for a recovered entry.
+    pub saved_at_unix_seconds: Option<u64>,
+    /// This run stored it for a publisher.
     pub is_from_publisher: bool,
     /// A save may take its space, so it earns no receipt and is none of the five copies.
     pub is_evictable: bool,
@@ -34,15 +36,6 @@ pub struct Entry {
 impl Entry {
     fn measure_evictable(&self) -> u64 {
         u64::from(self.location.length) * u64::from(self.is_evictable)
-    }
-
-    /// Returns the time since the save.
-    pub fn measure_age(&self, now: Now) -> Duration {
-        let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(self.saved_at_seconds));
-        match self.is_from_publisher {
-            true => age.min(now.instant - self.offer_from),
-            false => age,
-        }
     }
 }
 

@@ -46,7 +46,7 @@ pub(super) fn is_well_formed(blocks: &[InventoryBlock]) -> bool {
 }
 
 /// Returns the `offered` blocks that differ, each with the mask of the sequences of which no segment is held.
-/// `is_settled` says whether all statements behind an offered digest are held.
+/// `is_settled` says whether everything behind a [`compute_difference_digest`] is held.
 pub(super) fn compare_inventory(
     environment: &Environment,
     channel: ChannelId,
@@ -62,9 +62,9 @@ pub(super) fn compare_inventory(
         // A recent block gains a vouch every second, which would take a listing in every round.
         let is_recent =
             now.unix_ms / 1000 <= last_sequence.saturating_add(ROUND_INTERVAL.as_secs());
-        let has_segments = (held.sequence_mask, held.digest) == (block.sequence_mask, block.digest);
         held != *block
-            && !(has_segments && is_settled(block.statement_digest))
+            && !(held.sequence_mask == block.sequence_mask
+                && is_settled(compute_difference_digest(block, held)))
             && !(is_supplementary && is_recent && held.digest == block.digest)
             && (block.sequence_mask != 0 || catalog.is_retained(now, channel, named))
     };
@@ -75,6 +75,11 @@ pub(super) fn compare_inventory(
     .filter(is_different)
     .map(|(block, held)| (*block, block.sequence_mask ^ held.sequence_mask))
     .collect()
+}
+
+/// Identifies the statements of an `offered` block, and the segments in which it differs from `held`.
+pub(super) fn compute_difference_digest(offered: &InventoryBlock, held: &InventoryBlock) -> u64 {
+    offered.statement_digest ^ offered.digest ^ held.digest
 }
 
 /// Returns this relay's summary of each `offered` block. Only the offered sequences count, so holders

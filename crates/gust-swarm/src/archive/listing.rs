@@ -99,7 +99,9 @@ fn create_listing(
         rebuilding_through_sequence: status.find_last_incomplete(channel),
         save_ages_seconds: Vec::new(),
         started_at_sequence: status.started_at_sequence(),
-        is_blocked: environment.placement.is_blocked(control, channel),
+        is_blocked: environment
+            .placement
+            .is_read_refused(control, channel, is_repair),
     };
     let is_blocked = listing.is_blocked;
     let (first_sequence, mut last_sequence) = sequences.into_inner();
@@ -164,7 +166,7 @@ fn create_listing(
     if is_repair {
         let listed = entries.iter().take(listing.segments.len());
         listing.save_ages_seconds =
-            Vec::from_iter(listed.map(|entry| entry.measure_age(now).as_secs()));
+            Vec::from_iter(listed.map(|entry| catalog.measure_age(now, entry).as_secs()));
     }
     listing.statements = catalog.statements().select_listed(
         channel,

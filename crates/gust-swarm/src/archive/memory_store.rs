@@ -19,6 +19,8 @@ pub struct MemoryStore {
     first_file: u32,
     /// Tokens of the unsynced writes, which are the last records.
     unsynced_tokens: Vec<u64>,
+    /// The retention clock at the latest expiry.
+    clock_seconds: u64,
     used_bytes: u64,
     quota_bytes: u64,
 }
@@ -29,6 +31,7 @@ struct Record {
     can_use_reserve: bool,
     is_evictable: bool,
     clock_seconds: u64,
+    age_seconds: u32,
     length: u32,
 }
 
@@ -95,6 +98,7 @@ impl MemoryStore {
             records: VecDeque::new(),
             first_file: 0,
             unsynced_tokens: Vec::new(),
+            clock_seconds: 0,
             used_bytes: 0,
             quota_bytes,
         }
@@ -125,6 +129,7 @@ impl MemoryStore {
                         Some(seconds) => Content::LateSegment((share_parts(parts), seconds).into()),
                     },
                     is_evictable: options.class.is_evictable(),
+                    age_seconds: options.age_seconds,
                     clock_seconds,
                     ..Record::default()
                 };
@@ -181,7 +186,11 @@ impl MemoryStore {
                 Some(DiskResponse::Read { token, result })
             }
             DiskRequest::MarkCaughtUp => None,
-            DiskRequest::Expire { cutoff_seconds, .. } => {
+            DiskRequest::Expire {
+                clock_seconds,
+                cutoff_seconds,
+            } => {
+                self.clock_seconds = clock_seconds;
                 let count = self
                     .records
                     .partition_point(|record| record.clock_seconds < cutoff_seconds)
@@ -228,6 +237,8 @@ impl MemoryStore {
                 id: SegmentId::from_last_header(header),
                 location: self.get_location(index),
                 saved_at_seconds: record.get_save_seconds(),
+                clock_seconds: record.clock_seconds,
+                age_seconds: record.age_seconds,
                 is_evictable: record.is_evictable,
             })
         });
@@ -247,7 +258,10 @@ impl MemoryStore {
                     ))
                 })
                 .collect(),
-            clock_seconds: self.records.back().map_or(0, |record| record.clock_seconds),
+            clock_seconds: self
+                .records
+                .back()
+                .map_or(0, |record| record.clock_seconds.max(self.clock_seconds)),
             incomplete_through_seconds: None,
         }
     }

@@ -10,6 +10,7 @@ mod coverage;
 mod disk;
 mod disk_queue;
 mod environment;
+mod handover;
 mod index;
 mod inventory;
 mod listing;
@@ -22,6 +23,7 @@ mod rebuild_status;
 mod repair;
 mod repair_job;
 mod repair_rate;
+mod repair_window;
 mod replica_links;
 mod replicate;
 mod save;
@@ -34,7 +36,6 @@ mod targets;
 
 pub(crate) use self::serve::Uplink;
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use gust_log::{
     ChannelId, Rejection, RelayId, SignedHeader, Statement, StatementSet, VerifiedPart,
@@ -50,6 +51,7 @@ pub use self::disk::{
 use self::disk_queue::DiskClass;
 use self::environment::Environment;
 pub use self::environment::{ArchiveContext, ArchiveEvent};
+pub use self::handover::Handover;
 #[cfg(any(test, feature = "fixtures"))]
 pub use self::memory_store::MemoryStore;
 use self::placement::Placement;
@@ -60,7 +62,6 @@ use self::settings::TICK_INTERVAL;
 pub use self::settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
 use self::shards::{SegmentRequest, ShardEntry, ShardIndex, Shards};
 use crate::ChannelPolicy;
-use crate::control::ControlPlane;
 
 /// The storage state machine of one relay.
 #[derive(Debug)]
@@ -207,19 +208,9 @@ impl Archive {
         })
     }
 
-    /// Returns the number of channels with a retained segment that was not yet on five other relays
-    /// in the latest round of offers.
-    pub fn count_pending_handovers(&self, now: Now, control: &ControlPlane) -> usize {
-        let index = self.catalog.index();
-        let is_pending = |&channel: &ChannelId| {
-            let handed_over_at = self.protocols.replication.get_handover_time(channel);
-            let is_unoffered = |entry: &index::Entry| entry.offer_from > now.instant;
-            let mut offered = self.catalog.iter_offered(channel, now, Duration::ZERO);
-            self.placement.is_permitted(control, channel)
-                && (offered.any(|entry| Some(entry.offer_from) > handed_over_at)
-                    || index.get_entries(channel).iter().any(is_unoffered))
-        };
-        index.list_channels().into_iter().filter(is_pending).count()
+    /// Returns what a departed relay has yet to hand over.
+    pub fn get_handover(&self) -> Handover {
+        self.protocols.replication.get_handover(&self.catalog)
     }
 
     /// Returns whether only a read can show that no stored header conflicts with `header`.
@@ -342,6 +333,7 @@ impl Archive {
         let was_paused =
             now - self.next_tick_at >= 2 * TICK_INTERVAL && now - called_at >= 2 * TICK_INTERVAL;
         self.next_tick_at = now + TICK_INTERVAL;
+        self.catalog.update_membership(context.now, context.control);
         self.run_step(context, |protocols, environment| {
             if !was_paused {
                 protocols.saves.handle_tick(environment);

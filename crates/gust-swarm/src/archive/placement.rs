@@ -51,6 +51,25 @@ impl Placement {
         control.records().is_denied(channel) || !self.policy.is_allowed(channel)
     }
 
+    /// Returns whether the operator lets other relays copy what this one has stored of `channel`.
+    pub fn allows_handover(&self, channel: ChannelId) -> bool {
+        self.policy.is_allowed(channel) || !self.policy.withholds_blocked
+    }
+
+    /// Like [`Self::is_blocked`], but a relay that this one has offered its inventory (`is_repair`) may
+    /// read despite the operator's block.
+    pub fn is_read_refused(
+        &self,
+        control: &ControlPlane,
+        channel: ChannelId,
+        is_repair: bool,
+    ) -> bool {
+        match is_repair {
+            true => control.records().is_denied(channel) || !self.allows_handover(channel),
+            false => self.is_blocked(control, channel),
+        }
+    }
+
     /// Returns whether this relay is among the first [`MAX_ORDER_LENGTH`] of the storage order.
     pub fn is_ranked(&mut self, roster: &Roster, channel: ChannelId) -> bool {
         self.find_rank(roster, channel, self.own_id).is_some()

@@ -7,7 +7,7 @@ use std::time::Duration;
 use gust_log::{ChannelId, ChannelVerifier, Hash, Part, Rejection, RelayId, VerifiedPart};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Offer,
-    PartialReplica, ReplicaStatus, SegmentDownload, SegmentId,
+    PartialReplica, ReplicaStatus, SegmentDownload,
 };
 
 use super::catalog::Origin;
@@ -16,25 +16,24 @@ use super::disk_queue::DiskClass;
 use super::environment::Environment;
 use super::index::Entry;
 use super::inventory::{
-    compare_inventory, get_last_sequence, includes_sequence, is_well_formed, summarize_held,
+    compare_inventory, compute_difference_digest, get_last_sequence, includes_sequence,
+    is_well_formed, summarize_held,
 };
 use super::reads::ReadPurpose;
 use super::rebuild_status::RebuildStatus;
 use super::repair_job::{Job, ListedSegment, RepairPriority, RepairRequest, update_priorities};
 use super::repair_rate::{RepairRate, compute_transfer_time};
+use super::repair_window::{BASE_DOWNLOAD_COUNT, DownloadLoad, SourceWindows};
 use super::settings::REPLICA_TIMEOUT;
-use crate::WorkClass;
 use crate::recent_set::RecentSet;
 
-/// Downloads in progress: the default rate with typical segments at a round trip of 300 ms.
-const MAX_DOWNLOADS: usize = 16;
-/// Downloads from one relay, so that a slow one cannot occupy every slot.
-const MAX_DOWNLOADS_PER_SOURCE: usize = MAX_DOWNLOADS / 4;
-/// The budget for reading or downloading a typical segment: five signature checks, and as many hashes.
+/// The budget for reading or listing a typical segment: five signature checks, and as many hashes.
 pub(super) const SEGMENT_OPERATION_COUNT: u64 = 10;
+/// The most parts for which a download is charged, since its source could claim any number.
+const MAX_CHARGED_PART_COUNT: u64 = 64;
 /// Offers being worked on: four holders of each of 500 channels. One relay gets an eighth, and the others come again.
 const MAX_JOBS: usize = 2048;
-/// Time allowed for a download before its first part.
+/// Time for a download before its first part. An overdue one goes on, but other sources are asked too.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each part extends the deadline by its transfer time at this rate, half of a typical channel's.
 const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 125_000;
@@ -51,6 +50,9 @@ pub(super) struct Repairs {
     /// Served round-robin.
     jobs: VecDeque<Job>,
     downloads: BTreeMap<u32, Download>,
+    windows: SourceWindows,
+    /// Downloads that have finished since the jobs last advanced.
+    finished_count: usize,
     /// When each relay that failed a download is trusted again.
     suspects: BTreeMap<RelayId, Instant>,
     tests: BTreeMap<RelayId, SupplyTest>,
@@ -59,8 +61,8 @@ pub(super) struct Repairs {
     /// Limits the segments that have under three copies, apart from all other repair.
     urgent_rate: RepairRate,
     /// The incomplete blocks of the offers that await an answer, with its deadline.
-    deferred_offers: BTreeMap<(ConnectionId, ChannelId), (Offer, Instant)>,
-    /// The offered blocks whose statements are all held. Their digests still differ if the
+    deferred_offers: BTreeMap<(ConnectionId, ChannelId), (RelayId, Offer, Instant)>,
+    /// The offered blocks whose statements and variants are all held. Their digests still differ if the
     /// relay has further ones, which would cause a listing for each offer.
     settled_blocks: RecentSet<(RelayId, u64), 65_536>,
     status: RebuildStatus,
@@ -86,7 +88,7 @@ struct Download {
     deadline: Instant,
     is_test: bool,
     priority: RepairPriority,
-    saved_at_seconds: u64,
+    saved_at_seconds: i64,
     /// Charged at the start, since all downloads could otherwise begin within the limit and exceed it together.
     reserved_bytes: u64,
     received_bytes: u64,
@@ -97,6 +99,8 @@ impl Repairs {
         Self {
             jobs: VecDeque::new(),
             downloads: BTreeMap::new(),
+            windows: SourceWindows::default(),
+            finished_count: 0,
             suspects: BTreeMap::new(),
             tests: BTreeMap::new(),
             failed_channels: Vec::new(),
@@ -137,6 +141,7 @@ impl Repairs {
         let now = environment.now.instant;
         let (rate, min_bytes_per_second) = self.get_rate(environment, download.priority);
         rate.charge_bytes(now, download.reserved_bytes, min_bytes_per_second);
+        self.windows.record_activity(now, download.source);
         let (request, id) = (self.next_request, download.segment.id());
         self.next_request = request.wrapping_add(1);
         let message = ArchiveMessage::Get {
@@ -150,13 +155,6 @@ impl Repairs {
             .outbox
             .send_control(download.connection, message);
         self.downloads.insert(request, download);
-    }
-
-    /// Returns whether a source that has not failed is sending segment `id`.
-    fn is_downloading(&self, id: SegmentId) -> bool {
-        self.downloads.values().any(|download| {
-            download.segment.id() == id && !self.suspects.contains_key(&download.source)
-        })
     }
 
     /// Returns the limit for `priority`, and the bytes a second that it allows at least.
@@ -225,9 +223,17 @@ impl Repairs {
             ));
         }
         let (now, channel, blocks) = (environment.now.instant, offer.channel, &offer.blocks);
-        let Some(source) = source.filter(|&source| {
-            environment.is_repair_source(source) && environment.is_responsible(channel)
-        }) else {
+        let source = source.filter(|&source| environment.is_repair_source(source));
+        // A departing relay asks who else holds a channel that nobody may copy.
+        if source.is_some()
+            && !environment.control.is_admitted(channel)
+            && environment.placement.allows_handover(channel)
+        {
+            let held_blocks = summarize_held(environment, channel, blocks, is_supplementary);
+            start_audit(environment, connection, &offer, Some(held_blocks));
+            return Ok(());
+        }
+        let Some(source) = source.filter(|_| environment.is_responsible(channel)) else {
             send_status(environment, connection, channel, ReplicaStatus::Refused);
             return Ok(());
         };
@@ -260,17 +266,19 @@ impl Repairs {
             }
             self.advance_jobs(environment);
         }
-        let missing_count = count_missing(&differences);
+        let missing_count = count_missing(environment, source, &differences);
         if !is_supplementary
             && (1..=MAX_DEFERRED_MISSING_COUNT).contains(&missing_count)
             && self.deferred_offers.len() < MAX_JOBS
         {
             let incomplete = differences
                 .iter()
-                .filter(|&&(_, missing_mask)| missing_mask != 0);
+                .filter(|&&difference| count_missing(environment, source, &[difference]) != 0);
             offer.blocks = incomplete.map(|&(block, _)| block).collect();
-            self.deferred_offers
-                .insert((connection, channel), (offer, now + MAX_REPLY_DELAY));
+            self.deferred_offers.insert(
+                (connection, channel),
+                (source, offer, now + MAX_REPLY_DELAY),
+            );
         } else {
             answer_offer(environment, connection, &offer, missing_count);
         }
@@ -288,24 +296,25 @@ impl Repairs {
         if let Some(job) = self.find_job(connection, listing.channel)
             && let Some((block, _)) = job.listing.take()
         {
-            let now_seconds = environment.now.unix_ms / 1000;
+            let (now, catalog) = (environment.now, &*environment.catalog);
             let coded = match job.is_supplementary() {
                 true => environment.shards.list_segments(listing.channel),
                 false => Vec::new(),
             };
             let mut ages = listing.save_ages_seconds.into_iter();
-            let listed = listing.segments.into_iter().map(|id| {
-                let saved_at_seconds = ages.next().map_or(0, |age| now_seconds.saturating_sub(age));
-                ListedSegment {
-                    id,
-                    saved_at_seconds: saved_at_seconds.max(id.sequence).min(now_seconds),
-                }
+            let listed = listing.segments.into_iter().map(|id| ListedSegment {
+                id,
+                saved_at_seconds: catalog.compute_save_time(now, id.sequence, ages.next()),
             });
             let is_requested = |ListedSegment { id, .. }: &ListedSegment| {
                 includes_sequence(&block, id.sequence) && coded.binary_search(id).is_err()
             };
-            job.add_segments(listed.filter(is_requested).take(MAX_LISTING_LENGTH));
-            let source = job.source;
+            let listed = Vec::from_iter(listed.filter(is_requested).take(MAX_LISTING_LENGTH));
+            let (source, is_supplementary) = (job.source, job.is_supplementary());
+            let needs_segment = (listed.iter()).any(|segment| {
+                catalog.needs_segment(listing.channel, segment.id, is_supplementary)
+            });
+            job.add_segments(listed.into_iter());
             for statement in listing.statements {
                 let (now, catalog) = (environment.now, &*environment.catalog);
                 has_new_statement |= !catalog.statements().contains(&statement);
@@ -316,7 +325,13 @@ impl Repairs {
                 }
             }
             if !has_new_statement {
-                self.settled_blocks.insert((source, block.statement_digest));
+                let held = match needs_segment {
+                    true => block,
+                    false => {
+                        summarize_held(environment, listing.channel, &[block], is_supplementary)[0]
+                    }
+                };
+                (self.settled_blocks).insert((source, compute_difference_digest(&block, &held)));
             }
             has_new_statement &= block.sequence_mask == 0;
             self.advance_jobs(environment);
@@ -335,6 +350,7 @@ impl Repairs {
         let Some(mut download) = self.take_download(connection, request) else {
             return Ok(());
         };
+        self.windows.record_activity(now, download.source);
         let byte_count = measure_part(&part);
         let charged_bytes = download.reserved_bytes.max(download.received_bytes);
         download.received_bytes += byte_count;
@@ -353,8 +369,17 @@ impl Repairs {
             }
             Ok(Some(_)) if download.is_test => {}
             Ok(Some(parts)) => {
+                (self.windows).record_download(download.source, now - download.started_at);
+                // The only holder may have stalled once, and has since been fast a dozen times.
+                if self.windows.get_length(download.source) >= BASE_DOWNLOAD_COUNT {
+                    self.suspects.remove(&download.source);
+                }
                 self.store_download(environment, &download, &parts);
-                self.advance_jobs(environment);
+                // A pass visits every job and download, so wide windows are refilled in batches.
+                self.finished_count += 1;
+                if self.finished_count > self.downloads.len() / BASE_DOWNLOAD_COUNT {
+                    self.advance_jobs(environment);
+                }
             }
             Err(rejection) => {
                 self.remove_connection(connection);
@@ -380,15 +405,19 @@ impl Repairs {
             RepairPriority::Supplementary => WriteClass::Supplementary,
             _ => WriteClass::Required,
         };
-        let parts = parts.iter().map(VerifiedPart::to_part).collect();
-        environment.catalog.write_segment(
-            environment.now,
-            parts,
-            Origin::Repair {
-                class,
-                saved_at_seconds,
-            },
-        );
+        // Another source may have overtaken an overdue download.
+        if (environment.catalog).needs_segment(channel, download.segment.id(), class.is_evictable())
+        {
+            let parts = parts.iter().map(VerifiedPart::to_part).collect();
+            environment.catalog.write_segment(
+                environment.now,
+                parts,
+                Origin::Repair {
+                    class,
+                    saved_at_seconds,
+                },
+            );
+        }
         for job in self.jobs.iter_mut().filter(|job| job.channel == channel) {
             job.mark_stored(download.segment.id().sequence);
             if job.connection == download.connection {
@@ -420,6 +449,7 @@ impl Repairs {
     pub fn handle_busy(&mut self, now: Instant, connection: ConnectionId) {
         for download in self.downloads.values_mut() {
             if download.connection == connection && !download.is_test {
+                self.windows.record_activity(now, download.source);
                 let deadline = now.min(download.started_at + REPLICA_TIMEOUT) + DOWNLOAD_TIMEOUT;
                 download.deadline = download.deadline.max(deadline);
             }
@@ -448,16 +478,7 @@ impl Repairs {
         let now = environment.now.instant;
         self.suspects.retain(|_, trusted_at| now < *trusted_at);
         self.tests.retain(|_, test| now < test.expires_at);
-        let expired = self.downloads.extract_if(.., |_, download| {
-            now >= environment.budgets.extend_deadline(download.deadline)
-        });
-        for (request, download) in expired.collect::<Vec<_>>() {
-            environment
-                .outbox
-                .send_control(download.connection, ArchiveMessage::CancelGet { request });
-            self.fail_download(now, &download);
-            self.jobs.retain(|job| job.source != download.source);
-        }
+        self.expire_downloads(environment);
         // A holder stops offering once five other relays count, as when a restarted home is back.
         self.jobs.retain(|job| {
             job.listing
@@ -471,14 +492,11 @@ impl Repairs {
         });
         self.advance_jobs(environment);
         self.deferred_offers
-            .retain(|&(connection, channel), (offer, deadline)| {
-                let missing_count = count_missing(&compare_inventory(
-                    environment,
-                    channel,
-                    &offer.blocks,
-                    false,
-                    |_| false,
-                ));
+            .retain(|&(connection, channel), (source, offer, deadline)| {
+                let is_settled = |digest| self.settled_blocks.contains(&(*source, digest));
+                let differences =
+                    compare_inventory(environment, channel, &offer.blocks, false, is_settled);
+                let missing_count = count_missing(environment, *source, &differences);
                 let is_due = missing_count == 0 || now >= *deadline;
                 if is_due {
                     answer_offer(environment, connection, offer, missing_count);
@@ -516,7 +534,7 @@ impl Repairs {
         Entry { id, location, .. }: Entry,
     ) {
         let now = environment.now.instant;
-        if self.downloads.len() >= MAX_DOWNLOADS / 2 || self.tests.contains_key(&source) {
+        if self.downloads.len() >= BASE_DOWNLOAD_COUNT / 2 || self.tests.contains_key(&source) {
             return;
         }
         let download = Download {
@@ -529,7 +547,7 @@ impl Repairs {
             deadline: now + REPLICA_TIMEOUT,
             is_test: true,
             priority: RepairPriority::Normal,
-            saved_at_seconds: id.sequence,
+            saved_at_seconds: 0,
             reserved_bytes: location.length.into(),
             received_bytes: 0,
         };
@@ -544,7 +562,7 @@ impl Repairs {
 
     fn start_tests(&mut self, environment: &mut Environment) {
         let now = environment.now.instant;
-        while self.downloads.len() < MAX_DOWNLOADS / 2
+        while self.downloads.len() < BASE_DOWNLOAD_COUNT / 2
             && !environment.repair_rate.is_exhausted(now)
             && let Some(mut download) = self
                 .tests
@@ -556,7 +574,34 @@ impl Repairs {
         }
     }
 
+    /// An overdue download makes its source a suspect, and goes on unless the source has stopped or memory is
+    /// short: it may be the only holder, and would be no faster the next time.
+    fn expire_downloads(&mut self, environment: &mut Environment) {
+        let now = environment.now.instant;
+        self.windows.remove_silent(now);
+        let mut free_bytes = environment.catalog.max_buffered_bytes() / 4;
+        let expired = self.downloads.extract_if(.., |_, download| {
+            if now < environment.budgets.extend_deadline(download.deadline) {
+                return false;
+            }
+            self.suspects
+                .insert(download.source, now + SUSPICION_DURATION);
+            self.windows.reset_window(download.source);
+            let has_memory = free_bytes > 0;
+            free_bytes = free_bytes.saturating_sub(download.received_bytes);
+            download.is_test || !has_memory || !self.windows.is_active(download.source)
+        });
+        for (request, download) in expired.collect::<Vec<_>>() {
+            environment
+                .outbox
+                .send_control(download.connection, ArchiveMessage::CancelGet { request });
+            self.fail_download(now, &download);
+            self.jobs.retain(|job| job.source != download.source);
+        }
+    }
+
     fn fail_download(&mut self, now: Instant, download: &Download) {
+        self.windows.reset_window(download.source);
         // A source that sends nothing must not keep reserving the rate.
         if let Some(job) = self.find_job(download.connection, download.channel) {
             job.segment_bytes = None;
@@ -576,17 +621,37 @@ impl Repairs {
     /// Starts requests, the most urgent first, until the limits are reached or no job can proceed.
     fn advance_jobs(&mut self, environment: &mut Environment) {
         self.start_tests(environment);
+        self.finished_count = 0;
+        let mut load = DownloadLoad::new(environment.catalog.max_buffered_bytes());
+        for download in self.downloads.values() {
+            self.count_download(&mut load, download);
+        }
         for priority in RepairPriority::ALL {
             if environment.catalog.accepts_repair(environment.now.instant) {
-                self.rotate_jobs(environment, priority);
+                self.rotate_jobs(environment, &mut load, priority);
             }
         }
     }
 
+    fn count_download(&self, load: &mut DownloadLoad, download: &Download) {
+        let is_suspect = self.suspects.contains_key(&download.source);
+        load.add_download(
+            download.source,
+            download.segment.id(),
+            download.reserved_bytes,
+            is_suspect,
+        );
+    }
+
     /// Gives each job of at least `priority` a turn, for as long as one can proceed.
-    fn rotate_jobs(&mut self, environment: &mut Environment, priority: RepairPriority) {
+    fn rotate_jobs(
+        &mut self,
+        environment: &mut Environment,
+        load: &mut DownloadLoad,
+        priority: RepairPriority,
+    ) {
         let (now, mut blocked_count) = (environment.now.instant, 0);
-        while self.downloads.len() < MAX_DOWNLOADS
+        while !load.is_full()
             && !self.get_rate(environment, priority).0.is_exhausted(now)
             && blocked_count < self.jobs.len()
             && let Some(mut job) = self.jobs.pop_front()
@@ -594,22 +659,29 @@ impl Repairs {
             if job.listing.is_none() && job.get_priority().is_none() {
                 continue;
             }
+            let window_length = match self.suspects.contains_key(&job.source) {
+                true => 1,
+                false => self.windows.get_length(job.source),
+            };
             if job.listing.is_some()
                 || job.get_priority() > Some(priority)
-                || self.is_source_saturated(job.source)
+                || load.is_source_full(job.source, window_length)
                 || job.segment_bytes.is_none()
-                    && self.downloads.values().any(|download| {
-                        download.connection == job.connection && download.channel == job.channel
-                    })
-                || job.is_waiting(|id| self.is_downloading(id))
+                    && (!load.has_unknown_length_slot()
+                        || self.downloads.values().any(|download| {
+                            download.connection == job.connection && download.channel == job.channel
+                        }))
+                || job.is_waiting(|id| load.is_downloading(id, false))
             {
                 blocked_count += 1;
-            } else if environment.budgets.try_acquire(
+            } else if environment.budgets.try_acquire_download(
                 now,
-                WorkClass::Repair,
-                SEGMENT_OPERATION_COUNT,
+                (job.get_next_part_count()).map_or(SEGMENT_OPERATION_COUNT, |part_count| {
+                    1 + part_count.min(MAX_CHARGED_PART_COUNT)
+                }),
+                job.segment_bytes.unwrap_or(0),
             ) {
-                self.send_next_request(environment, &mut job);
+                self.send_next_request(environment, load, &mut job);
                 blocked_count = 0;
             } else {
                 return self.jobs.push_front(job);
@@ -618,20 +690,13 @@ impl Repairs {
         }
     }
 
-    fn is_source_saturated(&self, source: RelayId) -> bool {
-        let download_limit = match self.suspects.contains_key(&source) {
-            true => 1,
-            false => MAX_DOWNLOADS_PER_SOURCE,
-        };
-        self.downloads
-            .values()
-            .filter(|download| download.source == source)
-            .count()
-            >= download_limit
-    }
-
     /// Requests the job's next segment or listing, if it has one.
-    fn send_next_request(&mut self, environment: &mut Environment, job: &mut Job) {
+    fn send_next_request(
+        &mut self,
+        environment: &mut Environment,
+        load: &mut DownloadLoad,
+        job: &mut Job,
+    ) {
         let Job {
             connection,
             source,
@@ -645,7 +710,10 @@ impl Repairs {
                 .catalog
                 .needs_segment(channel, id, is_supplementary)
         };
-        match job.pop_request(|id| self.is_downloading(id), is_needed) {
+        // Slow sources share the segments among them, and duplicate each other only at the end.
+        let avoids_suspects = self.suspects.contains_key(&source)
+            && !job.is_waiting(|id| load.is_downloading(id, true));
+        match job.pop_request(|id| load.is_downloading(id, avoids_suspects), is_needed) {
             Some(RepairRequest::Segment(
                 ListedSegment {
                     id,
@@ -668,6 +736,7 @@ impl Repairs {
                     reserved_bytes: job.segment_bytes.unwrap_or(0),
                     received_bytes: 0,
                 };
+                self.count_download(load, &download);
                 self.start_download(environment, download);
             }
             Some(RepairRequest::Listing(block)) => {
@@ -684,10 +753,17 @@ impl Repairs {
     }
 }
 
-fn count_missing(differences: &[(InventoryBlock, u64)]) -> u32 {
+/// Counts the missing sequences. A `source` without ranks may stop once it is told that none is, so for it a block
+/// that differs only in statements or variants counts too.
+fn count_missing(
+    environment: &Environment,
+    source: RelayId,
+    differences: &[(InventoryBlock, u64)],
+) -> u32 {
+    let min_count = u32::from(!environment.control.records().roster().is_ranked(source));
     differences
         .iter()
-        .map(|(_, missing_mask)| missing_mask.count_ones())
+        .map(|(_, missing_mask)| missing_mask.count_ones().max(min_count))
         .sum()
 }
 

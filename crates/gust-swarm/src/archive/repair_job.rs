@@ -57,7 +57,7 @@ struct OfferedBlock {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ListedSegment {
     pub id: SegmentId,
-    pub saved_at_seconds: u64,
+    pub saved_at_seconds: i64,
 }
 
 pub(super) enum RepairRequest {
@@ -168,6 +168,11 @@ impl Job {
         segment.into_iter().chain(block).min()
     }
 
+    /// Returns the number of parts that the source claims for the most urgent listed segment.
+    pub fn get_next_part_count(&self) -> Option<u64> {
+        Some(u64::from(self.segments.last()?.id.last_part) + 1)
+    }
+
     /// Returns whether all that remains `is_downloading` from other sources, which may fail.
     pub fn is_waiting(&self, is_downloading: impl Fn(SegmentId) -> bool) -> bool {
         self.next_block_index.is_none()
@@ -183,15 +188,17 @@ impl Job {
         is_downloading: impl Fn(SegmentId) -> bool,
         is_needed: impl Fn(SegmentId) -> bool,
     ) -> Option<RepairRequest> {
-        self.segments.retain(|segment| is_needed(segment.id));
+        let next_index = loop {
+            let index = (self.segments.iter()).rposition(|segment| !is_downloading(segment.id));
+            match index {
+                Some(index) if !is_needed(self.segments[index].id) => self.segments.remove(index),
+                _ => break index,
+            };
+        };
         let block_priority = self
             .next_block_index
             .map(|index| self.compute_priority(Some(index), u64::MAX));
-        if let Some(index) = self
-            .segments
-            .iter()
-            .rposition(|segment| !is_downloading(segment.id))
-        {
+        if let Some(index) = next_index {
             let priority = self.get_segment_priority(&self.segments[index]);
             if block_priority.is_none_or(|block_priority| priority <= block_priority)
                 || self.segments.len() >= gust_wire::MAX_LISTING_LENGTH

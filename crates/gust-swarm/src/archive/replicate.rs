@@ -16,9 +16,11 @@ use gust_wire::{
     ReplicaStatus, SHARD_COUNT,
 };
 
-use super::coverage::{Coverage, assign_copies};
+use super::catalog::Catalog;
+use super::coverage::{Coverage, assign_copies, group_by_lacking};
 use super::disk_queue::DiskClass;
 use super::environment::Environment;
+use super::handover::{Handover, HandoverState, has_enough_holders};
 use super::inventory::{compute_audit_hash, summarize_inventory};
 use super::placement::MAX_ORDER_LENGTH;
 use super::reads::ReadPurpose;
@@ -65,13 +67,17 @@ struct ChannelReplication {
     histories: BTreeMap<RelayId, ReplicaHistory>,
     /// Rounds without segments that were due since the latest statement.
     statement_round_count: u32,
-    /// The start of the latest round, if it found every copy complete on other relays.
-    handed_over_at: Option<Instant>,
+    /// When the relay last stored a statement that it has to hand over.
+    stated_at: Instant,
+    /// The start and the result of the latest round that began after the relay's departure.
+    handover: Option<(Instant, HandoverState)>,
 }
 
 #[derive(Debug)]
 struct Round {
     started_at: Instant,
+    /// The relay had departed when the round began.
+    is_handover: bool,
     offer: Offer,
     expected_audit_hash: Option<Hash>,
     outcomes: Vec<(RelayId, Outcome)>,
@@ -79,6 +85,8 @@ struct Round {
     offered: BTreeMap<RelayId, Coverage>,
     /// What the relays hold that are offered no more in this round.
     limits: BTreeMap<RelayId, Coverage>,
+    /// The relays that have answered that they take nothing more.
+    refusers: Vec<RelayId>,
     withholding_count: usize,
     lagging_count: usize,
     /// The five copies are settled, and `offer` goes to the relays beyond them.
@@ -111,9 +119,21 @@ impl Replication {
         self.links.contains(connection)
     }
 
-    /// Returns the time up to which a relay that has departed has handed the segments of `channel` over.
-    pub fn get_handover_time(&self, channel: ChannelId) -> Option<Instant> {
-        self.channels.get(&channel)?.handed_over_at
+    /// Returns the channels that a departed relay has yet to hand over.
+    pub fn get_handover(&self, catalog: &Catalog) -> Handover {
+        let mut handover = Handover::default();
+        for (&channel, replication) in &self.channels {
+            let entries = catalog.index().get_entries(channel);
+            let current = replication.handover.filter(|&(started_at, _)| {
+                replication.stated_at < started_at
+                    && entries.iter().all(|entry| entry.offer_from <= started_at)
+            });
+            handover.add_channel(
+                channel,
+                current.map_or(HandoverState::Pending, |(_, state)| state),
+            );
+        }
+        handover
     }
 
     /// Schedules rounds for `channel` at a random phase.
@@ -129,9 +149,9 @@ impl Replication {
     /// Schedules rounds for a new statement of `channel`, even if the relay holds no segment. The homes may have refused it.
     pub fn offer_statements(&mut self, environment: &mut Environment, channel: ChannelId) {
         self.add_channel(environment.now.instant, channel, environment.rng);
-        self.channels
-            .entry(channel)
-            .and_modify(|state| state.statement_round_count = 0);
+        self.channels.entry(channel).and_modify(|state| {
+            (state.statement_round_count, state.stated_at) = (0, environment.now.instant)
+        });
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -199,6 +219,7 @@ impl Replication {
             state.statement_round_count += 1;
             let round_count = state.statement_round_count;
             if round_count > STATEMENT_ROUND_COUNT
+                && !environment.control.has_departed()
                 && !round_count.is_multiple_of(STATEMENT_ROUND_COUNT)
             {
                 return;
@@ -211,11 +232,15 @@ impl Replication {
             .catalog
             .iter_offered(channel, environment.now, Duration::ZERO)
             .collect();
-        if !environment
-            .placement
-            .is_permitted(environment.control, channel)
-        {
-            return;
+        // A departed relay needs to know who else holds a channel that is not admitted.
+        let is_admitted = environment.control.is_admitted(channel);
+        let is_counted = environment.control.has_departed() && !offered.is_empty();
+        if !(environment.placement.allows_handover(channel) && (is_admitted || is_counted)) {
+            let state = match offered.is_empty() {
+                true => HandoverState::Complete,
+                false => HandoverState::Prohibited,
+            };
+            return self.record_handover(environment, channel, state);
         }
         if let Some(&entry) = environment.rng.choice(offered) {
             let audit = Audit {
@@ -235,6 +260,19 @@ impl Replication {
         }
     }
 
+    /// Records the handover `state` of a channel that needs no round for it.
+    fn record_handover(
+        &mut self,
+        environment: &Environment,
+        channel: ChannelId,
+        state: HandoverState,
+    ) {
+        if let Some(replication) = self.channels.get_mut(&channel) {
+            replication.handover =
+                (environment.control.has_departed()).then_some((environment.now.instant, state));
+        }
+    }
+
     /// Starts a round with `audit` of `parts`, or with none if the segment was unreadable.
     pub fn start_round(
         &mut self,
@@ -244,14 +282,25 @@ impl Replication {
         parts: &[Part],
     ) {
         let blocks = summarize_channel(environment, channel, Duration::ZERO);
-        if let Some(state) = self.channels.get_mut(&channel)
+        if blocks.is_empty() {
+            self.record_handover(environment, channel, HandoverState::Complete);
+        } else if let Some(state) = self.channels.get_mut(&channel)
             && state.round.is_none()
-            && !blocks.is_empty()
         {
+            // A copy that no reader gets is none of the five.
+            let own_outcome = match environment
+                .placement
+                .is_permitted(environment.control, channel)
+            {
+                true => Outcome::Counted,
+                false => Outcome::Skipped,
+            };
             let audit = audit.filter(|_| !parts.is_empty());
             let expected_audit_hash = audit.map(|audit| compute_audit_hash(audit.nonce, parts));
             state.round = Some(Box::new(Round {
                 started_at: environment.now.instant,
+                is_handover: environment.control.has_departed(),
+                refusers: Vec::new(),
                 offer: Offer {
                     channel,
                     blocks,
@@ -264,7 +313,7 @@ impl Replication {
                 lagging_count: 0,
                 is_supplementary: false,
                 awaits_dial: false,
-                outcomes: vec![(environment.placement.own_id(), Outcome::Counted)],
+                outcomes: vec![(environment.placement.own_id(), own_outcome)],
             }));
             self.advance_round(environment, channel);
         }
@@ -312,6 +361,9 @@ impl Replication {
         });
         if !claimed.is_empty() {
             round.limits.insert(relay, claimed.clone());
+        }
+        if status == ReplicaStatus::Refused {
+            round.refusers.push(relay);
         }
         if !matches!(status, ReplicaStatus::Complete { .. }) {
             round.offered.remove(&relay);
@@ -382,6 +434,9 @@ impl Replication {
         // A download costs a whole segment, so it is spent only on channels that have lost a copy.
         if is_copy
             && (*is_degraded || round.has_skipped())
+            && environment
+                .placement
+                .is_permitted(environment.control, channel)
             && let Some(audit) = audit
             && (matches!(status, ReplicaStatus::Complete { .. })
                 || (round.limits.get(&relay))
@@ -409,14 +464,14 @@ impl Replication {
         if round.awaits_dial || round.has_pending() {
             return;
         }
-        if !std::mem::replace(&mut round.is_supplementary, true) {
+        if !round.is_supplementary {
             state
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
-            state.handed_over_at = (environment.control.has_departed()
-                && round.is_handed_over(environment))
-            .then_some(round.started_at);
+            state.handover =
+                (round.is_handover).then(|| (round.started_at, round.assess_handover(environment)));
+            round.is_supplementary = true;
             let settled = Coverage::from_blocks(&round.offer.blocks);
             round.offer.blocks = summarize_channel(
                 environment,
@@ -434,11 +489,10 @@ impl Replication {
                     &round.offer.blocks,
                 );
             }
-            if round
-                .offer
-                .blocks
-                .iter()
-                .any(|block| block.sequence_mask != 0)
+            if (round.offer.blocks.iter()).any(|block| block.sequence_mask != 0)
+                && environment
+                    .placement
+                    .is_permitted(environment.control, channel)
             {
                 return self.advance_round(environment, channel);
             }
@@ -627,8 +681,11 @@ impl Round {
         environment: &mut Environment,
         lacking: &[RelayId],
     ) -> Vec<Advertisement> {
+        let own_id = environment.placement.own_id();
         let is_available = |relay: &Advertisement| {
-            self.get_outcome(relay.id()) != Some(Outcome::Skipped) && !lacking.contains(&relay.id())
+            (relay.has_storage() || relay.id() == own_id)
+                && self.get_outcome(relay.id()) != Some(Outcome::Skipped)
+                && !lacking.contains(&relay.id())
         };
         if !self.is_supplementary {
             return list_targets(environment, self.offer.channel, is_available);
@@ -636,17 +693,34 @@ impl Round {
         list_supplementary_targets(environment, self.offer.channel, is_available)
     }
 
-    /// Returns whether five other relays, or all that have ranks, hold everything that was offered.
-    fn is_handed_over(&self, environment: &mut Environment) -> bool {
-        let roster_length = environment.control.records().roster().len();
-        let is_complete = |relay: &&Advertisement| {
-            self.get_outcome(relay.id()) == Some(Outcome::Counted)
-                && self.offered.contains_key(&relay.id())
+    /// Counts the holders of each segment, and of the statements of each block, once no answer is pending.
+    fn assess_handover(&self, environment: &mut Environment) -> HandoverState {
+        let channel = self.offer.channel;
+        // A relay that is silent or lags may yet become a holder.
+        let has_candidate = self.outcomes.iter().any(|&(relay, outcome)| {
+            outcome == Outcome::Skipped
+                && relay != environment.placement.own_id()
+                && !self.refusers.contains(&relay)
+        });
+        let assess_group = |(lacking, coverage): (Vec<RelayId>, Coverage)| {
+            let targets = self.list_targets(environment, &lacking);
+            let is_holder = |relay: &Advertisement| {
+                let held = [&self.offered, &self.limits].map(|held| held.get(&relay.id()));
+                (held.into_iter().flatten()).any(|held| held.includes_coverage(&coverage))
+            };
+            let is_settled = targets.iter().all(is_holder);
+            if is_settled && has_enough_holders(environment, channel, &targets) {
+                HandoverState::Complete
+            } else if !environment.control.is_admitted(channel) {
+                HandoverState::Prohibited
+            } else if is_settled && !has_candidate {
+                HandoverState::Refused
+            } else {
+                HandoverState::Pending
+            }
         };
-        let is_available =
-            |relay: &Advertisement| self.get_outcome(relay.id()) != Some(Outcome::Skipped);
-        let targets = list_targets(environment, self.offer.channel, is_available);
-        targets.iter().filter(is_complete).count() >= roster_length.clamp(1, HOME_COUNT)
+        let groups = group_by_lacking(&self.offer.blocks, &self.limits).into_iter();
+        (groups.map(assess_group).max()).unwrap_or(HandoverState::Complete)
     }
 
     fn has_pending(&self) -> bool {

@@ -82,6 +82,9 @@ impl Saves {
     }
 
     pub fn handle_live_part(&mut self, environment: &mut Environment, part: &Part) {
+        if environment.control.has_departed() {
+            return;
+        }
         if !environment.control.advertisement().has_storage() {
             let header = &part.header;
             if header.flags.is_last {
@@ -180,7 +183,7 @@ impl Saves {
         Ok(())
     }
 
-    /// Acknowledges a sealed segment, unless the relay has yet to catch up on control records.
+    /// Acknowledges a sealed segment, unless the relay has departed, or has yet to catch up on control records.
     pub fn send_receipt(
         &self,
         environment: &mut Environment,
@@ -190,6 +193,7 @@ impl Saves {
     ) {
         let recipients = self.find_recipients(channel, origins);
         if recipients.is_empty()
+            || environment.control.has_departed()
             || !environment
                 .control
                 .is_channel_synchronized(environment.now, channel)

@@ -171,10 +171,11 @@ impl Readers {
             .connections
             .entry(connection)
             .or_insert_with(|| Reader::new(environment.now.instant, class));
-        if environment
-            .placement
-            .is_blocked(environment.control, get.channel)
-            || reader.queue.len() >= MAX_PENDING_GETS
+        if environment.placement.is_read_refused(
+            environment.control,
+            get.channel,
+            class == DiskClass::Background,
+        ) || reader.queue.len() >= MAX_PENDING_GETS
         {
             return environment.outbox.send_control(
                 connection,

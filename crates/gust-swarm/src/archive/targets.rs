@@ -3,7 +3,7 @@
 use gust_log::{
     Advertisement, ChannelId, HOME_COUNT, SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, count_domains,
 };
-use gust_wire::compute_copy_count;
+use gust_wire::{Now, compute_copy_count};
 
 use super::environment::Environment;
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
@@ -16,15 +16,21 @@ pub(super) fn list_targets(
     channel: ChannelId,
     is_available: impl Fn(&Advertisement) -> bool,
 ) -> Vec<Advertisement> {
-    let retained_until_ms = (environment.now + DEFAULT_RETENTION).unix_ms;
-    let is_expiring = |relay: &Advertisement| relay.certificate.is_expired(retained_until_ms);
+    let now = environment.now;
     let mut targets = search_order(environment, channel, &is_available);
-    if targets.iter().any(is_expiring) {
-        targets.extend(search_order(environment, channel, |relay| {
-            is_available(relay) && !is_expiring(relay)
-        }));
+    if targets.iter().any(|relay| is_expiring(now, relay)) {
+        let mut successors = search_order(environment, channel, |relay| {
+            is_available(relay) && !is_expiring(now, relay)
+        });
+        successors.retain(|relay| targets.iter().all(|target| target.id() != relay.id()));
+        targets.append(&mut successors);
     }
     targets
+}
+
+/// Returns whether the certificate of `relay` expires within the retention.
+pub(super) fn is_expiring(now: Now, relay: &Advertisement) -> bool {
+    (relay.certificate).is_expired((now + DEFAULT_RETENTION).unix_ms)
 }
 
 /// Returns [`compute_copy_count`] eligible relays, the five copies included.

@@ -246,6 +246,11 @@ impl ControlPlane {
         (self.membership).has_departed(&self.records, self.advertisement.id())
     }
 
+    /// Returns whether the relay has just started, and has found that most others were running meanwhile.
+    pub fn has_joined_running_network(&self, now: Now) -> bool {
+        (self.membership).has_joined_running_network(now, &self.records)
+    }
+
     /// Returns whether no other relay has ranks.
     pub fn is_only_ranked(&self) -> bool {
         self.records

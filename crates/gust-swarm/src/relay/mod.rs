@@ -17,7 +17,7 @@ use gust_wire::{
     SessionMessage, TokenBucket, Welcome, measure_frame,
 };
 
-use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
+use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Handover, Recovered};
 use crate::broadcasts::{BroadcastWrite, Broadcasts, StoredBroadcasts};
 use crate::context::Context;
 use crate::control::{ControlEvent, MembershipMarker, RecordSet};
@@ -232,13 +232,9 @@ impl Relay {
         self.context.control.record_peer_address(connection, ip);
     }
 
-    /// If the operator has signed the relay's departure, returns how many of its channels have
-    /// segments that their new holders still lack.
-    pub fn count_pending_handovers(&self, now: Now) -> Option<usize> {
-        let Context {
-            control, archive, ..
-        } = &self.context;
-        (control.has_departed()).then(|| archive.count_pending_handovers(now, control))
+    /// If the operator has signed the relay's departure, returns what it has yet to hand over.
+    pub fn get_handover(&self) -> Option<Handover> {
+        (self.context.control.has_departed()).then(|| self.context.archive.get_handover())
     }
 
     /// Sets what the relay tells `gust network status`, most of which only its host knows.
@@ -622,6 +618,13 @@ impl Relay {
     fn handle_tick(&mut self) {
         if self.context.control.has_departed() {
             self.begin_drain(self.context.now);
+            // It keeps running for its handover, so no exit closes these links.
+            let is_drained = self.is_drained();
+            let publishers = (self.sessions.connections())
+                .filter(|&connection| is_drained && self.live.is_publisher(connection));
+            for connection in Vec::from_iter(publishers) {
+                self.close_connection(connection, LinkFailure::Unreachable);
+            }
         }
         let now = self.context.now.instant;
         self.live.handle_tick(&mut self.context, TICK_INTERVAL);

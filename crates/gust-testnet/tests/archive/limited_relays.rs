@@ -8,7 +8,7 @@ use gust_viewer::StartAt;
 use gust_viewer::fetch::Bound;
 
 /// Reconfigures a running relay to have no storage, and the live capacity `bandwidth_mbit`.
-fn remove_storage(network: &mut TestNetwork, index: usize, bandwidth_mbit: u32) {
+pub fn remove_storage(network: &mut TestNetwork, index: usize, bandwidth_mbit: u32) {
     network.update_relay(index, |host, now| {
         let settings = &mut host.settings;
         let limits = AdvertisedLimits {

@@ -545,7 +545,7 @@ fn show_is_found_just_after_the_relays_that_blocked_it_restart_without_the_block
 }
 
 #[test]
-fn segments_whose_holders_block_the_channel_are_unreachable() {
+fn segments_whose_holders_block_and_withhold_the_channel_are_unreachable() {
     let mut network = ArchiveNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
@@ -556,6 +556,9 @@ fn segments_whose_holders_block_the_channel_are_unreachable() {
     );
     for &index in &order[..HOME_COUNT] {
         assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+        network.update_relay(index, |host, _| {
+            host.settings.channel_policy.withholds_blocked = true
+        });
         network.restart_with_block(index, true);
     }
     network.run_for_seconds(30);

@@ -1,16 +1,21 @@
 //! Wide storage on relays: spreading, rebuilding, repair, and shards that must be refused.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::time::Duration;
 
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{HOME_COUNT, Part};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
+use gust_testnet::Host;
 use gust_viewer::fetch::FetchItem;
 use gust_wire::{
     ArchiveMessage, Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage,
 };
 
 use super::fixture::ArchiveNetwork;
+use super::limited_relays::remove_storage;
 use super::redundancy::request_listing;
 use super::repair::withhold_segments;
 use super::scrubbing::damage_files;
@@ -623,4 +628,75 @@ fn shards_of_recent_blocks_are_replaced_after_a_restore_from_older_snapshots() {
     assert_eq!(count_shards(&network), shard_count - 6);
     network.run_for_seconds(180);
     assert_eq!(count_shards(&network), shard_count);
+}
+
+#[test]
+fn lost_shards_go_only_to_relays_that_store_and_have_not_dropped_one() {
+    let (mut network, order, _) = start_with_shards(39);
+    let (holders, others) = order.split_at(SHARD_COUNT);
+    let (forwarders, dropping) = (&others[..3], &holders[..4]);
+    forwarders
+        .iter()
+        .for_each(|&index| remove_storage(&mut network, index, 1000));
+    for &index in dropping {
+        network.wipe_disk(index);
+        network.set_disk_filter(index, |request| match *request {
+            DiskRequest::WriteShard { token, .. } => Some(DiskResponse::Written {
+                token,
+                result: Err(DiskError::Io),
+            }),
+            _ => None,
+        });
+    }
+    let put_count = Rc::new(Cell::new(0));
+    for &index in holders {
+        let (put_count, forwarders) = (
+            Rc::clone(&put_count),
+            Vec::from_iter(forwarders.iter().copied().map(Host::from)),
+        );
+        network.set_message_filter(index, move |receiver, message| {
+            let is_put = matches!(message, Message::Shard(ShardMessage::Put(_)));
+            put_count.set(put_count.get() + u32::from(is_put && forwarders.contains(&receiver)));
+            Some(Duration::ZERO)
+        });
+    }
+    network.run_for_seconds(600);
+    assert_eq!(
+        (count_shards(&network), put_count.get()),
+        (SHARD_COUNT as u64, 0)
+    );
+}
+
+#[test]
+fn home_sends_no_shard_to_a_holder_without_storage() {
+    let mut network = ArchiveNetwork::start(30);
+    let order = network.get_order();
+    let forwarder = order[HOME_COUNT];
+    remove_storage(&mut network, forwarder, 1000);
+    network.run_for_seconds(10);
+    for &index in &order[..HOME_COUNT] {
+        network.set_message_filter(index, move |receiver, message| {
+            assert!(
+                receiver != forwarder.into()
+                    || !matches!(message, Message::Shard(ShardMessage::Put(_)))
+            );
+            Some(Duration::ZERO)
+        });
+    }
+    let parts = sign_stream(1, SEQUENCES, 0);
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    let manifest = sign_block(&network, 1, &parts)
+        .to_shards()
+        .unwrap()
+        .remove(0)
+        .manifest;
+    network.send_messages(
+        order[0],
+        [ShardMessage::Spread {
+            manifest,
+            index_mask: u32::MAX,
+        }],
+    );
+    network.run_for_seconds(5);
+    assert_eq!(count_shards(&network), SHARD_COUNT as u64 - 1);
 }

@@ -115,7 +115,7 @@ pub struct Listing {
     /// The relay has just started, or repair is still refilling it. Up to this sequence it may lack
     /// segments that it acknowledged.
     pub rebuilding_through_sequence: Option<u64>,
-    /// For a relay that repairs: how long ago each of `segments` was saved. Otherwise empty.
+    /// For a relay that repairs: for how long relays have retained each of `segments`, in running time. Otherwise empty.
     pub save_ages_seconds: Vec<u64>,
     /// The Unix time at which the relay's process started.
     pub started_at_sequence: u64,

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
 use gust_relay::{
-    RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay, Verdict, diagnose_relay,
-    initialize_relay, leave_network,
+    LeaveProgress, RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay, Verdict,
+    diagnose_relay, initialize_relay, leave_network,
 };
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -65,9 +65,13 @@ pub async fn run_relay_command(command: RelayCommand) -> anyhow::Result<()> {
         RelayCommand::Run(file) => run_relay(&file.config).await,
         RelayCommand::Doctor(file) => print_diagnosis(&RelayConfig::load(&file.config)?).await,
         RelayCommand::Leave(file) => {
-            let report_departure =
-                || eprintln!("The relay has no ranks now. Handing its saved video over...");
-            leave_network(&RelayConfig::load(&file.config)?, report_departure).await?;
+            let report_progress = |progress: LeaveProgress| match progress {
+                LeaveProgress::Confirmed => {
+                    eprintln!("The relay has no ranks now. Handing its saved video over...")
+                }
+                LeaveProgress::Waiting(remaining) => eprintln!("Waiting: {remaining}"),
+            };
+            leave_network(&RelayConfig::load(&file.config)?, report_progress).await?;
             eprintln!(
                 "Other relays hold its saved video. Stop the relay; a later start joins again."
             );

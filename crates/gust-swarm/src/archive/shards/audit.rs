@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, Hash};
+use gust_log::{Advertisement, ChannelId, Hash, RelayId};
 use gust_wire::{
     Block, ConnectionId, DATA_SHARD_COUNT, Instant, MAX_INVENTORY_BLOCKS, MAX_MISSING_SHARD_COUNT,
     MAX_SHARD_LISTING_LENGTH, SHARD_CANDIDATE_COUNT, SHARD_COUNT, Shard, ShardMessage,
@@ -21,6 +21,7 @@ use crate::WorkClass;
 use crate::archive::environment::Environment;
 use crate::archive::placement::MAX_ORDER_LENGTH;
 use crate::archive::settings::ROUND_INTERVAL;
+use crate::recent_set::RecentSet;
 
 /// The shards of a block whose last segment is younger may still be on their way.
 const MIN_AGE: Duration = Duration::from_secs(40);
@@ -50,7 +51,12 @@ pub struct Auditor {
     /// When the new blocks of each channel were last audited, if that is recent.
     new_block_audit_times: BTreeMap<ChannelId, Instant>,
     repairs: VecDeque<Repair>,
+    /// The relays that were sent a shard of a block. One that lacks it later has refused or dropped it, and is
+    /// sent no other, since it could attract every repair.
+    sent_shards: SentShards,
 }
+
+type SentShards = RecentSet<(Hash, RelayId), 8192>;
 
 #[derive(Debug, Default)]
 struct Audit {
@@ -187,6 +193,7 @@ impl Auditor {
                         channel,
                         SHARD_CANDIDATE_COUNT + audit.extra_rank_count,
                         has_capacity,
+                        &self.sent_shards,
                     );
                     if (has_degraded || !repairs.is_empty())
                         && !std::mem::replace(&mut audit.is_exhaustive, true)
@@ -295,6 +302,7 @@ impl Auditor {
             };
             let relay = repair.recipients.remove(index);
             repair.holders.push(relay.clone());
+            self.sent_shards.insert((hash, relay.id()));
             environment.stats.repaired_shard_count += 1;
             links.send_message(environment, &relay, ShardMessage::Put(Box::new(shard)));
         }
@@ -389,6 +397,7 @@ impl Query {
         channel: ChannelId,
         rank_count: usize,
         has_capacity: bool,
+        sent_shards: &SentShards,
     ) -> Vec<Repair> {
         let answers = self
             .relays
@@ -408,7 +417,10 @@ impl Query {
                 .collect();
             let lacking = answers
                 .clone()
-                .filter(|(_, answer)| answer.has_capacity && answer.indices[position].is_none());
+                .filter(|(_, answer)| answer.has_capacity && answer.indices[position].is_none())
+                .filter(|(relay, _)| {
+                    relay.has_storage() && !sent_shards.contains(&(block, relay.id()))
+                });
             let recipients: Vec<_> = lacking.map(|(relay, _)| relay.clone()).collect();
             let is_duplicate = is_candidate
                 && has_capacity

@@ -56,7 +56,8 @@ impl Holder {
     }
 
     pub fn has_capacity(&self, environment: &Environment) -> bool {
-        environment.now.instant >= self.full_until
+        environment.control.advertisement().has_storage()
+            && environment.now.instant >= self.full_until
             && environment
                 .catalog
                 .accepts_supplementary(environment.now.instant)

@@ -341,8 +341,9 @@ impl Shards {
         environment: &mut Environment,
         sender: Option<ConnectionId>,
         block: Hash,
-        receipts: Vec<Signed<ShardReceipt>>,
+        mut receipts: Vec<Signed<ShardReceipt>>,
     ) {
+        receipts.retain(|_| !environment.control.has_departed());
         match sender {
             Some(sender) => environment
                 .outbox

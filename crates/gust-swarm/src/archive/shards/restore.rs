@@ -89,7 +89,11 @@ impl Restorer {
                 Progress::Done(parts) => {
                     let origin = Origin::Repair {
                         class: WriteClass::Required,
-                        saved_at_seconds: id.sequence,
+                        saved_at_seconds: (environment.catalog).compute_save_time(
+                            now,
+                            id.sequence,
+                            None,
+                        ),
                     };
                     environment.catalog.write_segment(now, parts, origin);
                 }

@@ -119,7 +119,9 @@ impl Spreader {
             if holder == environment.placement.own_id() {
                 job.pending.push(None);
                 own_shard = Some(shard);
-            } else if let Some(relay) = environment.control.records().roster().get(holder) {
+            } else if let Some(relay) = environment.control.records().roster().get(holder)
+                && relay.has_storage()
+            {
                 let connection =
                     links.send_message(environment, relay, ShardMessage::Put(Box::new(shard)));
                 job.pending.push(Some(connection));

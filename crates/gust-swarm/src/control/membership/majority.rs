@@ -70,6 +70,18 @@ impl Majority {
         self.side == Side::Majority
     }
 
+    /// Returns whether the horizon is current although this relay has run too briefly to advance it. Most relays
+    /// have then been running for a whole lease, or were interrupted only for a moment.
+    pub fn has_joined_running_network(&self, now: Now, records: &RecordSet) -> bool {
+        let lag = (now.unix_ms / 1000).saturating_sub(records.horizon().lapsed_before_seconds);
+        self.running_time < self.duration.get_majority_window() && lag <= self.compute_max_lag()
+    }
+
+    /// Returns how many seconds a horizon that advances is behind the clock at most.
+    fn compute_max_lag(&self) -> u64 {
+        self.duration.get_lifetime().as_secs() + 2 * self.duration.get_step_seconds()
+    }
+
     pub fn running_time(&self) -> Duration {
         self.running_time
     }
@@ -150,7 +162,7 @@ impl Majority {
         let window = self.duration.get_majority_window();
         let heard_times = now_seconds.saturating_sub(window.as_secs())
             ..=now_seconds + self.duration.get_tolerance().as_secs();
-        let max_lag = self.duration.get_lifetime().as_secs() + 2 * self.duration.get_step_seconds();
+        let max_lag = self.compute_max_lag();
         let create_view = |horizon: LeaseHorizon, seconds: u64| {
             let lag = seconds.saturating_sub(horizon.lapsed_before_seconds);
             (horizon, lag <= max_lag)

@@ -107,6 +107,10 @@ impl Membership {
         self.recovery.poll_marker(own, records)
     }
 
+    pub fn has_joined_running_network(&self, now: Now, records: &RecordSet) -> bool {
+        self.majority.has_joined_running_network(now, records)
+    }
+
     pub fn is_unreachable(&self) -> bool {
         self.check.is_unreachable()
     }
