@@ -17,6 +17,8 @@ pub const MAX_HOLDER_COUNT: usize = 16;
 pub const MAX_RECORD_RUN_COUNT: usize = 16;
 /// Most records of one channel on a relay. That many of the largest size fit in one frame.
 pub const MAX_CHANNEL_RECORD_COUNT: usize = 120;
+/// Those of them that are the newest broadcasts' whatever their key, so that a full channel still shows its newest show.
+pub const NEWEST_RECORD_COUNT: usize = 8;
 /// A publisher that still signs or saves segments renews their record after this long.
 pub const RECORD_RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 /// Running time for which a relay keeps a record: the renewal interval, the two hours of a segment, and an hour of slack.

@@ -264,8 +264,15 @@ impl BroadcastSet {
         shows
     }
 
+    /// Returns whether relays may have dropped a record that `floor` does not revoke, because the channel is full.
+    pub fn may_lack_records(&self, floor: u64) -> bool {
+        self.count_registers(0) >= crate::MAX_CHANNEL_RECORD_COUNT
+            && self.count_registers(floor)
+                >= crate::MAX_CHANNEL_RECORD_COUNT - crate::NEWEST_RECORD_COUNT
+    }
+
     /// Returns how many records of unrevoked keys a relay holds that has the newest version of each.
-    pub(crate) fn count_registers(&self, floor: u64) -> usize {
+    fn count_registers(&self, floor: u64) -> usize {
         let unrevoked = self
             .iter_records()
             .filter(|record| record.serial() >= floor);

@@ -46,8 +46,8 @@ pub use attribute::{
 };
 pub use broadcast::{
     BroadcastRecord, BroadcastState, MAX_CHANNEL_RECORD_COUNT, MAX_HOLDER_COUNT,
-    MAX_RECORD_RUN_COUNT, RECORD_LIFETIME, RECORD_RENEWAL_INTERVAL, SignedBroadcastRecord,
-    VerifiedBroadcastRecord,
+    MAX_RECORD_RUN_COUNT, NEWEST_RECORD_COUNT, RECORD_LIFETIME, RECORD_RENEWAL_INTERVAL,
+    SignedBroadcastRecord, VerifiedBroadcastRecord,
 };
 pub use broadcast_set::{BroadcastSet, MergedBroadcast, Show};
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     BroadcastId, BroadcastSet, BroadcastState, ChannelControl, Hash, IDENTITY_SERIAL,
-    MAX_CHANNEL_RECORD_COUNT, MergedBroadcast, RECORD_LIFETIME, SaveState,
+    MergedBroadcast, RECORD_LIFETIME, SaveState,
 };
 
 /// What the streamer's statements say about one sequence. Whether a relay supplies the segment is another question.
@@ -275,8 +275,6 @@ fn list_uncertain(
         });
         ranges.extend(missing.map(|previous| previous.first_sequence..id.first_sequence));
     }
-    // Relays have dropped records of a full channel.
-    let unrevoked_count = set.count_registers(floor);
-    ranges.extend((unrevoked_count >= MAX_CHANNEL_RECORD_COUNT).then_some(0..u64::MAX));
+    ranges.extend(set.may_lack_records(floor).then_some(0..u64::MAX));
     ranges
 }

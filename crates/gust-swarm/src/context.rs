@@ -1,6 +1,8 @@
 //! The state that every part of a relay shares.
 
-use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader};
+use gust_log::{
+    Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, RelayId, SignedHeader,
+};
 use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox, SilentRelays};
 
 use crate::Budgets;
@@ -172,10 +174,19 @@ impl Context {
         })
     }
 
-    /// Returns whether `connection` has proved an unrevoked key of `channel`, of which the relay stores video.
-    pub fn is_holder_for(&self, connection: ConnectionId, channel: ChannelId) -> bool {
+    /// Returns whether the relay stores video of `channel`, and `connection` has proved an unrevoked key of it or its
+    /// `peer` is a relay without ranks, which hands the channel over.
+    pub fn is_holder_for(
+        &self,
+        connection: ConnectionId,
+        peer: Option<RelayId>,
+        channel: ChannelId,
+    ) -> bool {
         let serial = (self.publisher_keys).get_serial(&self.control, connection, channel);
-        serial.is_some() && self.archive.get_oldest_sequence(channel).is_some()
+        let roster = self.control.records().roster();
+        let is_unranked =
+            peer.is_some_and(|peer| roster.get(peer).is_some() && !roster.is_ranked(peer));
+        (serial.is_some() || is_unranked) && self.archive.get_oldest_sequence(channel).is_some()
     }
 
     /// Returns whether both the network and the operator admit `channel`.

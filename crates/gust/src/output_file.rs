@@ -76,9 +76,9 @@ fn describe_protected_file(path: &Path, kind: OutputKind) -> Option<&'static str
         (kind != OutputKind::Proof).then_some("a conflict proof")
     } else if gust_media::clip::open_recording(file).is_ok() {
         (kind != OutputKind::Clip).then_some("a signed clip")
-    } else if (text.parse::<toml::Table>()).is_ok_and(|table| table.contains_key("secret_key")) {
-        Some("a private key")
-    } else if has_pem_block(&text, "PRIVATE KEY") {
+    } else if (text.parse::<toml::Table>()).is_ok_and(|table| table.contains_key("secret_key"))
+        || has_pem_block(&text, "PRIVATE KEY")
+    {
         Some("a private key")
     } else if has_pem_block(&text, "CERTIFICATE") {
         Some("a certificate")

@@ -20,6 +20,8 @@ pub struct ShowListing {
     pub shows: Vec<Show>,
     /// `Ok` if a read quorum answered, so that no registered show is missing.
     pub confirmation: Result<(), QuorumError>,
+    /// The channel has as many records as relays keep, so earlier shows may be missing even with a quorum.
+    pub is_truncated: bool,
 }
 
 /// Why no relay listed a channel's shows.
@@ -69,6 +71,7 @@ pub async fn query_shows(
         _ => Ok(ShowListing {
             shows: round.records().list_shows(control.floor()),
             confirmation,
+            is_truncated: round.records().may_lack_records(round.control().floor()),
         }),
     }
 }

@@ -43,6 +43,11 @@ pub enum ArchiveEvent {
         connection: ConnectionId,
         reason: Rejection,
     },
+    /// This relay has departed, and the one on `connection` holds video of `channel` in its place.
+    HandedOver {
+        connection: ConnectionId,
+        channel: ChannelId,
+    },
     /// The peer does not read the segments that it requested. The relay closes the connection.
     Unresponsive(ConnectionId),
 }

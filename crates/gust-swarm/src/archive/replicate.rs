@@ -19,7 +19,7 @@ use gust_wire::{
 use super::catalog::Catalog;
 use super::coverage::{Coverage, assign_copies, group_by_lacking};
 use super::disk_queue::DiskClass;
-use super::environment::Environment;
+use super::environment::{ArchiveEvent, Environment};
 use super::handover::{Handover, HandoverState, has_enough_holders};
 use super::inventory::{compute_audit_hash, summarize_inventory};
 use super::placement::MAX_ORDER_LENGTH;
@@ -367,6 +367,15 @@ impl Replication {
         }
         if !matches!(status, ReplicaStatus::Complete { .. }) {
             round.offered.remove(&relay);
+        }
+        if round.is_handover
+            && !round.is_supplementary
+            && (round.offered.contains_key(&relay) || !claimed.is_empty())
+        {
+            (environment.events).push_back(ArchiveEvent::HandedOver {
+                connection,
+                channel,
+            });
         }
         if round.is_supplementary {
             // No audit is needed, since the number of copies allows for every colluder.

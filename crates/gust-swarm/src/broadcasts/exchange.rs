@@ -207,6 +207,10 @@ impl Exchange {
                 self.deferred.remove(id);
             }
         }
+        let arrival = match self.get_arrival() {
+            Arrival::Current if !had_caught_up => Arrival::NewLink,
+            arrival => arrival,
+        };
         for record in records {
             let id = RecordId::from_record(&record);
             let Some(index) = ids.iter().position(|&requested| requested == id) else {
@@ -217,8 +221,7 @@ impl Exchange {
                 Err(reason) if reason.is_misbehaviour() => return Err(reason),
                 result => result.ok(),
             };
-            let result =
-                record.map(|record| ledger.insert_record(now, control, record, self.get_arrival()));
+            let result = record.map(|record| ledger.insert_record(now, control, record, arrival));
             let Some(Ok(Some(insertion))) = result else {
                 self.deferred
                     .insert(id, (Deferral::Discarded, now.instant + DISCARD_MEMORY));

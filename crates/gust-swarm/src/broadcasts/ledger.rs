@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, IDENTITY_SERIAL, VerifiedBroadcastRecord};
+use gust_log::{
+    BroadcastState, CLOCK_TOLERANCE_SECONDS, ChannelId, IDENTITY_SERIAL, MAX_CHANNEL_RECORD_COUNT,
+    VerifiedBroadcastRecord,
+};
 use gust_wire::{Instant, Now, RecordId, RegistrarRefusal};
 use rustc_hash::FxHashMap;
 
@@ -15,6 +18,8 @@ use crate::control::ControlPlane;
 const VERSION_INTERVAL: Duration = Duration::from_secs(10);
 /// Versions in that burst, which covers a publisher that restarts every second for half a minute.
 const VERSION_BURST: u32 = 64;
+/// The same for the versions that close a broadcast, which nothing follows: one for each record of a channel.
+const CLOSING_BURST: u32 = MAX_CHANNEL_RECORD_COUNT as u32;
 /// Ungranted channels get no new record beyond this many, four times those of 30,000 two-hour shows.
 const MAX_RECORD_COUNT: usize = 400_000;
 
@@ -27,8 +32,9 @@ pub(super) struct Ledger {
     horizon_ms: u64,
     next_reading_at: Instant,
     /// When each channel that has added a version lately has its whole burst again. The identity key has a
-    /// budget of its own, which a stolen key cannot spend.
-    version_budgets: FxHashMap<(ChannelId, bool), Instant>,
+    /// budget of its own, which a stolen key cannot spend. So has each state, so that the broadcasts of a show
+    /// cannot spend that of its end.
+    version_budgets: FxHashMap<(ChannelId, bool, u8), Instant>,
     /// The channels that have gained a record since [`Self::take_changed_channels`].
     changed_channels: Vec<ChannelId>,
     next_pruning_at: Instant,
@@ -39,7 +45,10 @@ pub(super) struct Ledger {
 pub(super) enum Arrival {
     /// It may be new to the network.
     Current,
-    /// The relay is catching up, and takes what its neighbour accepted earlier.
+    /// A new neighbour holds it. Its channel may be admitted later, after a denial or a change of authority, and no
+    /// exchange follows that.
+    NewLink,
+    /// The relay is catching up, and takes what its neighbour accepted earlier, also for such a channel.
     CatchUp,
 }
 
@@ -91,7 +100,7 @@ impl Ledger {
     pub fn compute_min_time_ms(&self, now: Now, arrival: Arrival) -> u64 {
         let nominal_horizon_ms = compute_nominal_horizon_ms(now.unix_ms);
         match arrival {
-            Arrival::Current => nominal_horizon_ms,
+            Arrival::Current | Arrival::NewLink => nominal_horizon_ms,
             Arrival::CatchUp => nominal_horizon_ms.min(self.horizon_ms),
         }
     }
@@ -106,9 +115,9 @@ impl Ledger {
     ) -> Result<Option<Insertion>, RegistrarRefusal> {
         let (channel, records) = (record.channel, control.records());
         let max_time_ms = now.unix_ms.saturating_add(CLOCK_TOLERANCE_SECONDS * 1000);
-        if !control.is_admitted(channel) {
+        if arrival == Arrival::Current && !control.is_admitted(channel) {
             return Err(RegistrarRefusal::NotAdmitted);
-        } else if arrival == Arrival::Current && record.serial() < records.floor(channel) {
+        } else if arrival != Arrival::CatchUp && record.serial() < records.floor(channel) {
             return Err(RegistrarRefusal::Revoked);
         } else if !(self.compute_min_time_ms(now, arrival)..=max_time_ms)
             .contains(&record.signed_at_ms)
@@ -126,20 +135,22 @@ impl Ledger {
             Placement::Added | Placement::Excluded => return Err(RegistrarRefusal::Overloaded),
         };
         // A channel's first record is free, so that 30,000 channels that start together need no entries.
-        if arrival == Arrival::Current && self.table.iter_channel(channel).next().is_some() {
+        if arrival != Arrival::CatchUp && self.table.iter_channel(channel).next().is_some() {
             self.charge_version(now.instant, &record)?;
         }
         Ok(Some(self.replace_record(replaced, record)))
     }
 
-    /// Stores a record that [`Self::insert_record`] refused as `Overloaded`. A channel that is full of higher records
-    /// keeps those, since a reader then takes no broadcast of it to be absent.
-    pub fn insert_beyond_limits(&mut self, record: VerifiedBroadcastRecord) {
+    /// Stores a record that [`Self::insert_record`] refused as `Overloaded`, unless its channel is full of higher
+    /// records. Returns whether the table then has at least that version.
+    pub fn insert_beyond_limits(&mut self, record: VerifiedBroadcastRecord) -> bool {
         match self.table.find_placement(&record) {
-            Placement::Held | Placement::Excluded => {}
+            Placement::Excluded => return false,
+            Placement::Held => {}
             Placement::Replaces(id) => _ = self.replace_record(Some(id), record),
             Placement::Added => _ = self.replace_record(None, record),
         }
+        true
     }
 
     fn replace_record(
@@ -185,9 +196,17 @@ impl Ledger {
         now: Instant,
         record: &VerifiedBroadcastRecord,
     ) -> Result<(), RegistrarRefusal> {
-        let signer = (record.channel, record.serial() == IDENTITY_SERIAL);
+        let signer = (
+            record.channel,
+            record.serial() == IDENTITY_SERIAL,
+            record.state as u8,
+        );
+        let burst = match record.state {
+            BroadcastState::Open => VERSION_BURST,
+            _ => CLOSING_BURST,
+        };
         let full_at = self.version_budgets.entry(signer).or_insert(now);
-        if *full_at - now > VERSION_INTERVAL * (VERSION_BURST - 1) {
+        if *full_at - now > VERSION_INTERVAL * (burst - 1) {
             return Err(RegistrarRefusal::Overloaded);
         }
         *full_at = now.max(*full_at) + VERSION_INTERVAL;

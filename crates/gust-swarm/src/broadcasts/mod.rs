@@ -115,12 +115,25 @@ impl Broadcasts {
         let waiter = Waiter::Keep(record.hash());
         match self.submit_record(environment, record.clone()) {
             Ok(()) => {}
-            Err(RegistrarRefusal::Overloaded) => self.ledger.insert_beyond_limits(record),
+            Err(RegistrarRefusal::Overloaded) if self.ledger.insert_beyond_limits(record) => {}
             Err(_) => return Ok(()),
         }
         // The publisher repeats a request that gets no answer.
         let _ = self.ledger.writes_mut().push_waiter(connection, waiter);
         Ok(())
+    }
+
+    /// Asks the relay on `connection`, which has taken over the video of `channel`, to keep its records. Those
+    /// beyond the limits of the flood are only on holders.
+    pub fn hand_over_records(
+        &self,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        channel: ChannelId,
+    ) {
+        for record in self.iter_records(channel) {
+            outbox.send_control(connection, BroadcastMessage::Keep(record.to_signed()));
+        }
     }
 
     pub fn handle_message(

@@ -1,6 +1,6 @@
 //! The records that a relay holds, and their comparison with a neighbour's.
 
-use gust_log::{ChannelId, MAX_CHANNEL_RECORD_COUNT, VerifiedBroadcastRecord};
+use gust_log::{ChannelId, MAX_CHANNEL_RECORD_COUNT, NEWEST_RECORD_COUNT, VerifiedBroadcastRecord};
 use gust_wire::{Comparison, MAX_COMPARED_RANGE_COUNT, MAX_LISTED_RECORD_COUNT, RecordId};
 
 use crate::sorted_set::{Keyed, SortedSet};
@@ -22,7 +22,7 @@ pub(super) enum Placement {
     /// It takes the place of this older version, or of the lowest record of a full channel.
     Replaces(RecordId),
     Added,
-    /// The channel is full of higher records.
+    /// The channel is full of higher records, and of newer broadcasts.
     Excluded,
 }
 
@@ -85,9 +85,14 @@ impl RecordTable {
         if held().count() < MAX_CHANNEL_RECORD_COUNT {
             return Placement::Added;
         }
-        (held().min_by_key(|(_, other)| other.get_retention_order()))
-            .filter(|(_, lowest)| lowest.get_retention_order() < record.get_retention_order())
-            .map_or(Placement::Excluded, |(id, _)| Placement::Replaces(id))
+        let mut records = Vec::from_iter(held().map(|(_, other)| other).chain([record]));
+        records.sort_by_cached_key(|other| (other.broadcast, other.get_retention_order()));
+        let older = records.into_iter().rev().skip(NEWEST_RECORD_COUNT);
+        (older.min_by_key(|other| other.get_retention_order()))
+            .filter(|lowest| !lowest.has_same_register(record))
+            .map_or(Placement::Excluded, |lowest| {
+                Placement::Replaces(lowest.get_key())
+            })
     }
 
     pub fn insert(&mut self, record: VerifiedBroadcastRecord) {

@@ -471,7 +471,11 @@ impl Relay {
     fn handle_broadcast_message(&mut self, connection: ConnectionId, message: BroadcastMessage) {
         let context = &mut self.context;
         if let BroadcastMessage::Keep(record) = message {
-            if context.is_holder_for(connection, record.channel) {
+            if context.is_holder_for(
+                connection,
+                self.sessions.get_key(connection),
+                record.channel,
+            ) {
                 let environment = context.borrow_for_broadcasts();
                 let result = (self.broadcasts).keep_record(&environment, connection, record);
                 context.record_result(connection, result);
@@ -759,6 +763,10 @@ impl Relay {
             ArchiveEvent::Rejected { connection, reason } => {
                 self.context.record_result(connection, Err(reason))
             }
+            ArchiveEvent::HandedOver {
+                connection,
+                channel,
+            } => (self.broadcasts).hand_over_records(&mut self.context.outbox, connection, channel),
             ArchiveEvent::Unresponsive(connection) => {
                 self.close_connection(connection, LinkFailure::Unreachable)
             }

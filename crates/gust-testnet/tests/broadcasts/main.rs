@@ -2,7 +2,9 @@
 
 mod fencing;
 mod flood_cost;
+mod full_channels;
 mod indexes;
+mod late_admission;
 mod lost_disks;
 mod partitions;
 mod publishing;

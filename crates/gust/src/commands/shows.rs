@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Args;
-use gust_log::Show;
+use gust_log::{MAX_CHANNEL_RECORD_COUNT, Show};
 use gust_net::client::query_shows;
 use serde_json::{Value, json};
 
@@ -46,6 +46,12 @@ pub async fn run_shows(args: ShowsArgs) -> anyhow::Result<()> {
         eprintln!(
             "This channel has no registered show. `gust fetch` may still find video that an earlier release published, or that was never registered"
         );
+    }
+    if listing.is_truncated {
+        let message = format!(
+            "the list may lack shows: relays keep only {MAX_CHANNEL_RECORD_COUNT} broadcasts of a channel"
+        );
+        return Err(UnconfirmedError(message).into());
     }
     (listing.confirmation)
         .map_err(|error| UnconfirmedError(format!("the list may lack shows: {error}")).into())

@@ -41,6 +41,9 @@ pub(super) struct DiskRecovery {
     state: DiskState,
     /// The marker that was read or last written.
     marker: Option<MembershipMarker>,
+    /// The relays that a marker of a replaced authority counts, until over half as many have ranks. The others
+    /// may have a quorum among themselves meanwhile.
+    awaited_relay_count: Option<usize>,
     /// The revision of the roster table at the last check.
     checked_revision: Option<u64>,
 }
@@ -53,9 +56,8 @@ impl DiskRecovery {
         marker: Option<MembershipMarker>,
         records: &RecordSet,
     ) -> Self {
-        let mut marker = marker.filter(|marker| {
-            marker.relay == own_id && network.authorities.contains(&marker.authority)
-        });
+        let mut marker = marker.filter(|marker| marker.relay == own_id);
+        let replaced = marker.take_if(|marker| !network.authorities.contains(&marker.authority));
         let stored_seconds = (records.get_lease(own_id)).map(|lease| lease.signed_at_seconds);
         let state = match (&mut marker, stored_seconds) {
             (Some(marker), _) if stored_seconds < Some(marker.lease_seconds) => {
@@ -69,6 +71,7 @@ impl DiskRecovery {
         Self {
             state,
             marker,
+            awaited_relay_count: replaced.map(|marker| marker.relay_count),
             checked_revision: None,
         }
     }
@@ -77,8 +80,14 @@ impl DiskRecovery {
         self.state
     }
 
+    /// Returns whether half or more of the relays have yet to follow a change of authority.
+    pub fn awaits_relays(&self) -> bool {
+        self.awaited_relay_count.is_some()
+    }
+
     /// Checks whether `records` show that a lost state has been found, or that no relay has it.
     pub fn update_state(&mut self, records: &RecordSet) {
+        (self.awaited_relay_count).take_if(|&mut count| 2 * records.roster().len() > count);
         let revision = Some(records.roster_table().revision());
         if let Some(marker) = &self.marker
             && self.state == DiskState::Lost
@@ -94,6 +103,7 @@ impl DiskRecovery {
 
     /// Stops waiting for a relay that has the lost state.
     pub fn abandon_state(&mut self) {
+        self.awaited_relay_count = None;
         if matches!(self.state, DiskState::Lost | DiskState::Recovering) {
             self.state = DiskState::New;
         }
@@ -117,7 +127,8 @@ impl DiskRecovery {
             (written.authority, written.lease_seconds) == (marker.authority, marker.lease_seconds)
                 && change <= written.relay_count / RELAY_COUNT_PRECISION
         });
-        (self.state != DiskState::Lost && !is_current).then(|| *self.marker.insert(marker))
+        (self.state != DiskState::Lost && !self.awaits_relays() && !is_current)
+            .then(|| *self.marker.insert(marker))
     }
 }
 

@@ -91,7 +91,7 @@ impl Membership {
     }
 
     pub fn is_in_majority(&self) -> bool {
-        self.majority.is_in_majority()
+        self.majority.is_in_majority() && !self.recovery.awaits_relays()
     }
 
     pub fn disk_state(&self) -> DiskState {
@@ -248,7 +248,7 @@ impl Membership {
         let current = held.filter(|_| records.roster().is_ranked(own.id()));
         let standing = match current.map(|lease| lease.standing) {
             Some(LeaseStanding::Member) => LeaseStanding::Member,
-            _ if self.is_in_majority() => LeaseStanding::Member,
+            _ if self.majority.is_in_majority() => LeaseStanding::Member,
             _ => LeaseStanding::Provisional,
         };
         let can_sign = self.disk_state() != DiskState::Lost;
