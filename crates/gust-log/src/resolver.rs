@@ -186,17 +186,25 @@ impl<'a> SegmentResolver<'a> {
         lost.map(|(broadcast, _)| broadcast.id()).collect()
     }
 
-    /// Returns whether `broadcast` has forked by `sequence` with one of a higher authority. An exported key's tail is
-    /// lost too, since a thief may have signed it. The identity key's is the streamer's own, and has no rival.
+    /// Returns whether `broadcast` has lost `sequence` in a fork with one of a higher authority.
     fn has_lost(&self, broadcast: &MergedBroadcast, authority: Authority, sequence: u64) -> bool {
         self.broadcasts.iter().any(|(other, other_authority)| {
             let (own, rival) = (broadcast.sequences(), other.sequences());
             let shared = own.start.max(rival.start)..own.end.min(rival.end);
-            let has_lost_tail = authority == Authority::ExportedKey
+            *other_authority > authority
                 && !shared.is_empty()
-                && shared.start <= sequence;
-            *other_authority > authority && (shared.contains(&sequence) || has_lost_tail)
+                && shared.start <= sequence
+                && (sequence < shared.end || !self.keeps_tail(broadcast, authority, other))
         })
+    }
+
+    /// Returns whether `loser` keeps what follows `winner`. The identity key's does if a standby interrupted it, or if
+    /// the vouch only restored an exported key's video. A thief's does not, nor a second encoder's that the streamer has rejected.
+    fn keeps_tail(&self, loser: &MergedBroadcast, authority: Authority, winner: &MergedBroadcast) -> bool {
+        let is_exported = (self.set.iter_records())
+            .any(|record| record.broadcast == winner.id() && record.serial() != IDENTITY_SERIAL);
+        authority == Authority::Identity
+            && (loser.id().first_sequence < winner.id().first_sequence || is_exported)
     }
 
     fn resolve_counted(&self, broadcast: &MergedBroadcast, sequence: u64) -> SegmentStatus {

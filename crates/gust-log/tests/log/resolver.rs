@@ -286,7 +286,7 @@ fn an_exported_key_needs_a_quorum_and_its_revoked_video_is_never_absent() {
 }
 
 #[test]
-fn a_fork_of_two_broadcasts_costs_only_an_exported_key_its_tail() {
+fn a_vouch_for_a_standby_displaces_only_the_shared_sequences() {
     let key = get_identity_key();
     let reader = Reader::new()
         .add_show(&key, 0, 8, Ended)
@@ -318,6 +318,11 @@ fn a_fork_of_two_broadcasts_costs_only_an_exported_key_its_tail() {
             .format_statuses(),
         "SSSSSXXX--"
     );
+    let restored = (Reader::new().add_show(&get_exported_key(5), 0, 3, Ended))
+        .add_show(&explicit_key, 0, 3, Ended)
+        .add_show(&key, 2, 4, Ended)
+        .revoke_keys(6);
+    assert_eq!(restored.format_statuses(), "SSSSSS----");
     let decided = reader.add_index(&explicit_key, 0, &[1]);
     assert_eq!(decided.format_statuses(), "SSSSSSSS--");
     assert!(

@@ -418,3 +418,27 @@ fn a_stream_applies_the_revocation_and_the_vouches_at_the_end_of_its_file() {
         }
     }
 }
+
+#[test]
+fn own_broadcast_resumes_in_a_recording_only_after_an_explicitly_vouched_rival() {
+    let identity = derive_key("channel", 0);
+    let exported_key = create_session_key(&identity, 2, START..=START + 9);
+    let own_key = gust_log::restrict_key(exported_key.clone(), &identity, &gust_log::IdentityFreshness);
+    let rival = sign_stream(1, START + 1..=START + 1, 1);
+    let explicit_key = SessionKey::derive_explicit_voucher(&identity);
+    for (key, voucher, expected) in [
+        (&own_key, &explicit_key, true),
+        (&exported_key, &explicit_key, false),
+        (&own_key, &SessionKey::from_identity(&identity), false),
+    ] {
+        let own = create_stream(key, START..=START + 2, 0);
+        let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+        let vouches = Statement::sign_vouches(voucher, &[rival[4].header.link()]);
+        writer.write_statements(&vouches).unwrap();
+        for part in [&own[..5], &rival, &own[10..]].concat() {
+            writer.write_part(&part).unwrap();
+        }
+        let bytes = writer.finish(Vec::new()).unwrap();
+        assert_eq!(read_recording(&bytes, get_channel()).is_ok(), expected);
+    }
+}

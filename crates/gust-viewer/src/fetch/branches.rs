@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use gust_log::{
-    ConflictProof, Continuity, MAX_PARTS_PER_SEGMENT, RelayId, SignedHeader, VerifiedHeader,
+    ConflictProof, Continuity, IDENTITY_SERIAL, MAX_PARTS_PER_SEGMENT, RelayId, SignedHeader, StatementSet, VerifiedHeader,
     VerifiedPart,
 };
 use gust_wire::SegmentId;
@@ -103,4 +103,16 @@ pub fn is_link_broken(previous: &SignedHeader, next: &SignedHeader) -> bool {
     next.position.sequence <= previous.position.sequence + 1
         && !next.is_broadcast_start()
         && previous.check_continuity(next) != Continuity::Linked
+}
+
+/// Like [`is_link_broken`], but the streamer's own broadcast may resume after another that has displaced some of it
+/// by an explicit vouch among `statements`. A key that was never exported cannot be a thief's.
+pub(super) fn is_splice(previous: &SignedHeader, next: &SignedHeader, statements: &StatementSet) -> bool {
+    let is_resumed = || {
+        next.broadcast != previous.broadcast
+            && next.position.part == 0
+            && !next.delegation.may_sign_freshness()
+            && (statements.find_vouch(previous.link(), 0)).is_some_and(|vouch| vouch.precedence() == (IDENTITY_SERIAL, true))
+    };
+    is_link_broken(previous, next) && !is_resumed()
 }

@@ -7,7 +7,7 @@ use gust_log::{
 };
 use gust_wire::SegmentId;
 
-use super::branches::is_link_broken;
+use super::branches::is_splice;
 use super::reaction::MissingReason;
 use super::types::FetchedSegment;
 
@@ -150,7 +150,7 @@ impl Judge<'_> {
 
     fn breaks_link(&self, branch: &FetchedSegment) -> bool {
         self.previous
-            .is_some_and(|previous| is_link_broken(previous, branch.first_header()))
+            .is_some_and(|previous| is_splice(previous, branch.first_header(), self.statements))
     }
 
     /// Returns whether a newer key than that of `segment`, or its broadcast's index, names another branch and none names it.

@@ -121,7 +121,7 @@ impl FetchSummary {
         let (sequence, header) = (segment.id.sequence, segment.first_header());
         let mut omission = None;
         if let Some(previous) = &self.last_header {
-            if is_link_broken(previous, header) {
+            if segment.is_link_broken && is_link_broken(previous, header) {
                 return Err(FetchError::Untrusted(format!(
                     "sequence {sequence} does not link to the preceding segment: the channel forked there; {BRANCH_ADVICE}"
                 )));

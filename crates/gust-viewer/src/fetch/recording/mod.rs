@@ -20,7 +20,7 @@ pub use self::contents::{RecordingContents, TrustError};
 pub use self::cut::cut_recording;
 pub use self::progress::{RecordedProgress, ShowError};
 pub use self::stream::{RecordingStream, find_part, read_tail};
-use super::branches::is_link_broken;
+use super::branches::is_splice;
 
 /// The first bytes of a recording. The version follows.
 pub const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
@@ -406,7 +406,7 @@ impl<R: Read> RecordingReader<R> {
             Some(previous) if part.header.position < previous.next_position() => {
                 Err(Rejection::Replayed)
             }
-            Some(previous) if is_link_broken(previous, &part.header) => Err(Rejection::BrokenLink),
+            Some(previous) if is_splice(previous, &part.header, &self.contents.statements) => Err(Rejection::BrokenLink),
             _ => Ok(part),
         }
     }
