@@ -200,7 +200,12 @@ impl<'a> SegmentResolver<'a> {
 
     /// Returns whether `loser` keeps what follows `winner`. The identity key's does if a standby interrupted it, or if
     /// the vouch only restored an exported key's video. A thief's does not, nor a second encoder's that the streamer has rejected.
-    fn keeps_tail(&self, loser: &MergedBroadcast, authority: Authority, winner: &MergedBroadcast) -> bool {
+    fn keeps_tail(
+        &self,
+        loser: &MergedBroadcast,
+        authority: Authority,
+        winner: &MergedBroadcast,
+    ) -> bool {
         let is_exported = (self.set.iter_records())
             .any(|record| record.broadcast == winner.id() && record.serial() != IDENTITY_SERIAL);
         authority == Authority::Identity

@@ -151,10 +151,17 @@ impl RelayEnvironment {
         let mut server_options = ServerOptions::default();
         server_options.core_count =
             (config.limits.cores).map_or(server_options.core_count, usize::from);
+        let mut control_store = ControlStore::open(directory)?;
+        let broadcast_store = BroadcastStore::open(directory)?;
+        marker::reconcile_stores(
+            &config.get_marker_path(),
+            &mut control_store,
+            &broadcast_store,
+        );
         Ok(Self {
             server_options,
-            control_store: ControlStore::open(directory)?,
-            broadcast_store: BroadcastStore::open(directory)?,
+            control_store,
+            broadcast_store,
             store_options: StoreOptions::new(limits::convert_mb(config.limits.disk_mb)),
             retention: gust_swarm::archive::DEFAULT_RETENTION,
             seeded_contacts: Vec::new(),
@@ -212,7 +219,12 @@ impl<N: RelayNode> RunningRelay<N> {
             identity.build_settings(config, &sockets.addresses, now.unix_ms, &quota)?;
         settings.retention = retention;
         let marker_path = config.get_marker_path();
-        settings.marker = marker::read_marker(&marker_path)?;
+        settings.marker = marker::read_marker(
+            &marker_path,
+            &settings.advertisement,
+            now.unix_ms,
+            records.roster().len(),
+        );
         let seeded_contacts = seeds::cache_seeded_contacts(
             &config.data_directory,
             &identity.network,

@@ -37,6 +37,12 @@ impl BroadcastStore {
         Ok(Self(RowFile::open_with_backend(backend)?))
     }
 
+    /// Returns whether [`Self::open`] found no earlier content: the file was missing, corrupt or unreadable.
+    pub fn is_new(&self) -> bool {
+        self.0.is_new
+            || self.0.needs_reopening() && self.0.load_rows().is_ok_and(|rows| rows.is_empty())
+    }
+
     /// Returns the content. A corrupt record is skipped, and the relay's catch-up restores it.
     pub fn load_stored(&self) -> Result<StoredBroadcasts, BroadcastStoreError> {
         let mut stored = StoredBroadcasts::default();

@@ -84,13 +84,29 @@ impl ControlStore {
 
     /// Replaces the records with the same origin keys as `records`. They are durable on return.
     pub fn write_records(&mut self, records: &[ControlRecord]) -> Result<(), ControlStoreError> {
-        Ok(self.file.write_rows(records.iter().map(|record| {
-            let (key, authority) = record.origin_key();
-            let authority = authority.as_ref().map_or(&[][..], |key| &key.0);
-            let key = [&key.subject.0[..], &[key.kind.to_byte()], authority].concat();
-            (key, Some(encode_value(record)))
-        }))?)
+        let rows = (records.iter()).map(|record| (encode_key(record), Some(encode_value(record))));
+        Ok(self.file.write_rows(rows)?)
     }
+
+    /// Deletes every advertisement and lease. That is durable on return.
+    pub fn delete_roster(&mut self) -> Result<(), ControlStoreError> {
+        let mut records = self.load_records()?;
+        records.retain(|record| {
+            matches!(
+                record,
+                ControlRecord::Advertisement(_) | ControlRecord::Lease(_)
+            )
+        });
+        Ok(self
+            .file
+            .write_rows(records.iter().map(|record| (encode_key(record), None)))?)
+    }
+}
+
+fn encode_key(record: &ControlRecord) -> Vec<u8> {
+    let (key, authority) = record.origin_key();
+    let authority = authority.as_ref().map_or(&[][..], |key| &key.0);
+    [&key.subject.0[..], &[key.kind.to_byte()], authority].concat()
 }
 
 #[cfg(test)]

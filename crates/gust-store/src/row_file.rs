@@ -32,6 +32,8 @@ pub(crate) struct RowFile {
     file_id: Option<(u64, u64)>,
     /// The rows of a deleted or replaced file, until a write succeeds.
     unwritten_rows: Vec<Row>,
+    /// The file was missing, empty or corrupt when it was opened.
+    pub is_new: bool,
 }
 
 /// A failed operation on a database of records.
@@ -59,6 +61,8 @@ impl RowFile {
     /// Opens or creates `path`. A corrupt database gets the extension `corrupt` and is replaced by an empty one. One that
     /// cannot be opened, as on a full disk, is opened again by each write.
     pub fn open(path: PathBuf) -> Result<Self, RowFileError> {
+        let has_content = path.metadata().is_ok_and(|metadata| metadata.len() > 0);
+        let previous_id = read_file_id(&path);
         let database = match open_or_replace_file(&path) {
             Err(error @ RowFileError::Database(_)) => {
                 tracing::error!(%error, "records cannot be stored in {}", path.display());
@@ -69,6 +73,7 @@ impl RowFile {
         Ok(Self {
             database,
             file_id: read_file_id(&path),
+            is_new: !has_content || read_file_id(&path) != previous_id,
             path: Some(path),
             unwritten_rows: Vec::new(),
         })
@@ -80,6 +85,7 @@ impl RowFile {
             database: Some(initialize_database(database)?),
             path: None,
             file_id: None,
+            is_new: false,
             unwritten_rows: Vec::new(),
         })
     }

@@ -85,7 +85,9 @@ fn describe_protected_file(path: &Path, kind: OutputKind) -> Option<&'static str
     } else if text.lines().any(is_format_line) {
         Some("a network file, configuration, certificate or record")
     } else {
-        (text.lines().next().is_some_and(is_ledger_line)).then_some("an authority's ledger")
+        text.lines()
+            .any(is_ledger_line)
+            .then_some("an authority's ledger")
     }
 }
 

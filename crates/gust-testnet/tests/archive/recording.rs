@@ -423,7 +423,11 @@ fn a_stream_applies_the_revocation_and_the_vouches_at_the_end_of_its_file() {
 fn own_broadcast_resumes_in_a_recording_only_after_an_explicitly_vouched_rival() {
     let identity = derive_key("channel", 0);
     let exported_key = create_session_key(&identity, 2, START..=START + 9);
-    let own_key = gust_log::restrict_key(exported_key.clone(), &identity, &gust_log::IdentityFreshness);
+    let own_key = gust_log::restrict_key(
+        exported_key.clone(),
+        &identity,
+        &gust_log::IdentityFreshness,
+    );
     let rival = sign_stream(1, START + 1..=START + 1, 1);
     let explicit_key = SessionKey::derive_explicit_voucher(&identity);
     for (key, voucher, expected) in [

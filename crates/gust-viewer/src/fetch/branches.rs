@@ -3,8 +3,8 @@
 use std::ops::Deref;
 
 use gust_log::{
-    ConflictProof, Continuity, IDENTITY_SERIAL, MAX_PARTS_PER_SEGMENT, RelayId, SignedHeader, StatementSet, VerifiedHeader,
-    VerifiedPart,
+    ConflictProof, Continuity, IDENTITY_SERIAL, MAX_PARTS_PER_SEGMENT, RelayId, SignedHeader,
+    StatementSet, VerifiedHeader, VerifiedPart,
 };
 use gust_wire::SegmentId;
 
@@ -107,12 +107,17 @@ pub fn is_link_broken(previous: &SignedHeader, next: &SignedHeader) -> bool {
 
 /// Like [`is_link_broken`], but the streamer's own broadcast may resume after another that has displaced some of it
 /// by an explicit vouch among `statements`. A key that was never exported cannot be a thief's.
-pub(super) fn is_splice(previous: &SignedHeader, next: &SignedHeader, statements: &StatementSet) -> bool {
+pub(super) fn is_splice(
+    previous: &SignedHeader,
+    next: &SignedHeader,
+    statements: &StatementSet,
+) -> bool {
     let is_resumed = || {
         next.broadcast != previous.broadcast
             && next.position.part == 0
             && !next.delegation.may_sign_freshness()
-            && (statements.find_vouch(previous.link(), 0)).is_some_and(|vouch| vouch.precedence() == (IDENTITY_SERIAL, true))
+            && (statements.find_vouch(previous.link(), 0))
+                .is_some_and(|vouch| vouch.precedence() == (IDENTITY_SERIAL, true))
     };
     is_link_broken(previous, next) && !is_resumed()
 }

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use gust_log::{SessionKey, Statement};
-use gust_net::client::{exchange_statements, read_journal, register_records};
+use gust_log::{BroadcastState, IDENTITY_SERIAL, MergedBroadcast, SessionKey, Show, Statement};
+use gust_net::client::{exchange_statements, query_shows, read_journal, register_records};
 use gust_publisher::{Credentials, Journal, SignedSegment};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, append_statements};
-use gust_wire::Network;
+use gust_wire::{Network, SegmentId};
 
 use super::verify::classify_error;
 use crate::credentials::CredentialOptions;
@@ -90,7 +90,20 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
     let (statements, network) = match &args.recording {
         Some(path) => {
             let network = args.network.find_network()?;
-            (vouch_for_recording(&key, path, is_selected)?, network)
+            let has_range = (args.from, args.to) != (0, u64::MAX);
+            let shows = match network.clone().filter(|_| !has_range) {
+                Some(network) => {
+                    let config =
+                        ViewerConfig::new(&args.state_directory.add_known_peers(network).await?);
+                    query_shows(&config, key.delegation.channel).await?.shows
+                }
+                None => Vec::new(),
+            };
+            let broadcasts = Vec::from_iter(shows.iter().flat_map(Show::broadcasts));
+            (
+                vouch_for_recording(&key, path, is_selected, &broadcasts)?,
+                network,
+            )
         }
         None => {
             let network = args.network.read_network()?;
@@ -184,16 +197,31 @@ fn lock_recording(path: &Path) -> std::io::Result<File> {
     }
 }
 
-/// `is_selected` takes a segment's sequence and key serial.
+/// Returns whether one of `broadcasts` is of another unrevoked exported key, began after `first_sequence`, and has or
+/// may have the sequence of `id`. An encoder that is cut off records what it never releases, and a vouch for that on
+/// the relays would dispute its standby's saved video for good.
+fn is_taken_over(id: SegmentId, first_sequence: u64, broadcasts: &[&MergedBroadcast]) -> bool {
+    broadcasts.iter().any(|broadcast| {
+        let sequences = broadcast.sequences();
+        !broadcast.is_revoked
+            && ![id.serial, IDENTITY_SERIAL].contains(&broadcast.record.serial())
+            && (first_sequence + 1..=id.sequence).contains(&sequences.start)
+            && (id.sequence < sequences.end || broadcast.state == BroadcastState::Open)
+    })
+}
+
+/// Adds vouches to the file, and returns those for the relays, which hold `broadcasts`. `is_selected` takes a
+/// segment's sequence and key serial.
 fn vouch_for_recording(
     key: &SessionKey,
     path: &Path,
     is_selected: impl Fn(u64, u64) -> bool,
+    broadcasts: &[&MergedBroadcast],
 ) -> anyhow::Result<Vec<Statement>> {
     let input = lock_recording(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("cannot write {}", path.display());
     let output = StagedOutput::create_for_locked(path).with_context(describe_failure)?;
-    let (mut statements, mut floor) = (Vec::new(), 0);
+    let (mut statements, mut file_statements, mut floor) = (Vec::new(), Vec::new(), 0);
     append_statements(
         BufReader::new(&input),
         BufWriter::new(output.as_file()),
@@ -203,10 +231,14 @@ fn vouch_for_recording(
                 .segments
                 .iter()
                 .filter(|id| is_selected(id.sequence, id.serial));
-            statements =
-                Statement::sign_vouches(key, &Vec::from_iter(selected.map(|id| id.link())));
+            let first_sequence = contents.segments.first().map_or(0, |id| id.sequence);
+            let (taken, own): (Vec<&SegmentId>, Vec<_>) =
+                selected.partition(|&&id| is_taken_over(id, first_sequence, broadcasts));
+            [statements, file_statements] = [own, taken].map(|ids| {
+                Statement::sign_vouches(key, &Vec::from_iter(ids.iter().map(|id| id.link())))
+            });
             floor = contents.control.floor();
-            statements.clone()
+            [&statements[..], &file_statements].concat()
         },
     )
     .map_err(classify_error)?;
@@ -215,11 +247,17 @@ fn vouch_for_recording(
         "the key that would vouch is revoked; use the identity key or a newer session key"
     );
     ensure!(
-        !statements.is_empty(),
+        !statements.is_empty() || !file_statements.is_empty(),
         "{} has no segment in that range that an older key signed",
         path.display()
     );
     output.commit().with_context(describe_failure)?;
+    if !file_statements.is_empty() {
+        eprintln!(
+            "note: {} are vouched for only in this file, since another encoder has published them with a valid key. If that is a thief's, revoke it and repeat the command, or name them with --from and --to",
+            describe_statements(&file_statements)
+        );
+    }
     Ok(statements)
 }
 
@@ -255,4 +293,45 @@ fn describe_statements(statements: &[Statement]) -> String {
         "{} segments, sequences {first} to {last}",
         sequences.count()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{create_broadcast_record, create_session_key, derive_key};
+    use gust_log::{BroadcastSet, Hash, NetworkId, VerifiedBroadcastRecord};
+
+    use super::*;
+
+    #[test]
+    fn only_the_sequences_of_a_later_broadcast_of_another_unrevoked_key_are_taken_over() {
+        let list_taken = |serial, state, floor| {
+            let key = create_session_key(&derive_key("channel", 0), serial, 1..=100);
+            let record = key.sign_record(create_broadcast_record(
+                &key,
+                NetworkId([0; 32]),
+                12,
+                2,
+                state,
+            ));
+            let mut set = BroadcastSet::new(record.channel);
+            set.insert_record(VerifiedBroadcastRecord::from_own_storage(record))
+                .unwrap();
+            let shows = set.list_shows(floor);
+            let broadcasts = Vec::from_iter(shows.iter().flat_map(Show::broadcasts));
+            Vec::from_iter((10..15).filter(|&sequence| {
+                let id = SegmentId {
+                    sequence,
+                    serial: 1,
+                    is_complete: true,
+                    last_part: 0,
+                    last_hash: Hash([0; 32]),
+                };
+                is_taken_over(id, 10, &broadcasts)
+            }))
+        };
+        assert_eq!(list_taken(2, BroadcastState::Ended, 2), [12, 13]);
+        assert_eq!(list_taken(2, BroadcastState::Open, 2), [12, 13, 14]);
+        assert!(list_taken(2, BroadcastState::Open, 3).is_empty());
+        assert!(list_taken(1, BroadcastState::Open, 0).is_empty());
+    }
 }

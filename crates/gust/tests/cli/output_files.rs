@@ -46,7 +46,7 @@ fn payload_replaces_neither_a_recording_nor_a_network_file() {
             "relay.toml",
             "\u{feff}# Edited.\r\nformat='Gust-Relay-Config'\r\n",
         ),
-        ("ledger", "{\"version\":1,\"time_ms\":1,\"action\":{}}\n"),
+        ("ledger", "\n{\"version\":1,\"time_ms\":1,\"action\":{}}\n"),
     ] {
         fs::write(directory.join(name), text).unwrap();
     }

@@ -406,7 +406,9 @@ impl<R: Read> RecordingReader<R> {
             Some(previous) if part.header.position < previous.next_position() => {
                 Err(Rejection::Replayed)
             }
-            Some(previous) if is_splice(previous, &part.header, &self.contents.statements) => Err(Rejection::BrokenLink),
+            Some(previous) if is_splice(previous, &part.header, &self.contents.statements) => {
+                Err(Rejection::BrokenLink)
+            }
             _ => Ok(part),
         }
     }
