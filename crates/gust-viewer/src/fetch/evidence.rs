@@ -139,9 +139,9 @@ impl Evidence {
         self.merge_broadcasts();
     }
 
-    /// Frees the statements about the sequences below `sequence`.
+    /// Frees the statements about the sequences below `sequence`, except the vouch that decides whether it must link to the previous one.
     pub fn remove_before(&mut self, sequence: u64) {
-        self.statements.remove_before(sequence);
+        self.statements.remove_before(sequence.saturating_sub(1));
         self.broadcasts.remove_hashes_before(sequence);
     }
 
