@@ -13,6 +13,17 @@ pub(super) struct CopyTarget {
     pub preferred_count: usize,
 }
 
+/// What the saved segments in the spool need of further links.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CopyBacklog {
+    /// One lacks a required copy.
+    pub lacks_copies: bool,
+    /// One needs plain copies in place of shards that relays would refuse.
+    pub has_expired_shards: bool,
+    /// The spool is over half full.
+    pub is_filling: bool,
+}
+
 /// What makes a segment spread in one network. Any relay may lie, and only those with storage can hold it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Redundancy {

@@ -425,7 +425,7 @@ impl Publisher {
             _ => &[],
         };
         let other_homes = [other_homes, self.spool.get_awaited_holders()].concat();
-        (self.homes).set_expired_shards(self.spool.has_expired_shards());
+        (self.homes).set_backlog(self.spool.describe_backlog());
         let has_enough_relays = (self.homes).maintain_links(
             now,
             order,

@@ -12,7 +12,7 @@ use crate::relay::Behaviour;
 
 /// Returns a live publisher whose uplink carries six times the stream.
 fn start_on_narrow_uplink() -> Encoder {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.network.uplink_bytes_per_second = 6 * 5 * CHUNK_LENGTH as u64;
     encoder.stream_for(3);
     encoder
@@ -407,7 +407,7 @@ fn a_start_with_27_of_30_relays_paused_saves_within_8_s() {
 
 #[test]
 fn a_32_kbit_stream_on_six_times_its_rate_survives_four_withholding_homes() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.network.uplink_bytes_per_second = 24_000;
     for index in 0..100 {
         if index == 20 {

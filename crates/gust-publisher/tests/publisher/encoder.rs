@@ -11,6 +11,12 @@ use crate::network::{TestNetwork, get_channel, get_identity};
 pub const PART_DURATION: Duration = Duration::from_millis(200);
 pub const CHUNK_LENGTH: usize = 50_000;
 
+/// Makes five copies suffice, for a test that counts links or uploads. Unlike a real relay, a scripted one that is linked
+/// for a further copy does not fetch the earlier segments from the homes.
+pub fn require_five_copies(config: &mut PublisherConfig) {
+    config.uses_wide_storage = false;
+}
+
 pub struct Encoder {
     pub network: TestNetwork,
     pub config: PublisherConfig,
@@ -34,14 +40,18 @@ impl Encoder {
         Self::start_with(TestNetwork::new(20, 5), |_| {})
     }
 
+    /// The same with [`require_five_copies`].
+    pub fn start_with_five_copies() -> Self {
+        Self::start_with(TestNetwork::new(20, 5), require_five_copies)
+    }
+
     pub fn start_with(network: TestNetwork, configure: impl FnOnce(&mut PublisherConfig)) -> Self {
         let mut config = PublisherConfig::new(
             network.to_description(),
             Credentials::Identity(get_identity()),
         );
-        // The scripted relays store no shards, and stand for a network in which five copies suffice.
-        // `gust-testnet` tests further copies and shards.
-        config.uses_wide_storage = false;
+        // The scripted relays store no shards. `gust-testnet` tests those.
+        config.uses_wide_storage = network.relays.len() < SHARD_COUNT;
         configure(&mut config);
         Self {
             publisher: Publisher::new(network.now, config.clone(), StoredState::default(), [0; 32]),

@@ -329,7 +329,7 @@ fn the_next_session_key_saves_what_a_revoked_one_left_in_the_spool() {
 
 #[test]
 fn a_compromised_channel_is_saved_in_time_and_keeps_its_push_home() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.network.uplink_bytes_per_second = 1_500_000;
     encoder.stream_for(3);
     let first = encoder.parts[0].header.clone();
@@ -351,6 +351,8 @@ fn a_compromised_channel_is_saved_in_time_and_keeps_its_push_home() {
 #[test]
 fn a_run_that_stops_at_a_revocation_leaves_the_segments_that_are_not_spread() {
     let mut encoder = start_with_session_key(0, 100);
+    crate::encoder::require_five_copies(&mut encoder.config);
+    encoder.restart_publisher();
     // Saved segments then lack a fifth receipt, and stay in the spool while the publisher runs.
     encoder
         .network

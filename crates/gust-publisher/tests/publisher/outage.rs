@@ -136,7 +136,7 @@ fn busy_relays_are_asked_no_sooner_than_they_say_and_are_no_error() {
 fn one_busy_home_gets_no_substitute() {
     let mut network = TestNetwork::new(20, 20);
     network.set_behaviour([1], Behaviour::Busy);
-    let mut encoder = Encoder::start_with(network, |_| {});
+    let mut encoder = Encoder::start_with(network, crate::encoder::require_five_copies);
     encoder.stream_for(10);
     let ranks: Vec<_> = list_publisher_links(&encoder)
         .iter()
@@ -192,7 +192,7 @@ fn a_publisher_that_ran_late_suspects_no_home() {
 
 #[test]
 fn an_idle_publisher_sends_each_home_one_index_and_one_other_message_a_second() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.run_for(Duration::from_secs(20));
     encoder.network.sent_messages.clear();
     (encoder.network.received_count, encoder.network.dials) = (0, Vec::new());

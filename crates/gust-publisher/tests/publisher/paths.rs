@@ -49,7 +49,7 @@ fn a_part_that_an_unproven_push_home_withholds_is_sent_to_every_home_within_1600
 
 #[test]
 fn an_uplink_that_narrows_has_no_room_for_copies_within_two_seconds() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.network.uplink_bytes_per_second = 50 * STREAM_BYTES_PER_SECOND;
     encoder.stream_for(20);
     encoder.network.uplink_bytes_per_second = STREAM_BYTES_PER_SECOND * 6 / 5;
@@ -92,7 +92,8 @@ fn a_new_push_home_keeps_the_push_through_slow_start() {
 
 #[test]
 fn a_home_with_a_full_disk_gets_a_substitute_on_a_saturated_uplink() {
-    let mut encoder = Encoder::start_with(TestNetwork::new(20, 3), |_| {});
+    let mut encoder =
+        Encoder::start_with(TestNetwork::new(20, 3), crate::encoder::require_five_copies);
     encoder.stream_for(3);
     encoder.network.uplink_bytes_per_second = STREAM_BYTES_PER_SECOND * 4 / 5;
     encoder.stream_for(5);
@@ -142,7 +143,7 @@ fn a_saturated_uplink_is_not_flooded_with_further_copies() {
 #[test]
 fn input_above_the_rate_of_the_uplink_is_uploaded_about_once() {
     for (bytes_per_second, is_file) in [(50_000, true), (125_000, true), (125_000, false)] {
-        let mut encoder = Encoder::start();
+        let mut encoder = Encoder::start_with_five_copies();
         encoder.network.uplink_bytes_per_second = bytes_per_second;
         for _ in 0..bytes_per_second as usize * 24 / CHUNK_LENGTH {
             let chunk = encoder.create_chunk(CHUNK_LENGTH);

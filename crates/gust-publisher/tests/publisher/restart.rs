@@ -206,7 +206,7 @@ fn a_head_far_in_the_future_is_reported_and_does_not_lock_the_channel() {
 
 #[test]
 fn an_upload_from_the_spool_is_not_taken_for_another_encoder() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..20, Behaviour::Silent);
     encoder.stream_for(3);
@@ -232,7 +232,7 @@ fn a_restart_that_reaches_no_home_and_no_bootstrap_relay_uses_the_stored_substit
 
 #[test]
 fn a_push_home_that_catches_up_with_the_input_queue_keeps_the_push() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.network.uplink_bytes_per_second = 750_000;
     encoder.network.set_behaviour(0..20, Behaviour::Silent);
     encoder.stream_for(6);

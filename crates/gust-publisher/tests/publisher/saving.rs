@@ -402,7 +402,7 @@ fn the_oldest_segment_of_a_backlog_is_offered_first() {
 
 #[test]
 fn every_first_offer_goes_to_the_oldest_segments_of_a_short_backlog() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..20, Behaviour::Silent);
     encoder.stream_for(7);
@@ -461,7 +461,7 @@ fn a_backlog_is_saved_on_a_wide_uplink_while_the_push_is_behind() {
 
 #[test]
 fn a_substitute_is_not_closed_during_an_upload_to_it() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.network.uplink_bytes_per_second = 750_000;
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..20, Behaviour::Silent);
@@ -479,7 +479,7 @@ fn a_substitute_is_not_closed_during_an_upload_to_it() {
 
 #[test]
 fn copies_that_add_no_domain_to_an_unsaved_segment_are_paced() {
-    let mut encoder = Encoder::start();
+    let mut encoder = Encoder::start_with_five_copies();
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..20, Behaviour::Silent);
     encoder.stream_for(20);

@@ -60,7 +60,7 @@ fn hinted_segments_end_on_their_hints_and_no_chunk_waits() {
 #[test]
 fn a_file_at_full_speed_gets_back_pressure_and_loses_nothing() {
     for uplink_bytes_per_second in [1_500_000, 100_000_000] {
-        let mut encoder = Encoder::start();
+        let mut encoder = Encoder::start_with_five_copies();
         encoder.network.uplink_bytes_per_second = uplink_bytes_per_second;
         let mut refusal_count = 0;
         while encoder.input.len() < 30_000_000 {

@@ -71,7 +71,7 @@ fn an_encoder_that_starts_in_an_outage_lets_the_primary_return_first() {
 #[test]
 fn an_encoder_with_a_copy_of_the_primary_state_waits() {
     // The primary's input is 3 s old, so its capture times precede the start of the copy.
-    let mut primary = Encoder::start();
+    let mut primary = Encoder::start_with_five_copies();
     let mut snapshots = Vec::new();
     for _ in 0..60 {
         let mut chunk = primary.create_chunk(100);
@@ -85,7 +85,7 @@ fn an_encoder_with_a_copy_of_the_primary_state_waits() {
         ));
     }
     for start_index in 20..35 {
-        let mut copy = Encoder::start();
+        let mut copy = Encoder::start_with_five_copies();
         copy.network.advance_to(snapshots[start_index].0);
         copy.disk = snapshots[20].2.clone();
         copy.restart_publisher();

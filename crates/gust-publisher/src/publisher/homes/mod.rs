@@ -27,7 +27,7 @@ use self::dialer::{Attempt, Dialer};
 use self::home::SUBSTITUTE_PENALTY;
 pub(super) use self::home::{Home, Role};
 use self::reputation::Reputation;
-use super::copy_target::Redundancy;
+use super::copy_target::{CopyBacklog, Redundancy};
 use super::output::Output;
 use crate::PublisherPhase;
 use crate::discovery::REQUEST_TIMEOUT;
@@ -60,8 +60,7 @@ pub(super) struct Homes {
     /// See [`crate::PublisherConfig::uses_wide_storage`].
     uses_wide_storage: bool,
     redundancy: Redundancy,
-    /// A segment in the spool needs plain copies in place of shards.
-    has_expired_shards: bool,
+    backlog: CopyBacklog,
     links: Vec<Home>,
     dialer: Dialer,
     /// The storage order as of the last walk, and the relays that the walk needed.
@@ -86,7 +85,7 @@ impl Homes {
             key,
             uses_wide_storage,
             redundancy: Redundancy::default(),
-            has_expired_shards: false,
+            backlog: CopyBacklog::default(),
             links: Vec::new(),
             dialer: Dialer::new(rng),
             order: Vec::new(),
@@ -155,8 +154,8 @@ impl Homes {
         self.redundancy
     }
 
-    pub fn set_expired_shards(&mut self, has_expired_shards: bool) {
-        self.has_expired_shards = has_expired_shards;
+    pub fn set_backlog(&mut self, backlog: CopyBacklog) {
+        self.backlog = backlog;
     }
 
     pub fn set_phase(&mut self, phase: PublisherPhase) {
@@ -490,7 +489,8 @@ impl Homes {
     }
 
     /// Links further relays with [`Role::Storage`], until the preferred copies have links. During the broadcast they
-    /// are only the copies beyond the fifth, and none is added in an outage. After it they also replace busy homes.
+    /// are only the copies beyond the fifth, and none is added in an outage. After it, or once copies fill the spool, they also
+    /// replace busy homes.
     fn add_storage_links(
         &mut self,
         now: Instant,
@@ -499,8 +499,11 @@ impl Homes {
         output: &mut Output,
     ) {
         let has_ended = match self.phase {
-            PublisherPhase::Starting | PublisherPhase::Stopped => return,
-            PublisherPhase::Live => false,
+            PublisherPhase::Stopped => return,
+            PublisherPhase::Starting if !self.backlog.lacks_copies => return,
+            PublisherPhase::Starting | PublisherPhase::Live => {
+                self.backlog.lacks_copies && self.backlog.is_filling
+            }
             PublisherPhase::Saving => true,
         };
         let is_usable = |home: &Home| home.is_responsive(now) && home.reputation.is_storing(now);
@@ -508,7 +511,7 @@ impl Homes {
             .filter(|home| is_usable(home) && self.needed.contains_key(&home.relay.id()))
             .count();
         let home_count = usable_count.max(HOME_COUNT * usize::from(!has_ended));
-        let has_shards = self.redundancy.uses_shards() && !self.has_expired_shards;
+        let has_shards = self.redundancy.uses_shards() && !self.backlog.has_expired_shards;
         let target = self.redundancy.get_copy_target(has_shards);
         let mut missing_count = target.preferred_count.saturating_sub(home_count);
         let can_dial = self.iter_responsive(now).count() >= SAVED_DOMAIN_COUNT

@@ -9,6 +9,7 @@ use gust_wire::Instant;
 
 use super::segment::{Segment, ShardState};
 use super::{Spool, WARNING_DELAY};
+use crate::publisher::copy_target::CopyBacklog;
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
 use crate::publisher::spreading::{MAX_SEGMENT_AGE, Spreading};
@@ -32,9 +33,15 @@ impl Spool {
         self.dropped_count
     }
 
-    /// Returns whether a segment needs plain copies in place of shards that relays would refuse.
-    pub fn has_expired_shards(&self) -> bool {
-        (self.segments.values()).any(|segment| segment.shard_state == ShardState::Expired)
+    pub fn describe_backlog(&self) -> CopyBacklog {
+        let mut segments = self.segments.values();
+        CopyBacklog {
+            lacks_copies: segments
+                .clone()
+                .any(|segment| segment.is_saved && segment.lacks_copies(self.redundancy)),
+            has_expired_shards: segments.any(|segment| segment.shard_state == ShardState::Expired),
+            is_filling: self.byte_count > self.max_bytes / 2,
+        }
     }
 
     fn iter_unspread(&self) -> impl Iterator<Item = &Segment> {
@@ -160,8 +167,7 @@ impl Spool {
 
     /// Returns whether nothing suggests that the saved `segment` will be spread.
     fn is_spreading_stalled(&self, now: Instant, segment: &Segment, homes: &Homes) -> bool {
-        let can_gain_copy = segment.receipts.len()
-            < segment.get_copy_target(self.redundancy).required_count
+        let can_gain_copy = segment.lacks_copies(self.redundancy)
             && iter_storing(now, homes).any(|home| !segment.is_held_by(home));
         let progress_at = (self.spread_at.max(self.unreachable_at)).max(match can_gain_copy {
             true => self.upload_receipt_at,

@@ -121,6 +121,10 @@ impl Segment {
         redundancy.get_copy_target(has_shards)
     }
 
+    pub fn lacks_copies(&self, redundancy: Redundancy) -> bool {
+        self.receipts.len() < self.get_copy_target(redundancy).required_count
+    }
+
     fn needs_shards(&self, redundancy: Redundancy) -> bool {
         redundancy.uses_shards()
             && matches!(self.shard_state, ShardState::Unqueued | ShardState::Queued)
@@ -128,9 +132,7 @@ impl Segment {
 
     /// Returns whether it outlasts a colluding fifth of the relays and two crashes.
     pub fn is_spread(&self, redundancy: Redundancy) -> bool {
-        self.is_saved
-            && self.receipts.len() >= self.get_copy_target(redundancy).required_count
-            && !self.needs_shards(redundancy)
+        self.is_saved && !self.lacks_copies(redundancy) && !self.needs_shards(redundancy)
     }
 
     /// Returns whether relays no longer have to keep it at `now`, which is no earlier than `unix_ms`.

@@ -169,7 +169,9 @@ fn an_unwatched_fork_that_ended_during_the_partition_is_detected() {
             run_on_remote_side(|| start_broadcast("remote")),
             start_broadcast("local"),
         ] {
-            assert_eq!(broadcast.process.wait_for_exit(), Some(0));
+            // Neither side has most of the registrars.
+            assert_eq!(broadcast.process.wait_for_exit(), Some(4));
+            assert!(broadcast.process.read_stderr().contains("is saved, but"));
         }
         sleep_seconds(40);
         heal_partition();
