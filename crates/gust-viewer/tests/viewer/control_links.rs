@@ -1,7 +1,8 @@
 //! A viewer whose relays all withhold records and name only colluders, except one.
 
+use gust_log::fixtures::{create_relay, derive_key};
 use gust_viewer::{StartAt, ViewerEvent, ViewerState};
-use gust_wire::{LiveMessage, Message, ReferralReason, SessionMessage, SubscriptionMode};
+use gust_wire::{Contact, LiveMessage, Message, ReferralReason, SessionMessage, SubscriptionMode};
 
 use crate::harness::{Harness, create_revocation};
 
@@ -127,4 +128,27 @@ fn viewer_of_a_small_network_rarely_asks_for_more_relays() {
         matches!(message, Message::Session(SessionMessage::GetRelays { .. }))
     });
     assert!(requests.count() <= 8);
+}
+
+#[test]
+fn viewer_whose_links_all_collude_leaves_them_within_an_hour() {
+    let mut harness = Harness::new(16, |config| {
+        let relay = create_relay(&derive_key("authority", 0), 5, "domain", 100).1;
+        config.bootstrap.push(Contact::from_relay(&relay));
+    });
+    let colluders = Vec::from_iter(
+        harness.relays[..5]
+            .iter()
+            .map(|relay| relay.advertisement.clone()),
+    );
+    for relay in &mut harness.relays[..5] {
+        relay.sample.clone_from(&colluders);
+    }
+    harness.set_parts(&[]);
+    harness.watch_for(1_790_000);
+    assert!(harness.dialled.iter().all(|&index| index < 5));
+    harness.dialled.clear();
+    harness.run_for(1_820_000);
+    assert!((6..16).any(|index| harness.find_connection(index).is_some()));
+    assert!(harness.dialled.len() <= 6, "{:?}", harness.dialled);
 }

@@ -27,6 +27,7 @@ mod recordings;
 mod relay;
 mod relay_limits;
 mod renditions;
+mod revoked_keys;
 mod shows;
 mod simultaneous_start;
 mod storage;

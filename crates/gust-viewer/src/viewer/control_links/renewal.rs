@@ -25,6 +25,8 @@ const MIN_INTERVAL: Duration = Duration::from_secs(1800);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the relays that were missing from a round are dialled again. It covers a reboot.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Failed dials, over more than a minute, after which a round forgets an earlier source.
+const MAX_SOURCE_DIAL_COUNT: u8 = 16;
 
 #[derive(Debug)]
 pub(super) struct Renewal {
@@ -211,8 +213,20 @@ impl Pool {
 
     /// Forgets the relays that failed some time ago, and bounds the earlier reserves.
     fn prune_candidates(&mut self, now: Instant) {
+        let ControlLinks {
+            candidates,
+            sources,
+            ..
+        } = &mut *self.control_links;
+        sources.retain(|&address| {
+            self.links
+                .iter()
+                .any(|link| link.address == address && link.is_connected())
+                || (candidates.find(address))
+                    .is_some_and(|entry| entry.dial_count < MAX_SOURCE_DIAL_COUNT)
+        });
         let mut reserve_count = 0;
-        self.control_links.candidates.retain(|entry| {
+        candidates.retain(|entry| {
             let is_reserve = entry.origin == Origin::Relay
                 && self.links.iter().all(|link| link.address != entry.address);
             reserve_count += usize::from(is_reserve);
@@ -276,6 +290,8 @@ impl Pool {
         if sample.len() < target {
             return false;
         }
+        // A further answer to the introduction would bring back its older sample.
+        self.control_links.introduction = None;
         self.control_links.candidates.renew_bootstrap(&sample);
         for link in self.links.iter_mut().filter(|link| link.is_control()) {
             let is_first = (sample[..target].iter())
