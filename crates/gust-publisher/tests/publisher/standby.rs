@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use gust_log::fixtures::{create_session_key, create_stream};
+use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
 use gust_publisher::*;
-use gust_wire::IngestMessage;
+use gust_wire::{IngestMessage, Message};
 
 use crate::encoder::{Encoder, PART_DURATION};
 use crate::network::{TestNetwork, create_revocation, get_channel, get_identity};
@@ -358,5 +358,28 @@ fn a_standby_waits_for_a_connected_primary_whose_head_is_revoked() {
         set_primary_links(&mut standby, 5 * usize::from(!is_closed));
         standby.run_for(Duration::from_secs(if is_closed { 6 } else { 9 }));
         assert_eq!(standby.publisher.status().phase, PublisherPhase::Live);
+    }
+}
+
+#[test]
+fn relays_without_leases_count_toward_the_quorum_of_a_takeover() {
+    for (silent_count, expected) in [(9, PublisherPhase::Live), (10, PublisherPhase::Starting)] {
+        let mut network = TestNetwork::new(20, 5);
+        for index in 0..20 {
+            let (authority, domain) = (derive_key("authority", 0), format!("d{}", index % 5));
+            let (_, entry) = create_relay(&authority, index, &domain, 100);
+            let mut relays = network.relays.iter_mut();
+            let relay = relays.find(|relay| relay.advertisement.id() == entry.id());
+            relay.unwrap().advertisement = entry;
+        }
+        let mut standby = Encoder::start_with(network, |_| {});
+        run_primary(&mut standby, 4);
+        (standby.network).set_behaviour(20 - silent_count..20, Behaviour::Silent);
+        standby.run_for(Duration::from_secs(15));
+        assert_eq!(standby.publisher.status().phase, expected);
+        let mut messages = standby.network.sent_messages.iter();
+        assert!(
+            !messages.any(|message| matches!(message, Message::Ingest(IngestMessage::Lease(_))))
+        );
     }
 }

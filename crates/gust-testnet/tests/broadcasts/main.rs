@@ -5,6 +5,7 @@ mod flood_cost;
 mod full_channels;
 mod indexes;
 mod late_admission;
+mod lease_requests;
 mod lost_disks;
 mod partitions;
 mod publishing;
