@@ -27,7 +27,7 @@ use crate::{PublisherWarning, StoredState};
 const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// An older notice is a replay, and a sooner one is not verified.
 const NOTICE_LIFETIME: Duration = Duration::from_secs(30);
-/// Another encoder is forgotten this long after its last notice or header.
+/// Another encoder is forgotten this long after its last notice or header, or after a restart.
 const PAIRING_DURATION: Duration = Duration::from_secs(600);
 /// It is never forgotten within this time of having had no lease, since that is when it takes over.
 const MIN_LEASED_DURATION: Duration = Duration::from_secs(60);
@@ -69,7 +69,7 @@ impl Fencing {
         Self {
             key,
             encoder_id: rng.u64(..),
-            paired_until: is_paired.then_some(now.instant + MIN_LEASED_DURATION),
+            paired_until: is_paired.then_some(now.instant + PAIRING_DURATION),
             exempt_until: Instant::default(),
             quorum: LeaseQuorum::new(rng),
             start_action: None,

@@ -245,6 +245,12 @@ fn no_mix_of_takeovers_heals_and_revocations_forks_the_channel_or_stops_it() {
     assert!(broadcast_count as u64 > 2 * seed_count);
 }
 
+/// The seed restarts a primary, and then hides its standby for over a minute.
+#[test]
+fn a_restart_does_not_shorten_the_knowledge_of_a_standby() {
+    run_faults(905);
+}
+
 #[test]
 fn a_standby_takes_over_within_six_seconds_of_a_kill_with_a_fifth_absent_or_lying() {
     for (fault_index, name) in ["none", "absent", "lying"].into_iter().enumerate() {
