@@ -12,18 +12,19 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 
 /// Channels with several encoders. At the limit, the one whose leases expired first is dropped.
-const MAX_CHANNEL_COUNT: usize = 4096;
+const MAX_CHANNEL_COUNT: usize = 2048;
 /// An encoder, its restarts and its standbys.
 const MAX_LEASE_COUNT: usize = 8;
-/// The latest takeovers of a channel.
-const MAX_TAKEOVER_COUNT: usize = 4;
+/// The latest takeovers of a channel. One has no record if its encoder was cut off at once, and then matters until
+/// the encoder before it returns.
+const MAX_TAKEOVER_COUNT: usize = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct EncoderLeases {
     channels: FxHashMap<ChannelId, ChannelLeases>,
     /// The channel of each connection that has renewed a lease.
     connections: FxHashMap<ConnectionId, ChannelId>,
-    /// When the leases of this relay's previous run have expired.
+    /// When the leases that are not in `channels` have expired: those of the previous run, and those without room.
     recovered_at: Option<Instant>,
 }
 
@@ -32,6 +33,8 @@ struct ChannelLeases {
     /// By ascending expiry.
     leases: Vec<Lease>,
     takeovers: Vec<Delegated<EncoderNotice>>,
+    /// The table's `recovered_at` when the channel entered it.
+    recovered_at: Instant,
 }
 
 #[derive(Debug)]
@@ -60,7 +63,7 @@ impl EncoderLeases {
         self.connections.remove(&connection);
     }
 
-    /// Answers `request`, unless its sender has proved no key or its lease cannot be stored.
+    /// Answers `request`, unless its sender has proved no key.
     pub fn handle_request(
         &mut self,
         context: &mut Context,
@@ -69,10 +72,18 @@ impl EncoderLeases {
     ) -> Result<(), Rejection> {
         let (now, channel) = (context.now.instant, request.channel);
         let (control, keys) = (&context.control, &context.publisher_keys);
-        if !keys.has_proof(connection, channel)
-            || !control.is_admitted(channel)
-            || !self.reserve_channel(now, channel)
-        {
+        if !keys.has_proof(connection, channel) || !control.is_admitted(channel) {
+            return Ok(());
+        }
+        if !self.reserve_channel(now, channel) {
+            // A full table prevents takeovers, and stops no running encoder.
+            self.recovered_at = Some(now + ENCODER_LEASE_DURATION);
+            let answer = IngestMessage::Leases {
+                channel,
+                is_leased: true,
+                takeovers: Vec::new(),
+            };
+            context.outbox.send_control(connection, answer);
             return Ok(());
         }
         // A revoked or expired key only reads, so that it cannot prevent a takeover.
@@ -80,8 +91,14 @@ impl EncoderLeases {
         let key_serial = (keys.get_serial(control, connection, channel))
             .filter(|_| !keys.is_expired(connection, min_sequence));
         let floor = control.records().floor(channel);
-        let entry = self.channels.entry(channel).or_default();
-        let is_leased = self.recovered_at.is_none_or(|instant| now < instant)
+        let entry = self
+            .channels
+            .entry(channel)
+            .or_insert_with(|| ChannelLeases {
+                recovered_at: self.recovered_at.unwrap_or(now + ENCODER_LEASE_DURATION),
+                ..ChannelLeases::default()
+            });
+        let is_leased = now < entry.recovered_at
             || entry.leases.iter().any(|lease| {
                 lease.encoder_id != request.encoder_id
                     && lease.key_serial >= floor

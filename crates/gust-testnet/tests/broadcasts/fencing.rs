@@ -251,6 +251,12 @@ fn a_restart_does_not_shorten_the_knowledge_of_a_standby() {
     run_faults(905);
 }
 
+/// The seed cuts off an encoder before it has signed a record, and four takeovers follow before its predecessor returns.
+#[test]
+fn later_takeovers_do_not_hide_one_that_has_no_record() {
+    run_faults(1763);
+}
+
 #[test]
 fn a_standby_takes_over_within_six_seconds_of_a_kill_with_a_fifth_absent_or_lying() {
     for (fault_index, name) in ["none", "absent", "lying"].into_iter().enumerate() {
