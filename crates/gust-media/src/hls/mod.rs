@@ -1,5 +1,6 @@
 //! Serves verified parts as an HLS stream, for players that cannot verify.
 
+mod audio_filter;
 mod cursor;
 mod master;
 mod playlist;
@@ -17,6 +18,7 @@ use gust_viewer::{Gap, GapReason, OmissionTracker, Play, PlayedRendition};
 use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
+use audio_filter::AudioFilter;
 use cursor::PlayerCursor;
 use master::format_master_playlist;
 use playlist::{ChannelKey, Playlist};
@@ -63,6 +65,8 @@ struct Variant {
     init: Option<bytes::Bytes>,
     assembler: FragmentAssembler,
     adapter: PlayerAdapter,
+    /// Present in the variant without video.
+    audio_filter: Option<AudioFilter>,
     playlist: Playlist,
 }
 
@@ -362,6 +366,9 @@ impl HlsGateway {
             if variants.is_empty() && is_start(select_part(0, &Variant::default())) {
                 let create_variant = |index| Variant {
                     rendition: renditions.get(index).cloned(),
+                    audio_filter: (renditions.get(index))
+                        .filter(|rendition: &&Rendition| rendition.height == 0)
+                        .map(|_| AudioFilter::default()),
                     ..Variant::default()
                 };
                 variants.extend((0..renditions.len().max(1)).map(create_variant));
@@ -388,6 +395,10 @@ impl HlsGateway {
                 match variant.assembler.push_part(part) {
                     Ok(fragments) => (fragments.into_iter())
                         .filter_map(|fragment| variant.adapter.adapt_fragment(fragment))
+                        .filter_map(|fragment| match &mut variant.audio_filter {
+                            Some(filter) => filter.filter_fragment(fragment),
+                            None => Some(fragment),
+                        })
                         .flat_map(split_fragment)
                         .for_each(|fragment| variant.playlist.push_fragment(&fragment, source)),
                     Err(error) => result = Err(error),
@@ -414,7 +425,7 @@ async fn serve_playlist(State(mut variants): State<Variants>) -> Response {
     let text = format_master_playlist(&Vec::from_iter(entries));
     build_response(
         PLAYLIST_TYPE,
-        text.unwrap_or_else(|| variants[0].playlist.to_string()),
+        text.unwrap_or_else(|| format_playlist(&variants, &variants[0].playlist)),
     )
 }
 
@@ -433,12 +444,15 @@ async fn serve_file(
     };
     let response = variants.get(index).and_then(|Variant { playlist, .. }| {
         Some(match name.split_once('.')? {
-            (_, "m3u8") => build_response(PLAYLIST_TYPE, playlist.to_string()),
+            (_, "m3u8") => build_response(PLAYLIST_TYPE, format_playlist(&variants, playlist)),
             (number, "m4s") => {
                 let number = number.parse().ok()?;
+                let first = playlist.find_rewind_start();
+                let first = first.filter(|_| !has_player(&variants));
                 let (start, data) = playlist.get_segment(number)?;
                 if let Some(start) = start {
                     cursor.record_request(index, number, start);
+                    cursor.record_gap(first.unwrap_or(start.1)..start.1, GapReason::Late);
                 }
                 build_response("video/mp4", data)
             }
@@ -449,6 +463,15 @@ async fn serve_file(
         })
     });
     response.unwrap_or(StatusCode::NOT_FOUND.into_response())
+}
+
+/// Returns whether a segment of any variant has been requested.
+fn has_player(variants: &[Variant]) -> bool {
+    (variants.iter()).any(|variant| variant.playlist.has_request())
+}
+
+fn format_playlist(variants: &[Variant], playlist: &Playlist) -> String {
+    playlist.format_text(has_player(variants))
 }
 
 /// Nothing is cacheable: a revocation withdraws segments, and each run numbers them from zero.

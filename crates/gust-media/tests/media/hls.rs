@@ -584,3 +584,52 @@ async fn a_live_playlist_reports_what_a_revocation_withdraws_from_its_player() {
         assert!(gaps[0].first.sequence >= starts[1]);
     }
 }
+
+#[tokio::test]
+async fn a_rewind_lists_three_segments_until_the_first_request_and_names_what_that_skips() {
+    for first_number in [0, 2] {
+        let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+        for play in sign_clip(1, &encode_clip("-t 30")) {
+            if !gateway.is_full() {
+                gateway.push_play(&play).unwrap();
+            }
+        }
+        let count_listed =
+            async || (fetch_response(address, PLAYLIST_PATH).await.matches(".m4s")).count();
+        assert_eq!(count_listed().await, 3);
+        fetch_segment(address, first_number).await.unwrap();
+        assert_eq!(count_listed().await, 8);
+        let gaps = gateway.take_gaps().into_iter();
+        assert_eq!(
+            Vec::from_iter(gaps.map(|gap| gap.reason)),
+            Vec::from_iter((first_number > 0).then_some(GapReason::Late))
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audio_variant_has_no_video_after_a_raid_to_a_channel_without_renditions() {
+    let (mut gateway, address) = start_gateway().await;
+    let chunks = transmux_tags(crate::renditions::create_multitrack(&["-s 80x44"]));
+    for (mut play, chunk) in sign_renditions(&chunks).into_iter().zip(&chunks) {
+        let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap().into();
+        play.rendition = Some(PlayedRendition { manifest, index: 0 });
+        gateway.push_play(&play).unwrap();
+    }
+    gateway.handle_gap();
+    for play in create_plays(2) {
+        gateway.push_play(&play).unwrap();
+    }
+    gateway.end_stream();
+    let playlist = fetch_response(address, &format!("/2{PLAYLIST_PATH}")).await;
+    for name in playlist.split('"').filter(|text| text.ends_with(".mp4")) {
+        let init = fetch_bytes(address, &format!("/2/{name}")).await;
+        let mime_type = gust_media::InitSegment::parse(init.into())
+            .unwrap()
+            .mime_type;
+        assert!(mime_type.starts_with("audio/"), "{name} is {mime_type}");
+    }
+    let frames = decode_input(&format!("-i http://{address}/2{PLAYLIST_PATH}"), &[]);
+    let clip_frame_count = decode_frames(&encode_clip("")).audio.len();
+    assert!(frames.audio.len() >= 2 * clip_frame_count - 2);
+}

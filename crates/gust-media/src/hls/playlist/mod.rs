@@ -25,6 +25,8 @@ const MIN_SEGMENT_DURATION: Duration = Duration::from_millis(900);
 const LIVE_EDGE_DISTANCE: Duration = Duration::from_secs(3 * TARGET_DURATION_SECONDS);
 /// The playlist is longer only if it must reach back to a keyframe.
 const MIN_LISTED_COUNT: usize = 10;
+/// ffmpeg and mpv ignore `EXT-X-START`, and start this many segments before the end of an open playlist.
+const PLAYER_START_COUNT: usize = 3;
 /// A keyframe interval of two minutes.
 const MAX_LISTED_COUNT: usize = 50;
 /// 2.5 s at 50 Mbit/s. It bounds memory whatever durations the stream declares.
@@ -154,6 +156,21 @@ impl Playlist {
         Some((start, data.clone()))
     }
 
+    /// Returns whether a player has requested a segment.
+    pub fn has_request(&self) -> bool {
+        self.next_requested_number.load(Ordering::Relaxed) > 0
+    }
+
+    /// Returns where the first listed keyframe of a rewind is.
+    pub fn find_rewind_start(&self) -> Option<Position> {
+        let info = self.find_first_keyframe().filter(|_| self.is_rewind)?;
+        Some(info.links.first()?.position)
+    }
+
+    fn find_first_keyframe(&self) -> Option<&SegmentInfo> {
+        self.list_segments().find(|info| info.starts_with_keyframe)
+    }
+
     /// Returns whether more media could remove a segment that no player has reached from the playlist.
     /// After the end, returns whether there is such a segment.
     pub fn is_full(&self) -> bool {
@@ -238,10 +255,18 @@ impl Playlist {
         }
         entry
     }
-}
 
-impl fmt::Display for Playlist {
-    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+    /// Returns the playlist. Until it `has_player`, an open rewind lists only what makes every player start at its
+    /// first segment.
+    pub fn format_text(&self, has_player: bool) -> String {
+        let max_count = match self.is_rewind && !self.is_ended && !has_player {
+            true => PLAYER_START_COUNT,
+            false => usize::MAX,
+        };
+        fmt::from_fn(|output| self.write_text(output, max_count)).to_string()
+    }
+
+    fn write_text(&self, output: &mut fmt::Formatter<'_>, max_count: usize) -> fmt::Result {
         let first = self.list_segments().next().unwrap_or(&self.open_info);
         writeln!(output, "#EXTM3U\n#EXT-X-VERSION:6")?;
         writeln!(output, "#EXT-X-TARGETDURATION:{TARGET_DURATION_SECONDS}")?;
@@ -252,7 +277,7 @@ impl fmt::Display for Playlist {
             first.discontinuity_number
         )?;
         let entry = match self.is_rewind {
-            true => self.list_segments().find(|info| info.starts_with_keyframe),
+            true => self.find_first_keyframe(),
             false => self.find_entry_segment(),
         };
         if let Some(entry) = entry.filter(|_| !self.is_ended) {
@@ -268,7 +293,7 @@ impl fmt::Display for Playlist {
             )?;
         }
         let mut previous_number = None;
-        for info in self.list_segments() {
+        for info in self.list_segments().take(max_count) {
             if previous_number != Some(info.discontinuity_number) {
                 if previous_number.is_some() {
                     writeln!(output, "#EXT-X-DISCONTINUITY")?;
