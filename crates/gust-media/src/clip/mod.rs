@@ -6,6 +6,7 @@
 mod layout;
 mod movie;
 mod sections;
+mod segment_times;
 
 use std::cell::RefCell;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
@@ -20,6 +21,7 @@ pub(crate) use layout::encode_large_header;
 use layout::{ClipVersion, FILE_TYPE, Layout, encode_chain_header};
 pub(crate) use movie::Movie;
 pub use sections::ClipSection;
+pub use segment_times::SegmentTimes;
 
 /// The file position of the C2PA box.
 pub const MANIFEST_OFFSET: u64 = FILE_TYPE.len() as u64;

@@ -1,12 +1,13 @@
 //! Files and clips made from signed recordings.
 
 use std::io::Cursor;
+use std::time::Duration;
 
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{
     BroadcastId, ChannelId, ChannelVerifier, LogWriter, Part, PartDraft, PartFlags, Payload,
 };
-use gust_media::clip::{ClipError, verify_clip, write_clip};
+use gust_media::clip::{ClipError, SegmentTimes, verify_clip, write_clip};
 use gust_media::transmux::MediaChunk;
 use gust_media::{OutputAssembler, PlayedPart};
 use gust_viewer::fetch::RecordingWriter;
@@ -123,5 +124,25 @@ fn clip_with_another_opus_mapping_verifies_but_is_not_decodable_as_a_whole() {
         let clip = verify_clip(&mut Cursor::new(file), get_channel()).unwrap();
         assert_eq!(clip.check_decodable().is_err(), is_surround);
         assert_eq!(clip.list_sections().unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn skipped_sequences_take_no_time_in_a_clip() {
+    let (parts, expected) = sign_interrupted_show(true);
+    let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+    (parts.iter()).for_each(|part| writer.write_part(part).unwrap());
+    let recording = writer.finish(Vec::new()).unwrap();
+    let times = SegmentTimes::read(&recording[..], get_channel()).unwrap();
+    assert_eq!(times.get_duration().as_secs(), expected.len() as u64 / 30);
+    assert_eq!(times.find_sequence(times.get_duration()), None);
+    let keyframes = parts.iter().filter(|part| part.header.flags.is_keyframe);
+    for (keyframe, second) in keyframes.zip(0..) {
+        let sequence = times.find_sequence(Duration::from_millis(second * 1000 + 100));
+        let keyframe_sequence = keyframe.header.position.sequence;
+        assert!(
+            (keyframe_sequence..keyframe_sequence + 4).contains(&sequence.unwrap()),
+            "{sequence:?} at {second} s is not near {keyframe_sequence}"
+        );
     }
 }

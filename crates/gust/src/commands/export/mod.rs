@@ -85,10 +85,10 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
             &mut create_scratch()?,
         )
         .map_err(|error| match error {
-            ClipError::Media(_) => error.into(),
+            ClipError::Media(_) => anyhow::Error::msg(error),
             error => classify_error(error),
         })?;
-        clip.check_decodable().map_err(ClipError::Media)?;
+        (clip.check_decodable()).map_err(|error| anyhow::Error::msg(ClipError::Media(error)))?;
         Ok(clip)
     };
     let mut clip = write_clip(&recording)?;

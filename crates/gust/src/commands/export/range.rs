@@ -3,10 +3,12 @@
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Seek};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use clap::Args;
 use gust_log::ChannelId;
+use gust_media::clip::SegmentTimes;
 use gust_viewer::fetch::{RecordingError, cut_recording};
 
 use crate::exit::{UsageError, VerificationError};
@@ -16,7 +18,7 @@ const MIN_SEQUENCE: u64 = 1_000_000_000;
 
 #[derive(Args, Debug)]
 pub struct RangeOptions {
-    /// Start of the clip: 1:30 or 90s after the recording's start, -5m before its end, a sequence, or a time with its zone
+    /// Start of the clip: 1:30 or 90s as a player of the whole recording shows it, -5m before its end, a sequence, or a time with its zone
     #[arg(long, allow_hyphen_values = true, value_name = "TIME", value_parser = parse_time)]
     from: Option<Time>,
     /// End of the clip, in the same forms
@@ -43,45 +45,50 @@ impl RangeOptions {
             return Ok(recording);
         }
         recording.rewind()?;
+        let times =
+            SegmentTimes::read(BufReader::new(&recording), channel).map_err(classify_error)?;
+        recording.rewind()?;
         let mut cut = create_file()?;
         let mut failure =
             anyhow::Error::from(VerificationError("the recording holds no segments".into()));
         let select_sequences = |whole: RangeInclusive<u64>| {
-            let first = self
-                .from
-                .map_or(*whole.start(), |it| it.to_sequence(&whole));
-            let last = self.to.map_or(*whole.end(), |it| it.to_sequence(&whole));
             let (start, end) = whole.into_inner();
+            let find_sequence = |time: Time| time.find_sequence(&times).unwrap_or(end + 1);
+            let first = self.from.map_or(start, find_sequence);
+            let last = self.to.map_or(end, find_sequence);
             failure = UsageError(format!(
-                "the recording has nothing from sequence {first} to {last}; it lasts {} s, from {start} to {end}",
-                end + 1 - start
+                "the recording has nothing from --from to --to; it plays for {} s, and has the sequences {start} to {end}",
+                times.get_duration().as_secs()
             ))
             .into();
             first..=last
         };
         let (input, output) = (BufReader::new(recording), BufWriter::new(&cut));
-        match cut_recording(input, output, channel, select_sequences) {
-            Ok(Some(sequences)) => {
-                eprintln!("cut sequences {} to {}", sequences.start(), sequences.end())
-            }
-            Ok(None) => return Err(failure),
-            Err(RecordingError::Io(error)) => {
-                return Err(error).context("cannot cut the recording");
-            }
-            Err(error) => bail!(VerificationError(error.to_string())),
-        }
+        let sequences = cut_recording(input, output, channel, select_sequences)
+            .map_err(classify_error)?
+            .ok_or(failure)?;
+        eprintln!("cut sequences {} to {}", sequences.start(), sequences.end());
         cut.rewind()?;
         Ok(cut)
     }
 }
 
 impl Time {
-    fn to_sequence(self, whole: &RangeInclusive<u64>) -> u64 {
+    /// Returns `None` for a time at or after the end of the media.
+    fn find_sequence(self, times: &SegmentTimes) -> Option<u64> {
         match self {
-            Self::SecondsAfterStart(seconds) => whole.start().saturating_add(seconds),
-            Self::SecondsBeforeEnd(seconds) => whole.end().saturating_sub(seconds),
-            Self::Sequence(sequence) => sequence,
+            Self::SecondsAfterStart(seconds) => times.find_sequence(Duration::from_secs(seconds)),
+            Self::SecondsBeforeEnd(seconds) => times
+                .find_sequence((times.get_duration()).saturating_sub(Duration::from_secs(seconds))),
+            Self::Sequence(sequence) => Some(sequence),
         }
+    }
+}
+
+fn classify_error(error: RecordingError) -> anyhow::Error {
+    match error {
+        RecordingError::Io(error) => anyhow::Error::from(error).context("cannot cut the recording"),
+        error => VerificationError(error.to_string()).into(),
     }
 }
 
