@@ -78,6 +78,7 @@ pub async fn run_fetch(
         outcome.omissions = summary.list_omissions();
         outcome.messages.extend(summary.list_notes(control));
         outcome.messages.extend(summary.describe_fork(control));
+        outcome.messages.extend(recording.describe_earlier_parts());
         if let Err(error) = summary.check_confirmed(recording.get_fetch()) {
             outcome.exit_code = error.get_exit_code();
             outcome.messages.push(format!("error: {error}"));

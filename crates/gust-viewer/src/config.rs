@@ -113,6 +113,9 @@ impl From<&str> for RenditionChoice {
     }
 }
 
+/// A run of a publisher that follows a crash within this time continues the event. It outlasts a reboot.
+pub const MAX_RESTART_SECONDS: u64 = 300;
+
 /// Where a session starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StartAt {
@@ -121,7 +124,9 @@ pub enum StartAt {
     Live,
     /// Part 0 of this sequence, from the archive. The session then catches up to the live edge.
     Sequence(u64),
-    /// Like `Sequence`, this long before the channel's head.
+    /// Like `Sequence`, but a file or pipe goes back to the keyframe that this sequence needs.
+    KeyframeBefore(u64),
+    /// Like `KeyframeBefore`, this long before the channel's head.
     Behind(Duration),
     /// The start of the show with this ID. The session ends with that show.
     Show(BroadcastId),

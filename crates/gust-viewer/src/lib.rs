@@ -3,11 +3,14 @@
 mod config;
 mod event;
 pub mod fetch;
+mod keyframe;
 mod omission;
 mod record_query;
 mod viewer;
 
-pub use config::{DEFAULT_GAP_TIMEOUT, Playback, RenditionChoice, StartAt, ViewerConfig};
+pub use config::{
+    DEFAULT_GAP_TIMEOUT, MAX_RESTART_SECONDS, Playback, RenditionChoice, StartAt, ViewerConfig,
+};
 pub use event::{
     AvailableRange, Gap, GapReason, Play, PlayedRendition, StallReason, ViewerEvent, ViewerState,
     ViewerWarning,

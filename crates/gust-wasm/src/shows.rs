@@ -1,13 +1,12 @@
 //! Turns a channel's signed broadcast records into the shows that the player offers.
 
 use gust_log::{BroadcastState, MergedBroadcast, SaveState, Show};
+use gust_viewer::MAX_RESTART_SECONDS;
 
 use crate::output::{Range, ShowSpan};
 
 /// The relays' default retention, assumed unless one reports its oldest segment.
 const RETENTION_SECONDS: u64 = 7200;
-/// A run that follows a crash within this time continues the show. It outlasts a reboot.
-const MAX_RESTART_SECONDS: u64 = 300;
 
 /// The shows of one channel, oldest first.
 #[derive(Default)]

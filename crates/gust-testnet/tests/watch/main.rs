@@ -3,6 +3,7 @@
 mod audience;
 mod coalescing;
 mod fixture;
+mod interrupted_shows;
 mod outages;
 mod rewinds;
 mod unseen_video;

@@ -1,5 +1,6 @@
 //! A fetch that runs by itself, outside a viewer: it selects the range, and decides how long to wait.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ pub struct Fetcher {
     phase: Phase,
     sequences: Option<RangeInclusive<u64>>,
     history: ReleaseHistory,
+    /// Items that wait until the show that is being tried has media, or has turned out to have none.
+    pending_items: VecDeque<FetchItem>,
     silent_relays: Vec<Advertisement>,
     /// The result rests on a read quorum, if it has one.
     needs_quorum: bool,
@@ -36,7 +39,7 @@ pub struct Fetcher {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Selecting([Bound; 2]),
-    /// Fetching the newest show so far, which has yielded no segment.
+    /// Fetching the newest show so far, which has yielded no media.
     Trying(BroadcastId),
     Fetching,
     /// Waiting for the last read of the revocations.
@@ -58,6 +61,7 @@ impl Fetcher {
             phase,
             sequences,
             history: ReleaseHistory::default(),
+            pending_items: VecDeque::new(),
             silent_relays: Vec::new(),
             needs_quorum: false,
             unconfirmed_show: None,
@@ -69,6 +73,9 @@ impl Fetcher {
     pub fn poll_item(&mut self, now: Now) -> Option<FetchItem> {
         loop {
             let (phase, sequences) = (self.phase, self.sequences.clone());
+            if !matches!(phase, Phase::Trying(_)) && !self.pending_items.is_empty() {
+                return self.pending_items.pop_front();
+            }
             let mut item = None;
             match phase {
                 Phase::Selecting(bounds) => self.select_range(now, bounds),
@@ -80,8 +87,12 @@ impl Fetcher {
                 Phase::Confirming => {}
                 Phase::Finished => self.range.close(&mut self.outbox),
             }
-            if item.is_some() || (phase, &sequences) == (self.phase, &self.sequences) {
-                return item;
+            match item {
+                Some(item) if matches!(phase, Phase::Trying(_)) => {
+                    self.pending_items.push_back(item)
+                }
+                None if (phase, &sequences) != (self.phase, &self.sequences) => {}
+                item => return item,
             }
         }
     }
@@ -93,7 +104,7 @@ impl Fetcher {
 
     /// Returns whether [`Self::poll_item`] has no further item.
     pub fn is_finished(&self) -> bool {
-        self.phase == Phase::Finished
+        self.phase == Phase::Finished && self.pending_items.is_empty()
     }
 
     /// Returns what the relays have answered.
@@ -191,7 +202,7 @@ impl Fetcher {
         (self.phase, self.sequences) = (phase, Some(sequences));
     }
 
-    /// Indexes may have lengthened the show. One without a playable segment gives way to its predecessor.
+    /// Indexes may have lengthened the show. One without playable media gives way to its predecessor.
     fn finish_range(&mut self, now: Now) {
         let selector = self.create_selector();
         if let Some((show, sequences)) = (self.range.show())
@@ -207,6 +218,9 @@ impl Fetcher {
             && let Some(show) = selector.find_previous_show(id)
         {
             let (id, sequences) = (show.id(), selector.compute_range(show));
+            self.pending_items.retain(|item| {
+                select_reaction(item.get_defect(), OutputKind::Fetch).action != Action::Play
+            });
             self.start_range(now, Phase::Trying(id), sequences, Some(id));
         } else if self.history.has_revocable_segment()
             && (self.range.quorum().confirmed_at())
@@ -234,15 +248,18 @@ impl Fetcher {
             self.has_timed_out |= awaits_relays;
         }
         self.needs_quorum |= defect == Some(MissingReason::Unconfirmed);
-        if matches!(reaction.action, Action::Play | Action::Exit) {
-            self.phase = Phase::Fetching;
-        }
         if defect.is_some_and(|reason| {
             reason == MissingReason::Unreachable || reason == MissingReason::Unconfirmed
         }) {
             self.silent_relays = self.range.list_silent_relays();
         }
         let item = self.range.take_item(now, &mut self.outbox)?;
+        // A publisher that waits for its encoder signs empty segments.
+        let has_media = matches!(&item, FetchItem::Segment(segment)
+            if segment.parts.iter().any(|part| part.header.length > 0));
+        if reaction.action == Action::Exit || reaction.action == Action::Play && has_media {
+            self.phase = Phase::Fetching;
+        }
         if let FetchItem::Segment(segment) = &item
             && reaction.action == Action::Play
             && self.range.config().requires_confirmation

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gust_log::{BroadcastId, ControlRecord, Position, Rejection, RelayId, VerifiedHeader};
 use gust_wire::Instant;
 
-use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState, ViewerWarning};
+use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState};
 
 /// Capacity kept after a burst. Steady playback queues one event at a time.
 const IDLE_CAPACITY: usize = 4;
@@ -87,7 +87,9 @@ impl EventQueue {
     pub fn pop(&mut self) -> Option<ViewerEvent> {
         let withheld_index = self.find_withheld_index().unwrap_or(usize::MAX);
         let is_readable = |(index, (_, event)): (usize, &(Instant, ViewerEvent))| {
-            !is_media_event(event) || (!self.is_paused && index < withheld_index)
+            !is_media_event(event)
+                || (!self.is_paused && index < withheld_index)
+                || matches!(event, ViewerEvent::Gap(_)) && self.is_last_before_raid(index)
         };
         let Some(index) = self.events.iter().enumerate().position(is_readable) else {
             self.events
@@ -103,6 +105,14 @@ impl EventQueue {
             self.read_part = Some((play.part.header.broadcast, play.part.header.position));
         }
         Some(event)
+    }
+
+    /// Returns whether a raid follows the event at `index`, and no unread part precedes it. Following the raid
+    /// discards the queue, so such a gap is read first, also while paused.
+    fn is_last_before_raid(&self, index: usize) -> bool {
+        let events = || self.events.iter().map(|(_, event)| event);
+        !(events().take(index)).any(|event| matches!(event, ViewerEvent::Play(_)))
+            && (events().skip(index)).any(|event| matches!(event, ViewerEvent::Raid { .. }))
     }
 
     /// Returns the oldest part that the application has not read.
@@ -173,9 +183,6 @@ impl EventQueue {
 fn is_media_event(event: &ViewerEvent) -> bool {
     matches!(
         event,
-        ViewerEvent::Play(_)
-            | ViewerEvent::Gap(_)
-            | ViewerEvent::State(ViewerState::Ended)
-            | ViewerEvent::Warning(ViewerWarning::Unconfirmed)
+        ViewerEvent::Play(_) | ViewerEvent::Gap(_) | ViewerEvent::State(ViewerState::Ended)
     )
 }

@@ -38,6 +38,8 @@ pub(super) struct Raids {
     current: Option<Box<Raid>>,
     /// A notice from the seconds in which the session started. It is followed if the show ends with it.
     concurrent_notice: Option<Box<Delegated<RaidNotice>>>,
+    /// The sequence of the newest notice that a relay has sent as one from before the subscription.
+    past_sequence: Option<u64>,
     /// The records of targets that a later notice replaced.
     superseded: Vec<ChannelControl>,
     /// Stands for the session's start: the sequence of the late raid that started it, or the start of the
@@ -263,13 +265,12 @@ impl Raids {
         if notice.sequence > start_sequence {
             return self.handle_notice(now, notice, timeline, control, pool);
         }
-        let known = self.concurrent_notice.as_ref();
-        if !timeline.is_rewinding()
-            && start_sequence - notice.sequence <= MAX_RAID_DISTANCE
-            && known.is_none_or(|known| known.sequence < notice.sequence)
+        if start_sequence - notice.sequence <= MAX_RAID_DISTANCE
+            && self.past_sequence < Some(notice.sequence)
         {
             notice.verify(control.channel())?;
-            self.concurrent_notice = Some(Box::new(notice));
+            self.past_sequence = Some(notice.sequence);
+            self.concurrent_notice = (!timeline.is_rewinding()).then(|| Box::new(notice));
         }
         Ok(())
     }
@@ -283,10 +284,10 @@ impl Raids {
         let head = &timeline.window.head()?.header;
         let notice = self.concurrent_notice.take_if(|_| head.flags.is_end)?;
         let start = timeline.get_session_start(now, timeline.estimate_head_time_ms(now));
-        let end_sequence = head.position.sequence;
-        (start.sequence..=notice.sequence + MAX_RAID_DISTANCE)
-            .contains(&end_sequence)
-            .then_some(*notice)
+        let is_closing = (start.sequence..=notice.sequence + MAX_RAID_DISTANCE)
+            .contains(&head.position.sequence);
+        self.past_sequence.take_if(|_| is_closing);
+        is_closing.then_some(*notice)
     }
 
     pub fn handle_notice(
@@ -326,6 +327,10 @@ impl Raids {
             return Ok(());
         }
         let precedes_session = notice.sequence <= start_sequence;
+        // A relay repeats a recent notice as new after a change of source.
+        if precedes_session && self.past_sequence >= Some(notice.sequence) {
+            return Ok(());
+        }
         let is_delayed = notice.sequence + MAX_NOTICE_AGE < sequence;
         let raid = Box::new(Raid::start(
             now.instant,
@@ -376,11 +381,11 @@ impl Raids {
             && !control.is_revoked(raid.notice.serial())
         {
             let position = Position::new(raid.notice.sequence, 0);
-            if timeline.get_release_limit().is_some()
-                || context.pool.config.follows_raids
-                    && timeline.is_complete_output()
-                    && timeline.has_started()
-            {
+            let has_output = timeline.has_started()
+                || timeline.is_stopped_by_revocation()
+                || timeline.is_after_raid() && timeline.next_position().is_some();
+            // No later part of this channel will be played, which would declare the gap.
+            if context.pool.config.follows_raids && !timeline.playback().is_player() && has_output {
                 if timeline.is_lossless()
                     && timeline.next_position() < Some(position)
                     && !timeline.is_stopped_by_revocation()
@@ -393,12 +398,9 @@ impl Raids {
                 };
                 timeline.skip_to(position, reason);
                 timeline.declare_gap_before(position, events);
-            } else if context.pool.config.follows_raids
-                && timeline.playback() == Playback::Streamed
-                && timeline.is_stopped_by_revocation()
-            {
-                // No later part of this channel will be played, which would declare the gap.
-                timeline.declare_gap_before(position, events);
+                if timeline.take_unknown_gap() {
+                    cursor.record_uncertain_gap();
+                }
             }
             let released_ms = timeline
                 .last_header()

@@ -70,7 +70,7 @@ pub fn create_broadcast(key: &SessionKey, seconds: RangeInclusive<u64>) -> Vec<P
     parts
 }
 
-fn sign_vouches(parts: &[Part]) -> Vec<Statement> {
+pub fn sign_vouches(parts: &[Part]) -> Vec<Statement> {
     let last_parts = parts.iter().filter(|part| part.header.flags.is_last);
     let key = create_key(100);
     last_parts

@@ -10,7 +10,7 @@ use crate::harness::{BASE, Harness, create_key, create_parts, create_revocation,
 use crate::lossless::{create_broadcast, sign_sparse_keyframes};
 
 /// Starts a live viewer whose relays also carry the returned channel.
-fn start_with_target() -> (Harness, ChannelId) {
+pub fn start_with_target() -> (Harness, ChannelId) {
     let mut harness = Harness::start_live(|_| {});
     let key = create_session_key(&derive_key("identity", 1), 1, BASE..=BASE + 600);
     for relay in &mut harness.relays {

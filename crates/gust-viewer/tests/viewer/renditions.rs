@@ -1,6 +1,9 @@
 //! Streams with several renditions. Slow links are simulated in `gust-lab`.
 
-use gust_log::{Manifest, PartDraft, PartFlags, Payload, Rendition, RenditionChunk, RenditionSet};
+use gust_log::{
+    LogWriter, Manifest, Part, PartDraft, PartFlags, Payload, Rendition, RenditionChunk,
+    RenditionSet,
+};
 use gust_viewer::{Playback, RenditionChoice, StartAt, ViewerEvent, ViewerState, ViewerWarning};
 use gust_wire::{LiveMessage, Message, SubscriptionMode};
 
@@ -722,4 +725,78 @@ fn pipe_that_joins_full_relays_waits_for_video() {
         assert_eq!(list_played(&harness)[0], expected);
         assert_eq!(harness.viewer.state(), ViewerState::Live);
     }
+}
+
+/// Signs a broadcast over `seconds` after `previous`, with renditions of `heights` and a keyframe every 10 s.
+fn sign_ladder(
+    previous: &[Part],
+    serial: u64,
+    seconds: std::ops::RangeInclusive<u64>,
+    heights: &[u16],
+) -> Vec<Part> {
+    let renditions = heights.iter().map(|&height| Rendition {
+        name: format!("{height}p"),
+        width: height,
+        height,
+        init: vec![height as u8].into(),
+    });
+    let renditions = renditions.collect();
+    let (init, key) = (Manifest { renditions }.to_init(), create_key(serial));
+    let original = crate::lossless::create_broadcast(&key, seconds);
+    let link = previous.last().map(|part| part.header.link());
+    let mut writer = LogWriter::new(original[0].header.broadcast, link);
+    let sign_part = |Part { header, .. }: Part| {
+        let is_keyframe = header.capture_time_ms % 10_000 == 0;
+        let chunk = RenditionChunk {
+            data: vec![0; 10].into(),
+            is_keyframe,
+        };
+        let draft = PartDraft {
+            payload: Payload::take_renditions(&mut vec![chunk; heights.len()]),
+            init: Some(Payload::new(init.clone())),
+            flags: PartFlags {
+                is_keyframe,
+                ..header.flags
+            },
+            capture_time_ms: header.capture_time_ms,
+        };
+        writer.append_part(&key, draft).unwrap()
+    };
+    original.into_iter().map(sign_part).collect()
+}
+
+#[test]
+fn file_that_is_behind_at_a_revocation_ignores_the_renditions_of_a_later_show() {
+    let mut harness = Harness::new(5, |config| {
+        (config.playback, config.rendition) = (Playback::Lossless, "180p".into())
+    });
+    let first = sign_ladder(&[], 1, 20..=35, &[720, 180]);
+    let second = sign_ladder(&first, 2, 40..=55, &[720, 360, 180]);
+    harness.set_parts(&first);
+    harness.watch_for(3000);
+    harness.elapsed_ms = 49_000;
+    for relay in &mut harness.relays {
+        (relay.parts, relay.archive) = (second.clone(), Some([&first[..], &second].concat()));
+        relay.statements = crate::lossless::sign_vouches(&first);
+    }
+    harness.publish_record(0, crate::harness::create_revocation(2));
+    // The live parts of the second show arrive before the saved ones of the first.
+    for relay in &mut harness.relays {
+        relay.filter = Some(Box::new(|message| {
+            let is_saved = matches!(
+                message,
+                Message::Archive(gust_wire::ArchiveMessage::Data { .. })
+            );
+            vec![(1500 * u64::from(is_saved), message)]
+        }));
+    }
+    harness.run_for(500);
+    harness.send_from(0, LiveMessage::Part(second[45].clone()));
+    harness.run_for(30_000);
+    assert_eq!(
+        harness.list_plays().len(),
+        first.len() + second.len(),
+        "{:?}",
+        harness.list_gaps()
+    );
 }

@@ -1,6 +1,7 @@
 //! The decisions of `gust fetch`: which range it fetches, which segments it keeps, and how it ends.
 
 mod error;
+mod interrupted_shows;
 mod omission;
 mod summary;
 
@@ -15,6 +16,7 @@ use gust_viewer::fetch::{
 
 pub use self::error::FetchError;
 use self::error::check_range;
+use self::interrupted_shows::describe_interrupted_shows;
 use self::omission::list_records;
 pub use self::summary::FetchSummary;
 use super::Fetch;
@@ -119,6 +121,15 @@ impl RecordingFetch {
         Some((id, list_records(range, |record| record.show == id)))
     }
 
+    /// Returns a note if the default show is only the last part of an event whose publisher was interrupted.
+    pub fn describe_earlier_parts(&self) -> Option<String> {
+        let fetcher = self.fetch.fetcher();
+        let id = (fetcher.range().show())
+            .filter(|_| self.config.bounds == Some([Bound::LastBroadcast; 2]))?;
+        let shows = (fetcher.range().broadcasts()).list_shows(self.fetch.control().floor());
+        describe_interrupted_shows(&shows, id, *fetcher.sequences()?.end())
+    }
+
     fn accept_item(&mut self, item: FetchItem) -> Result<Option<RecordingEvent>, FetchError> {
         let (defect, last_sequence) = (item.get_defect(), item.get_last_sequence());
         match (item, defect) {
@@ -164,6 +175,7 @@ impl RecordingFetch {
             return self.restart_fetch(Vec::new());
         }
         self.summary.check_not_empty(&self.fetch)?;
+        self.summary.check_has_media(&self.fetch)?;
         Ok(RecordingEvent::Finished)
     }
 

@@ -253,6 +253,20 @@ impl FetchSummary {
         )
     }
 
+    /// Fails if the finished `fetch` of the last show has only empty segments. A named show or range may have no media.
+    pub(super) fn check_has_media(&self, fetch: &Fetch) -> Result<(), FetchError> {
+        if self.payload_bytes > 0 || !matches!(self.bounds, Some([Bound::LastBroadcast, _])) {
+            return Ok(());
+        }
+        let mut causes = vec![format!(
+            "the last show has no media in its {} segments, since its publisher had no input",
+            self.segment_count
+        )];
+        causes.extend(self.list_omissions().iter().map(ToString::to_string));
+        causes.extend((fetch.fetcher().find_quorum_error()).map(|error| error.to_string()));
+        Err(FetchError::Unavailable(causes.join("; ")))
+    }
+
     /// Fails if the output of the finished `fetch` may lack a segment or a later show, or may have a revoked key.
     pub fn check_confirmed(&self, fetch: &Fetch) -> Result<(), FetchError> {
         let uncertain = self

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use gust_log::ChannelId;
 
 use super::{Entry, RecordingError, RecordingReader, RecordingWriter};
+use crate::keyframe::find_decoding_start;
 
 /// Verifies the recording in `input`, and writes one to `output` that has the sequences which `select_sequences`
 /// returns for those of the whole. It starts at the keyframe that precedes them, and keeps every revocation and proof.
@@ -19,10 +20,18 @@ pub fn cut_recording(
     let mut reader = RecordingReader::new(&mut input, channel)?;
     // Each segment's sequence, and that of the keyframe which its first part needs.
     let mut starts = Vec::new();
+    // The last part, and the keyframe that it needs.
+    let mut last = None;
     while let Some(part) = reader.read_part()? {
-        let (position, keyframe) = (part.header.position, part.header.keyframe);
+        let (header, position) = (&part.header, part.header.position);
+        let start = find_decoding_start(header);
+        let is_continued = header.keyframe.is_none() && start < position;
+        let keyframe = last
+            .filter(|&(link, _)| is_continued && header.previous == Some(link))
+            .map_or(start, |(_, keyframe)| keyframe);
+        last = Some((header.link(), keyframe));
         if position.part == 0 {
-            starts.push((position.sequence, keyframe.unwrap_or(position).sequence));
+            starts.push((position.sequence, keyframe.sequence));
         }
     }
     let (end_offset, contents) = (reader.offset, reader.contents);

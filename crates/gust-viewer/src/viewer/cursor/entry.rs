@@ -36,13 +36,9 @@ impl Entry<'_> {
                 timeline.set_final_sequence(sequence.or_else(|| self.catalog.find_show_end(id)));
             }
             _ if timeline.is_rewinding() => {}
-            (Playback::Lossless, _)
-                if !is_waiting || now.instant - timeline.started_at() < MAX_JOIN_DURATION => {}
-            (Playback::Lossless, _) => {
-                self.enter_at_start(now, timeline);
-                timeline.retain_first_entry(now);
-            }
+            (Playback::Lossless, _) => self.retain_start(now, timeline),
             (Playback::Streamed, _) => {
+                self.retain_start(now, timeline);
                 let is_over = timeline.has_delayed_raid() || self.is_show_over(now, timeline);
                 if is_over && is_waiting && timeline.find_enterable_broadcast(now).is_none() {
                     self.enter_at_start(now, timeline);
@@ -88,6 +84,17 @@ impl Entry<'_> {
             let sequence =
                 (start.sequence).min(self.catalog.find_last_sequence().unwrap_or(u64::MAX));
             timeline.enter_at(Position::new(sequence.saturating_sub(offset.as_secs()), 0));
+        }
+    }
+
+    /// Keeps an output with a fixed start from following the live edge while its join is slow or paused.
+    fn retain_start(&self, now: Now, timeline: &mut Timeline) {
+        if timeline.has_fixed_start()
+            && timeline.uncovered_position().is_none()
+            && now.instant - timeline.started_at() >= MAX_JOIN_DURATION
+        {
+            self.enter_at_start(now, timeline);
+            timeline.retain_first_entry(now);
         }
     }
 

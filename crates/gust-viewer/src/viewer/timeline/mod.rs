@@ -34,6 +34,7 @@ use super::events::EventQueue;
 use super::pace::Pace;
 use super::renditions::Renditions;
 use super::window::{HeldPart, Slot, Window};
+use crate::keyframe::find_decoding_start;
 use crate::{GapReason, Play, Playback, StartAt, ViewerConfig, ViewerEvent};
 
 /// Unread parts at which their release stops, and held parts at which the download then stops.
@@ -98,6 +99,7 @@ impl Timeline {
             StartAt::Live => (None, playback == Playback::Lossless),
             StartAt::Behind(_) => (None, !playback.is_player()),
             StartAt::Sequence(sequence) => (Some(sequence), false),
+            StartAt::KeyframeBefore(sequence) => (Some(sequence), !playback.is_player()),
             StartAt::Show(show) => (Some(show.first_sequence), false),
         };
         let first = first_sequence.map(|sequence| Position::new(sequence.min(MAX_SEQUENCE), 0));
@@ -138,8 +140,11 @@ impl Timeline {
     pub fn insert_part(&mut self, now: Now, held: HeldPart) -> bool {
         let (position, missing) = (Some(held.part.header.position), self.get_first_missing());
         if position >= missing {
-            let is_next = position == self.next_position()
-                || self.last_header().is_none() && missing == self.next_position();
+            // A session that keeps its position at a revocation may receive parts of a much later show.
+            let is_entering = self.last_header().is_none()
+                && (!self.has_released() || self.next_position().is_none());
+            let is_next =
+                position == self.next_position() || is_entering && missing == self.next_position();
             self.renditions.observe_part(&held.part, is_next);
         }
         position >= missing
@@ -424,7 +429,7 @@ impl Timeline {
 
     /// Moves the next position forward. The gap is declared with the next released part.
     pub fn skip_to(&mut self, position: Position, reason: GapReason) {
-        if self.playback == Playback::Lossless && self.next_position() < Some(position) {
+        if self.has_fixed_start() && self.next_position() < Some(position) {
             self.playhead.fix_start();
         }
         self.playhead.skip_to(position, reason);
@@ -532,12 +537,13 @@ impl Timeline {
     /// Moves a recording that would begin with `header` back to the keyframe without which that part cannot
     /// be decoded. Returns whether the position moved.
     pub fn enter_at_keyframe(&mut self, header: &SignedHeader) -> bool {
-        let keyframe = get_keyframe(header);
+        let keyframe = find_decoding_start(header);
+        let first = self.uncovered_position().or(self.next_position());
         let has_moved = self.start.needs_keyframe()
             && !self.has_started()
-            && self.uncovered_position().or(self.next_position()) == Some(header.position)
+            && (first == Some(header.position) || self.playhead.is_passing_pause())
             && !self.renditions.is_keyframe(header)
-            && keyframe < header.position;
+            && Some(keyframe) < first;
         if has_moved {
             self.playhead.set_start(keyframe);
         }
@@ -785,6 +791,12 @@ impl Timeline {
 
     pub fn is_rewinding(&self) -> bool {
         self.mode == Mode::Rewind
+    }
+
+    /// Returns whether the output has or names the video from the session's start on, however late it begins.
+    pub fn has_fixed_start(&self) -> bool {
+        self.playback == Playback::Lossless
+            || self.playback == Playback::Streamed && self.is_after_raid()
     }
 
     pub fn is_after_raid(&self) -> bool {

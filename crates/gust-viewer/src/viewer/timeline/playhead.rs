@@ -123,6 +123,11 @@ impl Playhead {
         self.gap_reason == GapReason::Late
     }
 
+    /// Returns whether the positions that are being skipped lie between two broadcasts.
+    pub fn is_passing_pause(&self) -> bool {
+        self.gap_reason == GapReason::Restart
+    }
+
     /// Returns whether only a revoked key has been played or offered since the last revocation.
     pub fn is_stopped_by_revocation(&self) -> bool {
         self.has_revoked_key && self.last.is_none()

@@ -1,6 +1,7 @@
 //! The range fetcher against modelled relays, in virtual time.
 
 mod completeness;
+mod empty_shows;
 mod exchange;
 mod forks;
 mod fragments;

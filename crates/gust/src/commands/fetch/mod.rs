@@ -83,6 +83,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
     let (summary, fetch) = (recording.get_summary(), recording.get_fetch());
     progress.print_results(summary, fetch, &args.output);
     progress.print_lines(summary.describe_fork(fetch.control()));
+    progress.print_lines(recording.describe_earlier_parts());
     Ok(summary.check_confirmed(fetch)?)
 }
 

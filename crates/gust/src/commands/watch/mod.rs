@@ -35,7 +35,7 @@ pub struct WatchArgs {
     /// Write events to FILE as JSON Lines
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
-    /// Start at a saved SEQUENCE, or a duration before the head such as -10m, then catch up
+    /// Start at the keyframe before a saved SEQUENCE, or before a duration back from the head such as -10m, then catch up
     #[arg(long, value_name = "SEQUENCE|-DURATION", allow_hyphen_values = true, value_parser = parse_start)]
     from: Option<StartAt>,
     /// After an outage, fetch what was missed instead of skipping to the live edge [default: only if the
@@ -198,7 +198,7 @@ fn parse_start(text: &str) -> anyhow::Result<StartAt> {
             let sequence = text.trim().parse().ok();
             sequence
                 .filter(|&sequence| sequence <= MAX_SEQUENCE)
-                .map(StartAt::Sequence)
+                .map(StartAt::KeyframeBefore)
         }
     };
     start.context("expected a sequence number, or a negative duration such as -10m or -90s")
@@ -214,7 +214,7 @@ mod tests {
     fn start_is_a_sequence_or_a_negative_duration() {
         assert_eq!(
             parse_start("1800000000").unwrap(),
-            StartAt::Sequence(1_800_000_000)
+            StartAt::KeyframeBefore(1_800_000_000)
         );
         assert_eq!(
             parse_start(" -10m").unwrap(),
