@@ -45,7 +45,7 @@ use tokio::task::JoinSet;
 pub use config::{BrowserConfig, ChannelsConfig, LimitsConfig, RelayConfig};
 pub use doctor::{Finding, Verdict, diagnose_relay};
 pub use host::{RecordObserver, RelayHost, RelayNode};
-pub use http::{serve_http, serve_http_with_limit};
+pub use http::{require_local_host, serve_http, serve_http_with_limit};
 pub use identity::RelayIdentity;
 pub use init::initialize_relay;
 pub use leave::{LeaveError, LeaveProgress, leave_network};

@@ -1,6 +1,6 @@
 //! Chooses, dials and replaces the neighbours of the control overlay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ const REDIAL_WINDOW: Duration = DIAL_TIMEOUT;
 const BAN_DURATION: Duration = Duration::from_secs(60);
 /// Draws of a relay without ranks in each renewal interval: one a minute by default.
 const UNRANKED_DIALS_PER_RENEWAL: u32 = 10;
+/// Mean time between the dials of all relays together to bootstrap addresses that their roster lacks.
+const UNKNOWN_DIAL_INTERVAL: Duration = Duration::from_millis(250);
 /// Records a second that each neighbour can always pull, whatever the others request.
 const LINK_ANSWER_RATE: u64 = 200;
 
@@ -115,6 +117,9 @@ impl Link {
 pub(super) struct Overlay {
     pub links: BTreeMap<ConnectionId, Link>,
     bootstrap: Vec<Contact>,
+    /// Those of `bootstrap` that have not been found in the roster, in the order of their next dials.
+    unknown_bootstrap: VecDeque<Contact>,
+    next_unknown_dial_at: Option<Instant>,
     preferred: PreferredNeighbours,
     next_unranked_dial_at: Instant,
     redial_at: BTreeMap<Arc<str>, Instant>,
@@ -131,9 +136,12 @@ pub(super) struct Overlay {
 
 impl Overlay {
     pub fn new(own: &Advertisement, bootstrap: &[Contact], rng: &mut fastrand::Rng) -> Self {
+        let bootstrap = shuffle_bootstrap(own, bootstrap, rng);
         Self {
             links: BTreeMap::new(),
-            bootstrap: shuffle_bootstrap(own, bootstrap, rng),
+            unknown_bootstrap: bootstrap.clone().into(),
+            next_unknown_dial_at: None,
+            bootstrap,
             preferred: PreferredNeighbours::new(OUTBOUND_COUNT),
             next_unranked_dial_at: Instant::default(),
             redial_at: BTreeMap::new(),
@@ -148,6 +156,7 @@ impl Overlay {
 
     pub fn set_bootstrap(&mut self, own: &Advertisement, bootstrap: &[Contact]) {
         self.bootstrap = shuffle_bootstrap(own, bootstrap, &mut self.rng);
+        self.unknown_bootstrap = self.bootstrap.clone().into();
     }
 
     pub fn has_bootstrap(&self) -> bool {
@@ -243,6 +252,12 @@ impl Overlay {
     pub fn remove_link(&mut self, connection: ConnectionId) -> Option<Link> {
         let link = self.links.remove(&connection)?;
         self.failure_count += usize::from(!link.is_established());
+        // An address may differ from the one that its relay advertises.
+        for contact in &mut self.unknown_bootstrap {
+            if link.is_outbound() && contact.address == link.contact.address {
+                contact.id = contact.id.or(link.contact.id);
+            }
+        }
         Some(link)
     }
 
@@ -267,6 +282,7 @@ impl Overlay {
     pub fn remove_bootstrap(&mut self, address: &str) {
         self.bootstrap
             .retain(|contact| &*contact.address != address);
+        (self.unknown_bootstrap).retain(|contact| &*contact.address != address);
     }
 
     /// Makes every address dialable at once.
@@ -335,6 +351,7 @@ impl Overlay {
         let established_count = outbound().filter(|link| link.is_established()).count();
         if established_count >= OUTBOUND_COUNT {
             (self.failure_count, self.search_length) = (0, 0);
+            self.dial_unknown_bootstrap(now, outbox, own, roster);
             return self.list_idle_substitutes(established_count - OUTBOUND_COUNT, is_busy);
         }
         // Each round of failures multiplies the search width, and silent neighbours are the first.
@@ -367,6 +384,37 @@ impl Overlay {
             dial_count -= usize::from(self.dial_substitute(now, outbox, budgets, own, contact));
         }
         Vec::new()
+    }
+
+    /// Dials the bootstrap relays that the roster lacks, which joins two sides that have never met.
+    fn dial_unknown_bootstrap(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        own: &Advertisement,
+        roster: &Roster,
+    ) {
+        if self.next_unknown_dial_at > Some(now) {
+            return;
+        }
+        self.unknown_bootstrap.retain(|contact| match contact.id {
+            Some(id) => roster.get(id).is_none(),
+            None => {
+                !(roster.certified_relays().iter()).any(|relay| relay.address == contact.address)
+            }
+        });
+        let Some(contact) = self.unknown_bootstrap.front().cloned() else {
+            return;
+        };
+        let interval = UNKNOWN_DIAL_INTERVAL * roster.len().max(OUTBOUND_COUNT) as u32;
+        let next_dial_at = now + interval.mul_f64(2.0 * self.rng.f64());
+        // Relays that start together do not dial together.
+        if self.next_unknown_dial_at.replace(next_dial_at).is_some() {
+            self.unknown_bootstrap.rotate_left(1);
+            if self.is_dialable(own, &contact) {
+                self.dial_contact(now, outbox, own, contact, LinkKind::Substitute);
+            }
+        }
     }
 
     /// Dials relays that are probably on this side of a partition, however small its share.

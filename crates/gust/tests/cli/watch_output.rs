@@ -63,3 +63,34 @@ fn the_default_hls_url_cannot_be_found_by_a_port_scan() {
         "{response}"
     );
 }
+
+#[test]
+fn hls_on_a_fixed_port_has_a_predictable_path_only_on_request_and_no_local_server_accepts_a_foreign_host()
+ {
+    use std::io::{Read, Write};
+    let cluster = Cluster::start(1, 1);
+    let request_status = |address: &str, path: &str, host: &str| {
+        let (mut stream, mut response) = (std::net::TcpStream::connect(address).unwrap(), [0; 12]);
+        let request = format!("GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        stream.read_exact(&mut response).unwrap();
+        String::from_utf8_lossy(&response[9..]).into_owned()
+    };
+    for (index, options) in [&[][..], &["--hls-fixed-path"]].into_iter().enumerate() {
+        let reservation = tokio::net::TcpSocket::new_v4().unwrap();
+        reservation.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        reservation.set_reuseaddr(true).unwrap();
+        let address = reservation.local_addr().unwrap().to_string();
+        let viewer = cluster.spawn_viewer(
+            &format!("viewer-{index}"),
+            &[&["--hls", &address], options].concat(),
+        );
+        let url = crate::video::wait_for_setting(&viewer, "HLS playlist:");
+        let path = url.split_once(&address).unwrap().1;
+        assert_eq!(path == "/stream.m3u8", !options.is_empty(), "{url}");
+        assert_eq!(request_status(&address, path, "page.test"), "403");
+    }
+    let admin_address = &cluster.relays[0].admin_address;
+    assert_eq!(request_status(admin_address, "/", "page.test"), "403");
+    assert_eq!(request_status(admin_address, "/", "localhost"), "200");
+}

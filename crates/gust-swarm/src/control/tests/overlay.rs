@@ -504,3 +504,34 @@ fn a_relay_that_is_itself_late_replaces_no_neighbour() {
     }
     assert_eq!(network.relays[1].dial_count, 0);
 }
+
+#[test]
+fn sides_that_start_apart_merge_through_their_bootstrap_relays() {
+    let mut network = TestNetwork::start(24);
+    let bootstrap = ["relay-0:1", "relay-12:1"].map(|address| address.parse().unwrap());
+    for index in 0..24 {
+        network.restart_relay(index, Default::default());
+        let relay = &mut network.relays[index];
+        relay.side = index / 12;
+        let own = relay.plane.advertisement().clone();
+        relay.plane.overlay.set_bootstrap(&own, &bootstrap);
+    }
+    let has_roster = |network: &TestNetwork, size| {
+        (network.relays.iter()).all(|relay| relay.plane.records().roster().len() == size)
+    };
+    network.run_for(Duration::from_secs(60));
+    assert!(has_roster(&network, 12));
+    network.relays.iter_mut().for_each(|relay| relay.side = 0);
+    network.run_until(|network| has_roster(network, 24));
+    network.run_for(Duration::from_secs(60));
+    let count_dials = |network: &TestNetwork| {
+        network
+            .relays
+            .iter()
+            .map(|relay| relay.dial_count)
+            .sum::<usize>()
+    };
+    let dial_count = count_dials(&network);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(count_dials(&network), dial_count);
+}

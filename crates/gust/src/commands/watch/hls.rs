@@ -36,14 +36,18 @@ pub struct HlsOutput {
 }
 
 impl HlsOutput {
-    pub async fn start(address: &str, is_rewind: bool) -> anyhow::Result<Self> {
+    pub async fn start(
+        address: &str,
+        has_secret_path: bool,
+        is_rewind: bool,
+    ) -> anyhow::Result<Self> {
         let gateway = match is_rewind {
             true => HlsGateway::for_rewind(),
             false => HlsGateway::default(),
         };
         let (mut router, mut prefix) = (gateway.build_router(), String::new());
-        // Any web page can scan the loopback ports. Only a fixed port needs a predictable URL.
-        if address.trim().ends_with(":0") {
+        // Any web page can scan the loopback ports.
+        if has_secret_path {
             prefix = format!("/{:016x}", getrandom::u64()?);
             router = axum::Router::new().nest(&prefix, router);
         }

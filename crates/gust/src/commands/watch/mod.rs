@@ -56,6 +56,9 @@ pub struct WatchArgs {
     /// Serve the verified video as HLS [default: a free loopback port]
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
     hls: Option<String>,
+    /// Serve --hls at /stream.m3u8 instead of a random path. Any web page that you open can then read it
+    #[arg(long, requires = "hls")]
+    hls_fixed_path: bool,
     /// Serve the browser player, which verifies by itself [default: a free loopback port]
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
     #[arg(conflicts_with_all = ["output", "events", "from", "lossless", "gap_timeout", "rendition", "ignore_raids", "hls"])]
@@ -77,6 +80,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         Some(address) => Some(
             HlsOutput::start(
                 address,
+                !args.hls_fixed_path,
                 (args.from.is_some() || args.lossless) && args.output.is_none(),
             )
             .await?,

@@ -1,14 +1,8 @@
 //! `--web`: serves the browser player, which connects to relays and verifies by itself.
 
-use std::net::IpAddr;
-
 use anyhow::ensure;
 use axum::Router;
-use axum::extract::Request;
-use axum::http::StatusCode;
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, HOST};
-use axum::http::uri::Authority;
-use axum::middleware::map_request;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::Redirect;
 use axum::routing::get;
 use gust_net::client::sample_roster;
@@ -87,25 +81,5 @@ pub async fn spawn_player_server(
             get(([(CACHE_CONTROL, "no-cache")], seed_list)),
         );
     let listener = bind_listener("--web", address).await?;
-    let mut router = router.layer(CompressionLayer::new());
-    if listener.local_addr()?.ip().is_loopback() {
-        router = router.layer(map_request(require_local_host));
-    }
-    Ok(spawn_router(listener, router)? + &secret_path)
-}
-
-/// Refuses a web page that has pointed its own DNS name at the loopback address.
-pub async fn require_local_host(request: Request) -> Result<Request, (StatusCode, &'static str)> {
-    let header = request.headers().get(HOST);
-    let authority = header.and_then(|value| Authority::try_from(value.as_bytes()).ok());
-    let is_local = authority.is_some_and(|authority| {
-        let host = authority.host().trim_matches(['[', ']']);
-        host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok()
-    });
-    if is_local {
-        Ok(request)
-    } else {
-        let message = "the Host header must be localhost or an IP address";
-        Err((StatusCode::FORBIDDEN, message))
-    }
+    Ok(spawn_router(listener, router.layer(CompressionLayer::new()))? + &secret_path)
 }

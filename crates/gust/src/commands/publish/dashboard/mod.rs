@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 
 pub use self::actions::CommandOptions;
 use super::listeners::EncoderSettings;
-use crate::commands::watch::web::{ASSETS, require_local_host};
+use crate::commands::watch::web::ASSETS;
 use crate::listener::{bind_listener, spawn_router};
 
 macro_rules! embed_file {
@@ -74,7 +74,7 @@ impl Dashboard {
         }
         let router = (router.with_state(dashboard.clone()))
             .layer(map_request(require_same_origin))
-            .layer(map_request(require_local_host))
+            .layer(map_request(gust_relay::require_local_host))
             .layer(map_response(add_headers));
         let url = spawn_router(bind_listener("--dashboard", address).await?, router)?;
         eprintln!("Dashboard: {url}{secret_path}\n  Whoever has this address controls the show.");
