@@ -23,7 +23,7 @@ fn read_recording(input: &[u8]) -> Result<(), RecordingError> {
 
 fn stream_recording(input: &[u8]) -> Option<()> {
     let mut known = RecordingContents::new(FIXTURE.channel);
-    let _ = read_tail(input, &mut known);
+    let _ = read_tail(input, true, &mut known);
     let (offset, _) = find_part(input, FIXTURE.channel)?;
     let (mut stream, mut signed_parts) =
         (RecordingStream::new(&known, 0).ok()?, FIXTURE.parts.iter());

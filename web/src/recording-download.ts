@@ -15,6 +15,7 @@ const MAX_TAIL_LENGTH = 12 << 20;
 const MAX_READ_LENGTH = 4 << 20;
 /** A search ends this many sequences before its target. */
 const MAX_LEAD_SEQUENCES = 2;
+const MAX_SIZE_REQUEST_COUNT = 1000;
 const ATTEMPT_COUNT = 4;
 const RETRY_DELAY_MS = 1000;
 
@@ -40,13 +41,27 @@ export async function openRecording(
   if (response.status !== 206) return readBody(response, MAX_FILE_SIZE);
   const head = await readBytes(response, PROBE_LENGTH);
   // Another origin exposes `Content-Range` only if it says so.
-  const size =
-    response.headers.get("Content-Range")?.split("/")[1] ??
-    (await request(url, signal, undefined, "HEAD")).headers.get("Content-Length");
-  if (!(Number(size) > 0)) throw new PlayerError("download_failed", "the server states no size");
-  const download = new RecordingDownload(url, Number(size), head);
+  const statedSize = Number(response.headers.get("Content-Range")?.split("/")[1]);
+  const size = statedSize || (await measureSize(url, head.length, signal));
+  const download = new RecordingDownload(url, size, head);
   await download.readTail(signal);
   return download;
+}
+
+/**
+ * Finds the size of a file of at least `minSize` bytes from the lengths of open ranges, which a server may shorten.
+ * The length of a whole response may be that of its compressed form.
+ */
+async function measureSize(url: string, minSize: number, signal: AbortSignal): Promise<number> {
+  for (let size = minSize, count = 0; count < MAX_SIZE_REQUEST_COUNT; count++) {
+    const response = await request(url, signal, `bytes=${size - 1}-`);
+    void response.body?.cancel();
+    const length = Number(response.headers.get("Content-Length"));
+    if (response.status !== 206 || !(length > 0)) break;
+    if (length === 1) return size;
+    size += length - 1;
+  }
+  throw new PlayerError("download_failed", "the server states no size");
 }
 
 export class RecordingDownload {
@@ -142,15 +157,10 @@ export class RecordingDownload {
   }
 }
 
-async function request(
-  url: string,
-  signal: AbortSignal,
-  range?: string,
-  method = "GET",
-): Promise<Response> {
+async function request(url: string, signal: AbortSignal, range?: string): Promise<Response> {
   const headers = range === undefined ? undefined : { Range: range };
-  const response = await fetch(url, { method, headers, signal, credentials: "omit" }).catch(
-    (error) => Promise.reject(new PlayerError("download_failed", error)),
+  const response = await fetch(url, { headers, signal, credentials: "omit" }).catch((error) =>
+    Promise.reject(new PlayerError("download_failed", error)),
   );
   if (!response.ok) throw new PlayerError("download_failed", `HTTP status ${response.status}`);
   return response;

@@ -35,15 +35,22 @@ describeSuite("remote recordings", () => {
     const starts: number[] = [];
     const server = createServer((request, response) => {
       const name = path.basename(request.url!);
-      const content = name === "forged.gust" ? forged : show;
+      const content = { "forged.gust": forged, "cut.gust": show.subarray(0, -1) }[name] ?? show;
       const [, first, last] = (/(\d+)-(\d+)/.exec(request.headers.range ?? "") ?? []).map(Number);
       if (name === "missing.gust" || name === "favicon.ico") return response.writeHead(404).end();
       if (name === "whole.gust") return response.end(show);
       response.setHeader("Content-Type", CONTENT_TYPES[path.extname(name)] ?? "text/css");
       if (!name.endsWith(".gust"))
         return response.end(readFileSync(path.join(DIST_DIRECTORY, name)));
+      if (name === "compressed.gust") {
+        // As from another origin, there is no `Content-Range`. A whole response has its compressed length.
+        const range = /(\d+)-(\d*)/.exec(request.headers.range ?? "");
+        if (!range) return response.writeHead(200, { "Content-Length": show.length >> 1 }).end();
+        const body = show.subarray(Number(range[1]), Number(range[2] || show.length) + 1);
+        return response.writeHead(206, { "Content-Length": body.length }).end(body);
+      }
       starts.push(first!);
-      response.writeHead(206, { "Content-Range": `bytes ${first}-${last}/${show.length}` });
+      response.writeHead(206, { "Content-Range": `bytes ${first}-${last}/${content.length}` });
       response.end(content.subarray(first, last! + 1));
     });
     await once(server.listen(0, "127.0.0.1").unref(), "listening");
@@ -77,5 +84,10 @@ describeSuite("remote recordings", () => {
     await waitForError("download_failed");
     await openName("whole.gust");
     await player.waitForState("file");
+    await openName("cut.gust");
+    await waitForError("invalid_file");
+    await openName("compressed.gust");
+    await player.waitForState("file");
+    assert.equal((await player.readStatus()).timeline!.last, last);
   });
 });

@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use gust_media::transmux::{
-    Appearance, Frame, Overrides, SourcePicture, Tag, compute_target_rate, parse_tag,
+    Appearance, Frame, Overrides, SourcePicture, TRANSCODER_QUEUE_CAPACITY, Tag,
+    compute_target_rate, parse_tag,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-/// Pictures that wait for one process: 17 s at 60 frames per second. Past it, pictures are skipped.
-const INPUT_QUEUE_CAPACITY: usize = 1024;
 /// A process is replaced after this many pictures: 2.4 hours at 30 frames per second. ffmpeg keeps an index of
 /// every fragment that it has read, which would otherwise grow by gigabytes and reach its limit within a month.
 const MAX_PROCESS_PICTURE_COUNT: usize = 1 << 18;
@@ -135,7 +134,7 @@ impl Transcoders {
             * (frame_rate * self.fragment_duration.as_secs_f64().max(0.2)).round();
         let mut predecessors = std::mem::take(&mut self.processes).into_iter();
         for &height in &first.heights {
-            let (input, receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
+            let (input, receiver) = mpsc::channel(TRANSCODER_QUEUE_CAPACITY);
             let child = spawn_ffmpeg(&first.appearance, height, frame_rate, keyframe_interval);
             let (init, outputs) = (first.init.clone(), outputs.clone());
             let overrides = first.appearance.to_transcode_overrides();

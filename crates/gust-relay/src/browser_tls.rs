@@ -73,7 +73,7 @@ impl CertificateFiles {
     /// Reads both files, and checks that the key matches the certificate.
     pub fn load_certificate(&self) -> Result<Arc<CertifiedKey>, RelayError> {
         let chain = read_certificates(&self.chain)?;
-        let key = PrivateKeyDer::from_pem_file(&self.key)
+        let key = PrivateKeyDer::from_pem_slice(&read_pem(&self.key)?)
             .map_err(|error| describe_pem_error(&self.key, error))?;
         CertifiedKey::from_der(chain, key, &tls::build_provider())
             .map(Arc::new)
@@ -131,14 +131,42 @@ pub(super) fn build_web_client_config(
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, RelayError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+    CertificateDer::pem_slice_iter(&read_pem(path)?)
+        .collect::<Result<_, _>>()
         .map_err(|error| describe_pem_error(path, error))
+}
+
+/// A byte-order mark would hide the section that follows it. Joined files may have several.
+fn read_pem(path: &Path) -> Result<Vec<u8>, RelayError> {
+    let bytes = std::fs::read(path).map_err(|error| describe_pem_error(path, error))?;
+    Ok(String::from_utf8_lossy(&bytes)
+        .replace('\u{feff}', "")
+        .into())
 }
 
 fn describe_pem_error(path: &Path, error: impl std::error::Error) -> RelayError {
     RelayError::Pem {
         path: path.to_owned(),
         problem: error.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_with_a_byte_order_mark_are_read_like_clean_ones() {
+        let issued = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let [chain, key] = ["chain.pem", "key.pem"].map(|name| directory.path().join(name));
+        std::fs::write(&chain, format!("\u{feff}{}", issued.cert.pem()).repeat(2)).unwrap();
+        std::fs::write(
+            &key,
+            format!("\u{feff}{}", issued.signing_key.serialize_pem()),
+        )
+        .unwrap();
+        let certificate = CertificateFiles { chain, key }.load_certificate().unwrap();
+        assert_eq!(certificate.cert.len(), 2);
     }
 }

@@ -1,10 +1,10 @@
 //! Verifies ranges of a recording on a web server. `web/src/recording-download.ts` requests them.
 
-use gust_log::{ChannelId, Position};
+use gust_log::{ChannelId, Manifest, Position};
 use gust_media::PlayedPart;
 use gust_viewer::GapReason;
 use gust_viewer::fetch::{
-    RecordingContents, RecordingStream, find_part, read_claimed_channel, read_tail,
+    RecordingContents, RecordingStream, find_part, is_finished, read_claimed_channel, read_tail,
 };
 use wasm_bindgen::prelude::*;
 
@@ -17,7 +17,9 @@ pub struct RemoteRecording {
     channel: ChannelId,
     /// What its end and this browser say about keys.
     known: RecordingContents,
+    is_finished: bool,
     stream: RecordingStream,
+    manifest: Option<Manifest>,
     media: MediaStream,
     next_position: Option<Position>,
     target_sequence: u64,
@@ -35,6 +37,8 @@ impl RemoteRecording {
             channel,
             stream: RecordingStream::new(&known, 0)?,
             known,
+            is_finished: is_finished(head, channel)?,
+            manifest: None,
             media: MediaStream::new(Decoding::MediaSource),
             next_position: None,
             target_sequence: 0,
@@ -59,7 +63,7 @@ impl RemoteRecording {
     /// Reads the last `bytes` of the file. Returns its last sequence, unless they are too few.
     #[wasm_bindgen(js_name = readTail)]
     pub fn read_tail(&mut self, bytes: &[u8]) -> Result<Option<f64>, JsError> {
-        Ok(read_tail(bytes, &mut self.known)?.map(|sequence| sequence as f64))
+        Ok(read_tail(bytes, self.is_finished, &mut self.known)?.map(|sequence| sequence as f64))
     }
 
     /// Continues with the entry at `offset`. Fragments before `target_sequence` are marked as preroll.
@@ -75,12 +79,21 @@ impl RemoteRecording {
     #[wasm_bindgen(js_name = pushBytes, unchecked_return_type = "Fragment[]")]
     pub fn push_bytes(&mut self, bytes: &[u8], is_ended: bool) -> Result<JsValue, JsError> {
         self.stream.push_bytes(bytes)?;
+        if is_ended && self.is_finished {
+            self.stream.check_end()?;
+        }
         let mut fragments = Vec::new();
         while let Some(part) = self.stream.poll_part(is_ended)? {
             let header = &part.header;
             let expected = self.next_position.replace(header.next_position());
             if expected.is_some_and(|position| position != header.position) {
                 self.media.handle_gap(GapReason::Restart.as_str());
+            }
+            if let Some(init) = &part.init {
+                self.manifest = Manifest::from_init(init).ok().flatten();
+            }
+            if (self.manifest.as_ref()).is_some_and(|manifest| manifest.is_omitted(0, header)) {
+                self.media.handle_gap(GapReason::Unavailable.as_str());
             }
             let played = PlayedPart::from(&part);
             for mut fragment in (self.media).push_part(played, header.capture_time_ms, false)? {

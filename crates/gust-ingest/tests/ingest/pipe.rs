@@ -457,3 +457,25 @@ async fn a_track_in_an_unlabelled_codec_is_refused_instead_of_omitted() {
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
     }
 }
+
+#[tokio::test]
+async fn a_transcode_of_a_file_with_240_pictures_a_second_has_all_of_them() {
+    let arguments =
+        "-f lavfi -i testsrc2=s=128x72:r=240:d=12 -c:v libx264 -preset ultrafast -g 240 -f flv -";
+    let config = MediaConfig {
+        transcoded_heights: vec![36],
+        ..create_config()
+    };
+    let (chunks, _) = (repackage_with(&run_ffmpeg(arguments, &[]).stdout, config).await).unwrap();
+    let manifest = gust_log::Manifest::from_init(&chunks[0].init)
+        .unwrap()
+        .unwrap();
+    let fragments = chunks.iter().map(|chunk| chunk.renditions[1].data.clone());
+    let file = [manifest.renditions[1].init.clone()]
+        .into_iter()
+        .chain(fragments);
+    assert_eq!(
+        decode_frames(&Vec::from_iter(file.flatten())).video.len(),
+        12 * 240
+    );
+}

@@ -45,7 +45,8 @@ pub use nal::convert_start_codes;
 pub use opus::get_opus_duration;
 use picture::{PictureKind, TimedPicture};
 pub use renditions::{
-    DEFAULT_RENDITION_TIMEOUT, MediaChunk, PROCESS_TIMEOUT_FACTOR, compute_target_rate,
+    DEFAULT_RENDITION_TIMEOUT, MediaChunk, PROCESS_TIMEOUT_FACTOR, TRANSCODER_QUEUE_CAPACITY,
+    compute_target_rate,
 };
 use renditions::{RenditionMuxer, TrackSource};
 use report::Warnings;
@@ -304,7 +305,9 @@ impl Transmuxer {
     }
 
     fn push_secondary_arrival(&mut self, arrival: Arrival) -> Result<(), TransmuxError> {
-        let time_ms = self.timeline.follow_video(arrival.frame.timestamp_ms);
+        let time_ms = self
+            .timeline
+            .follow_video(arrival.frame.track_id, arrival.frame.timestamp_ms);
         if arrival.frame.content.is_coded()
             && time_ms.is_none()
             && self.early_frames.len() < MAX_WAITING_FRAMES

@@ -23,6 +23,9 @@ pub const DEFAULT_RENDITION_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const PROCESS_TIMEOUT_FACTOR: u32 = 3;
 /// It must then make up one second of that delay in this many.
 const CATCH_UP_DIVISOR: u64 = 8;
+/// Pictures that may wait for one transcoder: 17 s at 60 frames per second. Input pauses at half of them, so only
+/// a transcoder that is late skips any.
+pub const TRANSCODER_QUEUE_CAPACITY: usize = 1024;
 /// A transcoder holds this many pictures of a source with B-frames, however fast it is.
 const REORDERED_PICTURE_COUNT: u32 = 3;
 /// Nothing waits for a track that stays late for this long, and a stream goes no longer without a keyframe
@@ -229,7 +232,9 @@ impl RenditionMuxer {
 
     /// Returns whether input should wait for the further tracks to catch up.
     pub fn is_backlogged(&self) -> bool {
+        let runs = self.cuts.iter().filter_map(|(cut, _)| cut.video.as_ref());
         self.measure_waiting_duration() >= MAX_WAITING_DURATION / 2
+            || runs.map(|run| run.samples.len()).sum::<usize>() >= TRANSCODER_QUEUE_CAPACITY / 2
     }
 
     fn measure_waiting_duration(&self) -> Duration {

@@ -1,6 +1,6 @@
 //! Maps an encoder's 32-bit millisecond timestamps to strictly increasing 64-bit decode times.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use super::frame::TrackKind;
@@ -36,6 +36,7 @@ const MAX_SHORT_FRAME_COUNT: u64 = 25;
 #[derive(Debug, Default)]
 pub(super) struct Timeline {
     tracks: [Option<TrackTime>; 2],
+    further_tracks: BTreeMap<u8, FurtherTrack>,
     /// Values of time minus timestamp, modulo 2^32, newest first.
     offsets: VecDeque<u32>,
     start_ms: i64,
@@ -58,6 +59,15 @@ struct TrackTime {
     received_at: Instant,
 }
 
+/// The last frame of a further video track.
+#[derive(Debug, Clone, Copy)]
+struct FurtherTrack {
+    timestamp_ms: u32,
+    offset: u32,
+    /// Its timestamps have jumped. Until the timeline reaches this, the main track may yet jump alike.
+    reset_end_ms: i64,
+}
+
 impl Timeline {
     pub fn declare_shared_clock(&mut self) {
         self.has_shared_clock = true;
@@ -77,22 +87,41 @@ impl Timeline {
             && (MAX_FORWARD_STEP_MS..MAX_INTERLEAVING_MS).contains(&lead_ms)
     }
 
-    /// Returns the time of a further video track, which follows the clock of the main one.
-    pub fn follow_video(&self, timestamp_ms: u32) -> Option<u64> {
-        let last = self.tracks[TrackKind::Video as usize]?;
-        let get_step = |offset: u32| {
-            i64::from(
-                timestamp_ms
-                    .wrapping_add(offset)
-                    .wrapping_sub(last.time_ms as u32) as i32,
-            )
+    /// Returns the time of a frame of the further video track `track_id`, which follows the clock of the main one.
+    /// It may reach a reset of that clock seconds before or after the main track.
+    pub fn follow_video(&mut self, track_id: u8, timestamp_ms: u32) -> Option<u64> {
+        let main = self.tracks[TrackKind::Video as usize]?;
+        let mut own = self.further_tracks.remove(&track_id);
+        if let Some(own) = &mut own {
+            let step_ms = i64::from(timestamp_ms.wrapping_sub(own.timestamp_ms) as i32);
+            if !(-MAX_SKEW_MS..=MAX_FORWARD_STEP_MS).contains(&step_ms) {
+                own.reset_end_ms = self.progress_ms + MAX_INTERLEAVING_MS;
+            }
+        }
+        let continued = own.filter(|own| own.reset_end_ms <= self.progress_ms);
+        let offsets = (continued.map(|own| own.offset).into_iter())
+            .chain([main.offset])
+            .chain(self.offsets.iter().copied());
+        let apply_offset = |offset: u32| {
+            let step_ms = timestamp_ms
+                .wrapping_add(offset)
+                .wrapping_sub(main.time_ms as u32);
+            (offset, main.time_ms + i64::from(step_ms as i32))
         };
-        let mut steps = [last.offset]
-            .into_iter()
-            .chain(self.offsets.iter().copied())
-            .map(get_step);
-        let step_ms = steps.find(|step_ms| step_ms.abs() <= 10 * MAX_SKEW_MS)?;
-        Some((last.time_ms + step_ms).max(0) as u64)
+        // The audio advances the timeline while the main track pauses.
+        let times = main.time_ms - MAX_INTERLEAVING_MS..=self.progress_ms + MAX_INTERLEAVING_MS;
+        let (offset, time_ms) =
+            (offsets.map(apply_offset)).find(|(_, time_ms)| times.contains(time_ms))?;
+        let reset_end_ms = own.map_or(0, |own| own.reset_end_ms);
+        (self.further_tracks).insert(
+            track_id,
+            FurtherTrack {
+                timestamp_ms,
+                offset,
+                reset_end_ms,
+            },
+        );
+        Some(time_ms.max(0) as u64)
     }
 
     /// Returns whether a message ends a pause that has not passed yet. ffmpeg, when it paces a file with
@@ -385,6 +414,39 @@ mod tests {
         let times = [u32::MAX - 9, 10, 900_000, 900_020, 5_000_000, 900_060]
             .map(|ms| timeline.map_timestamp(TrackKind::Video, ms, now));
         assert_eq!(times, [1000, 1020, 1040, 1060, 1080, 1100]);
+    }
+
+    #[test]
+    fn a_further_track_keeps_its_time_across_a_clock_reset_that_it_reaches_early_or_late() {
+        for step_ms in [-60_000, -9000, -5000, -2000, 3500, 5000, 60_000] {
+            for lag_ms in [-200, 0, 100, 2000] {
+                let (mut timeline, now) = (Timeline::default(), Instant::now());
+                let to_timestamp = |time_ms: i64| {
+                    (100_000 + time_ms + step_ms * i64::from(time_ms >= 20_000)) as u32
+                };
+                for time_ms in (0..60_000).step_by(20) {
+                    let main_ms =
+                        timeline.map_timestamp(TrackKind::Video, to_timestamp(time_ms), now);
+                    let own_ms = (time_ms - lag_ms).max(0);
+                    let actual_ms = timeline.follow_video(1, to_timestamp(own_ms));
+                    // A track that leads cannot know the new offset yet.
+                    if (own_ms < 20_000 || time_ms >= 20_000) && time_ms >= lag_ms {
+                        let expected_ms = main_ms.checked_add_signed(-lag_ms);
+                        assert_eq!(actual_ms, expected_ms, "step_ms {step_ms}, lag_ms {lag_ms}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_further_track_follows_the_audio_while_the_main_track_pauses() {
+        let (mut timeline, now) = (Timeline::default(), Instant::now());
+        timeline.map_timestamp(TrackKind::Video, 0, now);
+        for time_ms in (0..60_000).step_by(20) {
+            timeline.map_timestamp(TrackKind::Audio, time_ms, now);
+            assert_eq!(timeline.follow_video(1, time_ms), Some(time_ms.into()));
+        }
     }
 
     #[test]

@@ -306,21 +306,22 @@ async fn check_health(config: &RelayConfig, is_running: bool) -> Option<Outcome>
             return Some((Verdict::Warning, detail));
         }
     };
-    let is_listed = |problem: &Problem| problem.is_listed_in(&body);
-    Some(
-        match Problem::ALL
-            .into_iter()
-            .filter(is_listed)
-            .min_by_key(|problem| problem.is_routine())
-        {
-            None if body.starts_with("ready") => (Verdict::Passed, "the relay is ready".into()),
-            None => (Verdict::Failed, "the relay does not respond".into()),
-            Some(problem) if problem.is_routine() || problem == Problem::CertificateExpiring => {
-                (Verdict::Warning, problem.to_string())
-            }
-            Some(problem) => (Verdict::Failed, problem.to_string()),
-        },
-    )
+    Some(judge_readiness(&body))
+}
+
+/// Names every problem in the `body` of `/readyz`.
+fn judge_readiness(body: &str) -> Outcome {
+    let problems =
+        Vec::from_iter((Problem::ALL.into_iter()).filter(|problem| problem.is_listed_in(body)));
+    let is_warning =
+        |problem: &Problem| problem.is_routine() || *problem == Problem::CertificateExpiring;
+    let detail = Vec::from_iter(problems.iter().map(Problem::to_string)).join(". Also: ");
+    match problems[..] {
+        [] if body.starts_with("ready") => (Verdict::Passed, "the relay is ready".into()),
+        [] => (Verdict::Failed, "the relay does not respond".into()),
+        _ if problems.iter().all(is_warning) => (Verdict::Warning, detail),
+        _ => (Verdict::Failed, detail),
+    }
 }
 
 fn check_clock(offset_ms: i64) -> Outcome {
@@ -435,5 +436,18 @@ mod tests {
         )
         .unwrap();
         assert!(measure_used_bytes(directory.path()) < BYTES_PER_MB);
+    }
+
+    #[test]
+    fn an_expiring_certificate_hides_no_other_problem() {
+        let problems = [Problem::CertificateExpiring, Problem::TrafficExhausted];
+        let lines = problems.map(|problem| format!("{}: {problem}\n", problem.as_label()));
+        let (verdict, detail) = judge_readiness(&format!("ready\n{}", lines.concat()));
+        assert_eq!(verdict, Verdict::Failed);
+        assert!(
+            problems
+                .iter()
+                .all(|problem| detail.contains(&problem.to_string()))
+        );
     }
 }

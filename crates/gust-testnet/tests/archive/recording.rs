@@ -348,9 +348,14 @@ fn a_cut_keeps_its_declared_gaps_and_never_claims_the_whole_show() {
 fn stream_from(bytes: &[u8], offset: usize) -> Result<Vec<Part>, String> {
     use gust_viewer::fetch::{RecordingStream, find_part, read_tail};
     let mut known = RecordingContents::new(get_channel());
-    read_tail(&bytes[bytes.len().saturating_sub(2000)..], &mut known)
-        .unwrap()
-        .unwrap();
+    let is_finished = gust_viewer::fetch::is_finished(bytes, get_channel()).unwrap();
+    read_tail(
+        &bytes[bytes.len().saturating_sub(2000)..],
+        is_finished,
+        &mut known,
+    )
+    .map_err(|error| error.to_string())?
+    .unwrap();
     let offset = offset + find_part(&bytes[offset..], get_channel()).unwrap().0;
     let (mut stream, mut parts) = (RecordingStream::new(&known, 0).unwrap(), Vec::new());
     for chunk in bytes[offset..].chunks(100).chain([&[][..]]) {
@@ -363,7 +368,33 @@ fn stream_from(bytes: &[u8], offset: usize) -> Result<Vec<Part>, String> {
             parts.push(part.to_part());
         }
     }
+    if is_finished {
+        stream.check_end().map_err(|error| error.to_string())?;
+    }
     Ok(parts)
+}
+
+#[test]
+fn a_finished_recording_that_is_cut_or_has_a_damaged_length_is_refused_by_ranges() {
+    let (parts, record) = sign_show();
+    let bytes = write_show(&parts, &record).unwrap();
+    for length in [bytes.len() * 3 / 5, bytes.len() - 1] {
+        assert!(
+            stream_from(&bytes[..length], 0)
+                .unwrap_err()
+                .contains("cut or damaged")
+        );
+        let mut unfinished = bytes[..length].to_vec();
+        unfinished[8] = 8;
+        assert!(parts.starts_with(&stream_from(&unfinished, 0).unwrap()));
+    }
+    let mut damaged = bytes.clone();
+    let offset = 100
+        + gust_viewer::fetch::find_part(&bytes[100..], get_channel())
+            .unwrap()
+            .0;
+    damaged[offset + 1] = 0xff;
+    assert!(stream_from(&damaged, 0).unwrap_err().contains("truncated"));
 }
 
 #[test]

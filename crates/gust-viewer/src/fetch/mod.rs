@@ -36,6 +36,6 @@ pub use reaction::{Action, MissingReason, OutputKind, Reaction, WaitFor, select_
 pub use recording::{
     RECORDING_MAGIC, RecordedProgress, RecordingContents, RecordingError, RecordingReader,
     RecordingStream, RecordingWriter, ShowError, TrustError, append_statements, cut_recording,
-    find_part, read_claimed_channel, read_tail,
+    find_part, is_finished, read_claimed_channel, read_tail,
 };
 pub use types::{Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange};

@@ -737,6 +737,38 @@ fn an_offline_renewal_from_a_restored_ledger_is_unconfirmed_until_a_snapshot_com
 }
 
 #[test]
+fn a_denial_from_a_snapshot_keeps_its_serial() {
+    let cluster = Cluster::start(3, 3);
+    let ledger = fs::read(cluster.path("authority.ledger")).unwrap();
+    fs::write(cluster.path("backup.ledger"), ledger).unwrap();
+    let deny = format!("network deny {AUTHORITY} {NETWORK} {}", cluster.channel);
+    let snapshot = format!("network snapshot {NETWORK} --output snapshot.toml");
+    let reissue = format!(
+        "network reissue {AUTHORITY} --ledger backup.ledger --snapshot snapshot.toml --unlisted keep --output renewed"
+    );
+    for line in [&deny, &snapshot, &format!("{deny} --undo"), &reissue] {
+        assert_success(run_command(&cluster, line));
+    }
+    let submit = format!("network submit {NETWORK} renewed/records.toml");
+    assert_eq!(run_command(&cluster, &submit).status.code(), Some(1));
+}
+
+#[test]
+fn a_backup_from_the_change_of_authority_is_not_taken_for_a_compared_ledger() {
+    let cluster = Cluster::start(3, 3);
+    assert_success(run_command(
+        &cluster,
+        "network init --replace network.toml --directory new",
+    ));
+    let backup = fs::read(cluster.path("new/authority.ledger")).unwrap();
+    let reissue = "network reissue --authority new/authority.key --output";
+    assert_success(run_command(&cluster, &format!("{reissue} first")));
+    fs::write(cluster.path("new/authority.ledger"), backup).unwrap();
+    let output = run_command(&cluster, &format!("{reissue} second"));
+    assert_failure(output, 4, "gust network snapshot");
+}
+
+#[test]
 fn an_offline_delegation_writes_no_key_beyond_the_default_revocation() {
     let cluster = Cluster::start(3, 3);
     let directory = gust_net::client::get_channel_directory(

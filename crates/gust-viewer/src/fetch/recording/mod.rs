@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::contents::{RecordingContents, TrustError};
 pub use self::cut::cut_recording;
 pub use self::progress::{RecordedProgress, ShowError};
-pub use self::stream::{RecordingStream, find_part, read_tail};
+pub use self::stream::{RecordingStream, find_part, is_finished, read_tail};
 use super::branches::is_splice;
 
 /// The first bytes of a recording. The version follows.

@@ -27,6 +27,13 @@ pub struct RecordingStream {
     /// The start of an entry.
     incomplete: Vec<u8>,
     held: VecDeque<VerifiedPart>,
+    /// The last whole entry is the end entry.
+    is_at_end: bool,
+}
+
+/// Returns whether the recording that starts with `head` is marked as finished, and so must have its end entry.
+pub fn is_finished(head: &[u8], channel: ChannelId) -> Result<bool, RecordingError> {
+    Ok(!RecordingReader::new(head, channel)?.may_lack_end)
 }
 
 /// Returns the offset in `bytes` and the header of the first whole entry with an authentic part of `channel`.
@@ -43,15 +50,22 @@ pub fn find_part(bytes: &[u8], channel: ChannelId) -> Option<(usize, VerifiedHea
 }
 
 /// Adds the revocations, proofs and vouches in the last `bytes` of a recording to `contents`, and returns the
-/// sequence of its last part. Without a part in `bytes`, more of them are needed.
-pub fn read_tail(bytes: &[u8], contents: &mut RecordingContents) -> Result<Option<u64>, Rejection> {
+/// sequence of its last part. Without a part in `bytes`, more of them are needed. If the file [`is_finished`], they
+/// must end with its end entry, since revocations come just before that.
+pub fn read_tail(
+    bytes: &[u8],
+    is_finished: bool,
+    contents: &mut RecordingContents,
+) -> Result<Option<u64>, Rejection> {
     let channel = contents.control.channel();
     let Some((mut offset, mut last)) = find_part(bytes, channel) else {
         return Ok(None);
     };
     // The file of a killed publisher ends anywhere.
+    let mut is_at_end = false;
     while let Ok(Some((entry, length))) = decode_entry(&bytes[offset..]) {
         offset += length;
+        is_at_end = matches!(entry, Entry::End { .. }) && offset == bytes.len();
         match entry {
             Entry::Part(part) => {
                 let verifier = &mut ChannelVerifier::new(channel);
@@ -61,6 +75,9 @@ pub fn read_tail(bytes: &[u8], contents: &mut RecordingContents) -> Result<Optio
             Entry::Statement(statement) => _ = contents.add_statement(&statement)?,
             _ => {}
         }
+    }
+    if is_finished && !is_at_end {
+        return Err(Rejection::Malformed("the recording is cut or damaged"));
     }
     let delegation = gust_log::ControlRecord::Delegation(last.delegation.clone());
     contents.control.apply_record(&delegation)?;
@@ -92,6 +109,7 @@ impl RecordingStream {
             reader,
             incomplete: Vec::new(),
             held: VecDeque::new(),
+            is_at_end: false,
         })
     }
 
@@ -111,6 +129,7 @@ impl RecordingStream {
             };
             let encoding;
             (encoding, rest) = rest.split_at(length);
+            self.is_at_end = matches!(entry, Entry::End { .. });
             let is_started = self.reader.previous.is_some();
             match entry {
                 Entry::Part(part) if is_started || part.header.position.part == 0 => {
@@ -131,6 +150,12 @@ impl RecordingStream {
         }
         self.incomplete = rest.to_vec();
         Ok(())
+    }
+
+    /// Fails unless the bytes so far end with the end entry. A damaged length can hide all entries after it.
+    pub fn check_end(&self) -> Result<(), RecordingError> {
+        let is_whole = self.is_at_end && self.incomplete.is_empty();
+        is_whole.then_some(()).ok_or(RecordingError::Truncated)
     }
 
     /// Returns the next part that can be trusted. With `is_ended`, no vouch can follow.

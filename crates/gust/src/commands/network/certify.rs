@@ -14,7 +14,7 @@ use super::record_file::create_record_file;
 use super::unlisted::{Comparison, UnlistedPolicy, import_unlisted_for_renewal};
 use crate::authority::RelayTerms;
 use crate::exit::{UnconfirmedError, UsageError};
-use crate::options::{NetworkOption, get_unix_ms};
+use crate::options::NetworkOption;
 
 const DEFAULT_WEIGHT_MBIT: u32 = 1000;
 
@@ -100,7 +100,7 @@ pub fn certify_relay(args: CertifyArgs) -> anyhow::Result<()> {
     certificate
         .verify(&[authority.public_key()])
         .map_err(|error| UsageError(format!("invalid --domain: {error}")))?;
-    write_certificate(&certificate, &args.output)?;
+    write_certificate(&certificate, &args.output, &ledger)?;
     ledger.record_actions_at(serial, [Action::Certify(certificate.content().clone())]);
     eprintln!(
         "Certified relay {} in domain {:?} for {} Mbit/s. Send {} to its operator.",
@@ -135,7 +135,7 @@ pub async fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
     if let Comparison::Complete(imported) = &comparison
         && !imported.is_empty()
     {
-        (ledger.append_entries(std::iter::repeat(get_unix_ms()).zip(imported.clone())))
+        (ledger.append_entries(imported.clone()))
             .with_context(|| format!("cannot write {}", ledger.path().display()))?;
     }
     let ledger = Ledger::open(ledger.path())?;
@@ -159,7 +159,11 @@ pub async fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
             let serial = ledger.get_certificate_serial(relay);
             let certificate =
                 authority.sign_certificate(relay, previous.into(), args.signing.valid_for, serial);
-            write_certificate(&certificate, &args.output.join(format!("{relay}.toml")))?;
+            write_certificate(
+                &certificate,
+                &args.output.join(format!("{relay}.toml")),
+                &ledger,
+            )?;
             actions.push((serial, Action::Certify(certificate.content().clone())));
         }
     }
@@ -181,7 +185,13 @@ pub async fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
 }
 
 /// A renewal replaces the old certificate. Any other file, such as a key, is never overwritten.
-fn write_certificate(certificate: &Signed<RelayCertificate>, path: &Path) -> anyhow::Result<()> {
+fn write_certificate(
+    certificate: &Signed<RelayCertificate>,
+    path: &Path,
+    ledger: &Ledger,
+) -> anyhow::Result<()> {
+    // Most ledgers have none.
+    let _ = std::fs::remove_file(ledger.get_comparison_marker());
     match Signed::<RelayCertificate>::read_file(path) {
         Ok(_) => Ok(certificate.write_file(path)?),
         Err(_) => Ok(certificate.create_file(path)?),

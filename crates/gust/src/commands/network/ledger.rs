@@ -114,6 +114,12 @@ impl Ledger {
         &self.path
     }
 
+    /// Returns the path of the file with the time at which `init --replace` compared this ledger with the relays.
+    /// The first certificate removes it.
+    pub fn get_comparison_marker(&self) -> PathBuf {
+        self.path.with_extension("compared")
+    }
+
     pub fn certificates(&self) -> &BTreeMap<RelayId, RelayCertificate> {
         &self.certificates
     }

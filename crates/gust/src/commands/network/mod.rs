@@ -161,7 +161,7 @@ async fn create_network(args: InitArgs) -> anyhow::Result<()> {
         imported = import_unlisted(old, &old_ledger, args.unlisted).await?;
         // `GUST_LEDGER` makes the following commands read that ledger instead of the copy.
         if args.ledger.is_some() && !imported.is_empty() {
-            old_ledger.record_actions(imported.clone());
+            old_ledger.record_entries(imported.clone());
         }
     }
     network.bootstrap.extend(args.bootstrap);
@@ -174,8 +174,14 @@ async fn create_network(args: InitArgs) -> anyhow::Result<()> {
     authority.create_file(&key_path)?;
     write_atomically(&ledger_path, &ledger_bytes, 0o644, Overwrite::Refuse)
         .with_context(|| format!("cannot create {}", ledger_path.display()))?;
-    (Ledger::open(&ledger_path)?.append_entries(std::iter::repeat(get_unix_ms()).zip(imported)))
+    let ledger = Ledger::open(&ledger_path)?;
+    (ledger.append_entries(imported))
         .with_context(|| format!("cannot write {}", ledger_path.display()))?;
+    if args.replace.is_some() {
+        let path = ledger.get_comparison_marker();
+        std::fs::write(&path, get_unix_ms().to_string())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     network.create_file(&network_path)?;
     eprintln!(
         "Publish {}. Back up {} and {}, and keep the key off every relay.",

@@ -14,7 +14,7 @@ use crate::exit::VerificationError;
 use crate::options::{NetworkOption, add_known_peers, get_unix_ms};
 
 /// An older snapshot may be as outdated as the ledger.
-const MAX_AGE_DAYS: u64 = 7;
+pub const MAX_AGE_DAYS: u64 = 7;
 
 #[derive(Args)]
 pub struct SnapshotArgs {

@@ -13,7 +13,7 @@ use gust_net::client::{query_membership, wait_for_running_relay};
 use gust_wire::Network;
 
 use super::ledger::{Action, Ledger, Subject};
-use super::snapshot::read_snapshot;
+use super::snapshot::{MAX_AGE_DAYS, read_snapshot};
 use crate::options::{OFFLINE_TIMEOUT, add_known_peers, get_unix_ms};
 
 /// What becomes of the denials, grants, certificates and tier sizes that the relays hold and the ledger lacks.
@@ -30,7 +30,7 @@ pub async fn import_unlisted(
     network: Network,
     ledger: &Ledger,
     policy: Option<UnlistedPolicy>,
-) -> anyhow::Result<Vec<Action>> {
+) -> anyhow::Result<Vec<(u64, Action)>> {
     if policy == Some(UnlistedPolicy::Drop) {
         return Ok(Vec::new());
     }
@@ -45,7 +45,7 @@ pub async fn import_unlisted(
 /// The result of comparing a ledger with the relays.
 pub enum Comparison {
     /// The entries to add to the ledger.
-    Complete(Vec<Action>),
+    Complete(Vec<(u64, Action)>),
     /// Why there was no comparison. A restored ledger looks like a current one.
     Unavailable(anyhow::Error),
 }
@@ -84,22 +84,33 @@ pub async fn import_unlisted_for_renewal(
     }
 }
 
-/// Returns whether only an earlier key has signed the certificates in `ledger`. `init --replace` has then compared it.
+/// Returns whether `init --replace` has lately compared `ledger`, and `authority` has certified nothing since.
+/// A backup from that time looks the same, but for the marker.
 fn is_inherited(ledger: &Ledger, authority: PublicKey) -> bool {
     let mut certificates = ledger.certificates().values();
-    certificates.len() > 0 && certificates.all(|certificate| certificate.authority != authority)
+    let text = std::fs::read_to_string(ledger.get_comparison_marker()).unwrap_or_default();
+    let max_age_ms = MAX_AGE_DAYS * 24 * 3600 * 1000;
+    (text.trim().parse()).is_ok_and(|time_ms| get_unix_ms().abs_diff(time_ms) < max_age_ms)
+        && certificates.len() > 0
+        && certificates.all(|certificate| certificate.authority != authority)
 }
 
 fn select_unlisted(
     records: &BTreeMap<RecordKey, ControlRecord>,
     ledger: &Ledger,
     policy: Option<UnlistedPolicy>,
-) -> anyhow::Result<Vec<Action>> {
+) -> anyhow::Result<Vec<(u64, Action)>> {
     let mut actions = Vec::new();
     for record in records.values() {
         if let Some((action, description)) = find_missing_action(record, records, ledger) {
             eprintln!("Not in the ledger: {description}");
-            actions.push(action);
+            // An outdated snapshot must not override a later decision.
+            let serial = match record {
+                ControlRecord::Denial(denial) => Some(denial.serial),
+                ControlRecord::Advertisement(relay) => relay.certificate.serial(),
+                _ => None,
+            };
+            actions.push((serial.unwrap_or_else(get_unix_ms), action));
         }
     }
     ensure!(
