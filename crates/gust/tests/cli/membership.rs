@@ -739,8 +739,7 @@ fn an_offline_renewal_from_a_restored_ledger_is_unconfirmed_until_a_snapshot_com
 #[test]
 fn a_denial_from_a_snapshot_keeps_its_serial() {
     let cluster = Cluster::start(3, 3);
-    let ledger = fs::read(cluster.path("authority.ledger")).unwrap();
-    fs::write(cluster.path("backup.ledger"), ledger).unwrap();
+    fs::write(cluster.path("backup.ledger"), "").unwrap();
     let deny = format!("network deny {AUTHORITY} {NETWORK} {}", cluster.channel);
     let snapshot = format!("network snapshot {NETWORK} --output snapshot.toml");
     let reissue = format!(
@@ -758,7 +757,7 @@ fn a_backup_from_the_change_of_authority_is_not_taken_for_a_compared_ledger() {
     let cluster = Cluster::start(3, 3);
     assert_success(run_command(
         &cluster,
-        "network init --replace network.toml --directory new",
+        "network init --replace network.toml --directory new --unlisted keep",
     ));
     let backup = fs::read(cluster.path("new/authority.ledger")).unwrap();
     let reissue = "network reissue --authority new/authority.key --output";
