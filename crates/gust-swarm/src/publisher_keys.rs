@@ -58,6 +58,10 @@ impl PublisherKeys {
         (self.keys.get(&connection)).is_some_and(|&(.., last_sequence)| last_sequence < sequence)
     }
 
+    pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.keys.keys().copied()
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.keys.remove(&connection);
     }

@@ -425,6 +425,7 @@ mod tests {
                     (100_000 + time_ms + step_ms * i64::from(time_ms >= 20_000)) as u32
                 };
                 for time_ms in (0..60_000).step_by(20) {
+                    timeline.map_timestamp(TrackKind::Audio, to_timestamp(time_ms), now);
                     let main_ms =
                         timeline.map_timestamp(TrackKind::Video, to_timestamp(time_ms), now);
                     let own_ms = (time_ms - lag_ms).max(0);

@@ -110,8 +110,17 @@ impl InputQueue {
         }
     }
 
-    /// Removes the oldest input of `class`.
-    pub fn pop(&mut self, now: Instant, class: CpuClass) -> Option<QueuedInput> {
+    /// Removes the oldest input of `class`, or control input if some must precede that.
+    pub fn pop(&mut self, now: Instant, mut class: CpuClass) -> Option<QueuedInput> {
+        // The classes share the CPU by weight, but a client may close at the answer to its last request.
+        let next = self.classes[class as usize].items.front()?;
+        if let Some(control) = self.classes[CpuClass::Control as usize].items.front()
+            && control.arrival <= next.arrival
+            && (self.backlogs.get(&next.connection))
+                .is_some_and(|backlog| backlog.lanes[Lane::Control as usize].is_some())
+        {
+            class = CpuClass::Control;
+        }
         let item = self.classes[class as usize].pop()?;
         let connection = item.connection;
         let (message, lane) = match item.content {
@@ -274,6 +283,24 @@ mod tests {
             QueuedInput::Expired => "expired",
         };
         std::iter::from_fn(pop).map(get_name).collect()
+    }
+
+    #[test]
+    fn no_class_overtakes_a_control_message_of_the_same_connection() {
+        let mut queue = InputQueue::default();
+        queue.push_message(
+            START,
+            CONNECTION,
+            ControlMessage::GetRelayDenials.into(),
+            true,
+        );
+        queue.push_message(START, CONNECTION, PING, true);
+        for expected in [ControlMessage::GetRelayDenials.into(), PING] {
+            let input = queue.pop(START, CpuClass::Join);
+            assert!(
+                matches!(input, Some(QueuedInput::Ready(Input::Message { message, .. })) if message == expected)
+            );
+        }
     }
 
     #[test]

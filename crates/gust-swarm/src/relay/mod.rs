@@ -712,6 +712,19 @@ impl Relay {
         }
     }
 
+    /// Tells the publishers of a relay's `denial`, since they count receipts, and that relay may hide it.
+    fn announce_denial(&mut self, denial: &ControlRecord) {
+        let key = gust_log::RecordKey {
+            kind: gust_log::RecordKind::Advertisement,
+            ..denial.key()
+        };
+        if self.context.control.records().get(key).is_some() {
+            let connections = self.context.publisher_keys.iter_connections().collect();
+            let message = gust_wire::ControlMessage::Records(vec![denial.clone()]);
+            (self.context.outbox).broadcast(connections, message, gust_wire::Priority::Control);
+        }
+    }
+
     fn close_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         // A link is closed when it is removed.
         if !self.context.links.contains(connection) {
@@ -788,6 +801,7 @@ impl Relay {
                     && denial.is_denied
                 {
                     self.expel_relay(denial.subject.into());
+                    self.announce_denial(&record);
                 }
                 self.announce_domain();
                 self.events.push_back(RelayEvent::RecordAccepted(record));

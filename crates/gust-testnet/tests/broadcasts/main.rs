@@ -1,5 +1,6 @@
 //! Broadcast records, from the publisher through the relays to a reader.
 
+mod denial;
 mod fencing;
 mod flood_cost;
 mod full_channels;
