@@ -45,12 +45,13 @@ def run_overlap() -> tuple[bool, str]:
             relay.stop_process()
         network.start_relays(own_side)
         publisher = network.start_publisher(45 if IS_CONTROL else 12, 20_000, "--session-key", own_key, "--state-directory", state_directory)
-        publisher.wait_for_exit(90)
+        # Three of six relays save a show, but do not spread it.
+        publisher.wait_for_exit(90, exit_code=4)
         for relay in own_side:
             relay.stop_process()
         network.start_relays(thief_side)
         link.set_rates(20_000, 20_000)
-        thief.wait_for_exit(90)
+        thief.wait_for_exit(90, exit_code=4)
         network.start_relays(own_side)
         status = ("status", network.channel, "--network", network.network_path)
         wait_until(lambda: "state: compromised" in network.run_gust(*status, exit_code=None).stdout, 60, "the encoders fork the channel")

@@ -634,3 +634,31 @@ fn restart_leaves_a_show_open_until_every_holder_has_answered() {
         );
     }
 }
+
+#[test]
+fn clock_that_is_hours_ahead_costs_no_shard() {
+    let mut setup = Setup::start(24, 15);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.set_clock_offset(publisher, 3 * 3_600_000);
+    setup.network.run_for_seconds(10);
+    assert_eq!(setup.wait_for_exit(publisher).result, Ok(()));
+    let saved_sequences = setup.network.get_client(publisher).list_saved_sequences();
+    assert!(!saved_sequences.is_empty());
+    assert_eq!(setup.list_spread(publisher).len(), saved_sequences.len());
+}
+
+#[test]
+fn saved_segment_counts_as_registered_only_once_a_quorum_has_its_record() {
+    let mut setup = Setup::start(10, 16);
+    let zone = setup.network.partition_hosts(0..5);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.set_zone(publisher, zone);
+    setup.network.run_for_seconds(20);
+    let sequence = setup.network.get_client(publisher).list_saved_sequences()[0];
+    let is_registered = |network: &TestNetwork| {
+        (network.get_client(publisher).get_publisher()).is_registered(sequence)
+    };
+    assert!(!is_registered(&setup.network));
+    setup.network.heal_partitions();
+    (setup.network).wait_until(Duration::from_secs(40), is_registered);
+}

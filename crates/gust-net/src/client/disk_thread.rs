@@ -148,6 +148,23 @@ mod tests {
     use crate::client::state_directory::get_spool_directory;
 
     #[tokio::test]
+    async fn a_part_holds_back_the_network_until_it_is_written() {
+        let (root, network) = (tempfile::tempdir().unwrap(), Network::default());
+        let key = create_session_key(&derive_key("identity", 0), 1, 1..=1);
+        let channel = key.delegation.channel;
+        let (directory, _) = StateDirectory::open(root.path(), channel, &network).unwrap();
+        let mut thread = DiskThread::spawn(directory);
+        thread.submit_request(DiskRequest::AppendPart(
+            create_stream(&key, 1..=1, 0).remove(0),
+        ));
+        assert!(thread.append_deadline.is_some());
+        thread.receive_completion().await.unwrap();
+        assert_eq!(thread.append_deadline, None);
+        let path = get_spool_directory(root.path(), channel, network.id()).join("1.segment");
+        assert!(path.metadata().unwrap().len() > 0);
+    }
+
+    #[tokio::test]
     async fn segments_stay_in_memory_only_while_the_disk_hangs() {
         let (root, network) = (tempfile::tempdir().unwrap(), Network::default());
         let sequences = 1..=MAX_PENDING_REQUEST_COUNT as u64 / 4;

@@ -2,6 +2,7 @@
 
 mod delivery;
 mod encoder;
+mod full_spool;
 mod keys;
 mod long_parts;
 mod lookup;
