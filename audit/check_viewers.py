@@ -15,7 +15,7 @@ LAST_PART = 0xFFFF
 
 
 def check_exit_code(history: History, findings: Findings, viewer: Action, record: Record) -> None:
-    """A viewer must exit 4 after a gap of unknown content, which only a takeover leaves."""
+    """A viewer must exit 4 after a gap of unknown content, and may after a thief's fork."""
     has_unknown_gap = any(
         r.get("reason") == "unknown" for r in history.list_events(viewer.name, "gap")
     )
@@ -31,10 +31,12 @@ def check_exit_code(history: History, findings: Findings, viewer: Action, record
         for source in sources
     )
     has_thief = any(source.label == "thief" and source.time < record["time"] for source in sources)
-    exit_code, detail = record["exit_code"], (viewer.name, record)
-    is_expected = not exit_code or (
-        exit_code == UNCONFIRMED_EXIT_CODE and has_unknown_gap and (has_crash or has_thief)
+    has_disputed_gap = has_thief and any(
+        r.get("reason") == "broken_link" for r in history.list_events(viewer.name, "gap")
     )
+    may_lack_video = has_disputed_gap or (has_unknown_gap and (has_crash or has_thief))
+    exit_code, detail = record["exit_code"], (viewer.name, record)
+    is_expected = not exit_code or (exit_code == UNCONFIRMED_EXIT_CODE and may_lack_video)
     findings.require(is_expected, Severity.TIMELINESS, "viewer exit", detail)
     findings.require(
         exit_code != 0 or not has_unknown_gap, Severity.SAFETY, "exit 0 is confirmed", detail

@@ -13,7 +13,7 @@ from audit.shows.words import INVALID_RUN, Extent
 SAFETY, TIMELINESS = Severity.SAFETY, Severity.TIMELINESS
 LAG_LIMIT_S = 5.1
 NAMED_RANGE = re.compile(r"sequences (\d+) to (\d+) (?:were|are|have) ([^\n;]*)")
-DENIAL = re.compile("never published|no registered broadcast|expired|abandoned|lost a fork")
+DENIAL = re.compile("no registered show|no registered broadcast|expired|abandoned|lost a fork")
 
 
 class Checker:

@@ -241,7 +241,7 @@ pub enum ViewerWarning {
     ClockOffset { offset_seconds: i64 },
     /// It directly precedes [`ViewerState::Ended`].
     #[error(
-        "the show has ended, but the output may lack video: a broadcast was never closed, its upload timed out, or too few of the channel's relays answered"
+        "the output may lack saved video: a gap is unavailable, disputed or unknown, or too few of the channel's relays answered; `gust fetch` tries again"
     )]
     Unconfirmed,
 }

@@ -111,13 +111,15 @@ fn check_event(check: &mut ReadCheck, output: &mut Output, time_ms: u64, event: 
         }
         ViewerEvent::Flush => (output.next_position, output.last_position) = (None, None),
         ViewerEvent::State(ViewerState::Ended) => {
+            let before_revoked = find_sequence_before_revoked_shows(output);
             let is_end = |segment: &Segment| {
                 segment.parts.iter().any(|(_, part)| {
                     let position = part.header.position;
                     part.header.flags.is_end
-                        && output
-                            .last_position
-                            .is_none_or(|last| last.sequence == position.sequence)
+                        && (before_revoked == Some(position.sequence)
+                            || output
+                                .last_position
+                                .is_none_or(|last| last.sequence == position.sequence))
                 })
             };
             if !check.log.segments.iter().any(is_end) {
@@ -146,6 +148,21 @@ fn check_event(check: &mut ReadCheck, output: &mut Output, time_ms: u64, event: 
         }
         _ => {}
     }
+}
+
+/// Returns the last sequence before a final `revoked` gap that starts a segment, and before the pause that leads to it.
+/// A rewind names the revoked shows that follow its signed end.
+fn find_sequence_before_revoked_shows(output: &Output) -> Option<u64> {
+    let mut gaps = output.gaps.iter().rev().map(|(_, gap)| gap);
+    let revoked = gaps.next().filter(|gap| {
+        gap.reason == GapReason::Revoked
+            && gap.first.part == 0
+            && Some(gap.last) == output.last_position
+    })?;
+    let pause = gaps.next().filter(|gap| {
+        gap.reason == GapReason::Restart && gap.last.sequence + 1 == revoked.first.sequence
+    });
+    pause.unwrap_or(revoked).first.sequence.checked_sub(1)
 }
 
 /// Plays and gaps cover consecutive positions. Only a new broadcast may start later.

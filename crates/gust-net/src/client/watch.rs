@@ -22,6 +22,8 @@ use gust_transport::BootClock;
 
 /// Queued events are returned for at most this long before the connections are read again.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Time for the relays to confirm a stopped output. It is well below a service manager's timeout.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Watches one channel at a time, and yields its verified parts in order.
 ///
@@ -121,6 +123,21 @@ impl Watcher {
             }
             self.driver.step().await;
             self.polled_at = self.driver.now().instant;
+        }
+    }
+
+    /// Ends the output before a signed end, and returns within about 5 s whether it is known to lack no saved video.
+    pub async fn stop_output(&mut self) -> bool {
+        let now = self.driver.now();
+        self.driver.node_mut().stop_output(now);
+        loop {
+            let confirmation = self.driver.node().get_confirmation();
+            if confirmation.is_some()
+                || self.driver.now().instant - now.instant >= CONFIRMATION_TIMEOUT
+            {
+                return confirmation == Some(true);
+            }
+            self.driver.step().await;
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod audience;
 mod coalescing;
+mod exit_codes;
 mod fixture;
 mod interrupted_shows;
 mod outages;

@@ -12,12 +12,12 @@ use gust_wire::{LiveMessage, Message};
 use crate::fixture::{Channel, RELAY_COUNT, SECOND, assert_parts, describe_events, list_losses};
 
 /// Cuts off the first five bootstrap relays and the first two homes.
-fn partition_minority(channel: &mut Channel) -> Zone {
+pub fn partition_minority(channel: &mut Channel) -> Zone {
     let homes = channel.list_ranks()[..2].to_vec();
     channel.partition_hosts((0..RELAY_COUNT).filter(|index| *index < 5 || homes.contains(index)))
 }
 
-fn wait_for_first_part(channel: &mut Channel, publisher: Client<Streamer>) {
+pub fn wait_for_first_part(channel: &mut Channel, publisher: Client<Streamer>) {
     channel.wait_until(90 * SECOND, |network| {
         !network.get_client(publisher).list_parts().is_empty()
     });
@@ -142,8 +142,7 @@ fn restart_gap_over_a_show_beyond_a_lasting_partition_ends_with_exit_code_4() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_pipe_without_a_link_to_a_registrar_confirms_a_restart_gap_over_a_show() {
+fn pipe_without_a_link_to_a_registrar_does_not_confirm_a_restart_gap_over_a_show() {
     let mut channel = Channel::start(0);
     for _ in 0..20 {
         channel.add_relay();
@@ -151,8 +150,7 @@ fn known_issue_pipe_without_a_link_to_a_registrar_confirms_a_restart_gap_over_a_
     channel.run_for_seconds(30);
     let minority = channel.list_ranks()[20..].to_vec();
     let exit_code = watch_restart_in_minority(&mut channel, minority, Playback::Streamed);
-    assert!(exit_code.is_some());
-    assert_eq!(exit_code, Some(4), "known issue");
+    assert_eq!(exit_code, Some(4));
 }
 
 #[test]

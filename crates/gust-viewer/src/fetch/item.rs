@@ -68,6 +68,11 @@ impl ItemBuilder<'_> {
             has_denial: search.has_denial(&(cursor..=last_sequence), |id| {
                 window.lacks_segment(search, id)
             }),
+            has_silent_holder: (search.list_possible_holders(&(cursor..=last_sequence), |id| {
+                window.lacks_segment(search, id)
+            }))
+            .iter()
+            .any(|&(_, is_silent)| is_silent),
             is_withheld: search.is_withheld(&(cursor..=last_sequence), |id| {
                 window.lacks_segment(search, id)
             }),

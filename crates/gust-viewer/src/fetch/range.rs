@@ -430,9 +430,15 @@ impl RangeFetcher {
         self.search.holders().estimate_sequence(self.started_at)
     }
 
-    /// Returns the highest sequence that can have begun by then, also by the local clock.
+    /// Returns the highest sequence that can have begun by then. Beside the time of a read quorum, the local clock
+    /// adds at most the second that rounding can lose.
     pub(super) fn estimate_last_sequence(&self) -> u64 {
-        (self.estimate_start_sequences().1).max(self.started_at.unix_ms / 1000)
+        let relay_sequence = self.estimate_start_sequences().1;
+        let max_sequence = match self.has_read_quorum() {
+            true => relay_sequence + 1,
+            false => u64::MAX,
+        };
+        (self.started_at.unix_ms / 1000).clamp(relay_sequence, max_sequence)
     }
 
     /// Returns whether a relay has sent the channel's records, or all have failed.

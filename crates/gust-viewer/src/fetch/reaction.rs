@@ -112,4 +112,9 @@ impl MissingReason {
             Self::Pending | Self::Unclosed | Self::Unconfirmed | Self::UnconfirmedKey
         )
     }
+
+    /// Returns whether the sequence is or may be saved, so that no output without it exits with code 0.
+    pub fn is_failure(self) -> bool {
+        self.is_uncertain() || select_reaction(Some(self), OutputKind::Fetch).action == Action::Exit
+    }
 }

@@ -10,6 +10,9 @@ use super::evidence::Evidence;
 use super::reaction::MissingReason;
 use super::types::{FetchedSegment, MissingRange};
 
+/// A publisher signs a broadcast's last record within this many seconds of its end, unless it has a backlog.
+const CLOSING_SECONDS: u64 = 60;
+
 /// What is known around sequences that no relay supplied.
 pub(super) struct Surroundings<'a> {
     pub evidence: &'a Evidence,
@@ -24,6 +27,8 @@ pub(super) struct Surroundings<'a> {
     pub has_read_quorum: bool,
     /// The holders that have not denied them are too few to have saved one.
     pub has_denial: bool,
+    /// A holder of them has not answered.
+    pub has_silent_holder: bool,
     /// Enough holders to have saved one of them list it, and do not send it. It may have no record.
     pub is_withheld: bool,
     /// The sequences that are neither past retention, nor later than the start of a fetch.
@@ -114,8 +119,12 @@ impl Surroundings<'_> {
                 true => self.require_denial(MissingReason::Revoked),
                 false => MissingReason::Superseded,
             },
+            // A revoked key can neither close its broadcast nor add to it.
             Some(own) if own.state == BroadcastState::Open => {
-                self.require_denial(MissingReason::Unclosed)
+                self.require_denial(match own.is_revoked {
+                    true => MissingReason::Revoked,
+                    false => MissingReason::Unclosed,
+                })
             }
             _ => MissingReason::NeverPublished,
         }
@@ -138,8 +147,15 @@ impl Surroundings<'_> {
                 return Some(self.explain_other_show(sequence));
             }
             SegmentStatus::Published(segment) => {
+                let may_be_held = segment.state == SaveState::Saved
+                    && self.has_silent_holder
+                    && self.is_saved_late(segment.broadcast);
+                let is_retained = self.is_retained(segment.broadcast);
+                if is_expired && may_be_held && !is_retained {
+                    return Some(MissingReason::Unconfirmed);
+                }
                 is_expired &=
-                    segment.state != SaveState::Pending || !self.is_retained(segment.broadcast);
+                    !(is_retained && (may_be_held || segment.state == SaveState::Pending));
                 segment.state
             }
             SegmentStatus::Revoked
@@ -242,6 +258,15 @@ impl Surroundings<'_> {
     /// sequence does not tell.
     fn is_retained(&self, broadcast: BroadcastId) -> bool {
         (self.previous).is_some_and(|previous| previous.broadcast == broadcast)
+    }
+
+    /// Returns whether `broadcast` may have been saved long after its end, and within the retention, which counts from
+    /// the save.
+    fn is_saved_late(&self, broadcast: BroadcastId) -> bool {
+        self.resolver.iter_broadcasts().any(|merged| {
+            let earliest = (merged.sequences().end + CLOSING_SECONDS).max(self.current.start);
+            merged.id() == broadcast && merged.record.signed_at_ms / 1000 >= earliest
+        })
     }
 
     fn has_record(&self, header: &SignedHeader) -> bool {

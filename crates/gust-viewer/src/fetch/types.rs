@@ -220,7 +220,7 @@ impl MissingRange {
 impl fmt::Display for MissingRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let explanation = match self.reason {
-            MissingReason::NeverPublished => "were never published",
+            MissingReason::NeverPublished => "were not found: no registered show has them",
             MissingReason::BeyondHead => {
                 "were not found: no registered broadcast reaches this late"
             }

@@ -233,6 +233,17 @@ impl Viewer {
         }
     }
 
+    /// Ends the output before a signed end, as at a signal, and releases no further part.
+    pub fn stop_output(&mut self, now: Now) {
+        self.events.is_paused = true;
+        self.update_session(now, |session, _| session.stop_output());
+    }
+
+    /// After [`Self::stop_output`], returns whether the output lacks no saved video, or `None` while relays are asked.
+    pub fn get_confirmation(&self) -> Option<bool> {
+        (self.session.as_ref()).map_or(Some(true), |session| session.get_confirmation())
+    }
+
     /// Changes [`ViewerConfig::requests_coalescing`], for example while a player is hidden.
     pub fn set_coalescing(&mut self, now: Now, is_requested: bool) {
         if std::mem::replace(&mut self.pool.config.requests_coalescing, is_requested)

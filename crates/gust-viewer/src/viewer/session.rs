@@ -164,6 +164,15 @@ impl Session {
         &self.liveness
     }
 
+    pub fn stop_output(&mut self) {
+        (self.cursor).stop_output(&self.timeline, self.authenticator.control());
+        self.request_maintenance();
+    }
+
+    pub fn get_confirmation(&self) -> Option<bool> {
+        self.cursor.get_confirmation()
+    }
+
     pub fn list_shows(&self) -> Option<Vec<Show>> {
         self.cursor.list_shows()
     }

@@ -313,7 +313,7 @@ fn rewinds_play_only_the_branch_that_a_vouch_decides_for() {
             } else {
                 viewer.wait_for_events("gap", 1);
             }
-            assert_eq!(viewer.wait_for_exit(), Some(0));
+            assert_eq!(viewer.wait_for_exit(), Some(if floor == 2 { 0 } else { 4 }));
             assert_eq!(viewer.read_stdout(), expected);
         }
     }
@@ -534,6 +534,23 @@ fn recording_starts_after_an_expired_range_inside_a_broadcast() {
         0,
         &format!("sequences {}", sequence + 2),
     );
+}
+
+#[test]
+fn recording_starts_after_the_last_of_many_expired_ranges() {
+    let cluster = Cluster::start(3, 3);
+    let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 8000;
+    let sequences = sequence..=sequence + 12;
+    let parts = create_stream(&create_key(1, sequence), sequences.clone(), 0);
+    store_parts(
+        &cluster,
+        3,
+        &Vec::from_iter(parts.chunks(5).step_by(2)).concat(),
+    );
+    let channel = parts[0].header.channel.to_string();
+    let output = run_fetch(&cluster, &channel, &sequences, &[]);
+    let note = format!("sequences {0} to {0} have expired", sequence + 11);
+    assert_failure(output, 0, &note);
 }
 
 #[test]

@@ -272,7 +272,8 @@ fn any_single_relay_supplies_a_fetch_and_a_rewind() {
         ];
         assert!(fetch_payload(&cluster, &cluster.channel, &sequences, &arguments[..2]) == payload);
         let mut viewer = cluster.spawn_viewer(&format!("viewer-{index}"), &arguments);
-        assert_eq!(viewer.wait_for_exit(), Some(0));
+        // One relay cannot rule out a later show.
+        assert_eq!(viewer.wait_for_exit(), Some(4));
         assert!(viewer.read_stdout() == payload);
     }
 }
@@ -285,7 +286,11 @@ fn each_failed_fetch_names_its_cause_and_leaves_the_output_unchanged() {
     fs::write(cluster.path("recording"), "earlier content").unwrap();
     let fetch_range = |sequences| run_fetch(&cluster, &cluster.channel, &sequences, &[]);
     assert_failure(fetch_range(first - 9000..=first - 8000), 1, "expired");
-    assert_failure(fetch_range(first - 100..=first - 1), 1, "never published");
+    assert_failure(
+        fetch_range(first - 100..=first - 1),
+        1,
+        "no registered show",
+    );
     assert_failure(fetch_range(last + 1..=last + 100), 1, "not found");
     assert_failure(fetch_range(last + 1..=first), 2, "greater than --to");
     (0..3).for_each(|index| cluster.kill_relay(index));

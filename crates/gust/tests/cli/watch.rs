@@ -208,6 +208,23 @@ fn watch_outlasts_relays_that_are_down_at_its_start() {
 }
 
 #[test]
+fn signal_ends_a_viewer_whose_named_pipe_has_no_reader() {
+    let cluster = Cluster::start(3, 3);
+    let status = Command::new("mkfifo").arg(cluster.path("pipe")).status();
+    assert!(status.unwrap().success());
+    let options = ["--output", "pipe", "--events", "viewer.jsonl"];
+    let arguments = ["watch", &cluster.channel, "--network", "network.toml"];
+    let arguments = [&arguments[..], &options].concat();
+    let mut viewer = Process::spawn(&cluster.path(""), "viewer", &arguments);
+    // The events file is created after the signal handlers.
+    wait_until("the events file", TIMEOUT, || {
+        cluster.path("viewer.jsonl").exists()
+    });
+    send_signal(viewer.child.id(), Signal::TERM);
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+}
+
+#[test]
 fn events_pipe_without_a_reader_blocks_neither_playback_nor_shutdown() {
     let cluster = Cluster::start(3, 3);
     let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);

@@ -23,7 +23,7 @@ use super::Fetch;
 
 /// How long unreachable segments are retried. It outlasts the restart of a relay.
 const RETRY_DURATION: Duration = Duration::from_secs(15);
-/// Fetches of one range. Each further one follows an expiry, a late upload, a revocation or a fork.
+/// Fetches of one range. Each further one follows a late upload, a revocation or a fork.
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// Returns the settings of `gust fetch` with these values of `--from` and `--to`.
@@ -164,6 +164,8 @@ impl RecordingFetch {
             };
             config.sequences = sequence..=*sequences.end();
             config.bounds = (config.bounds).map(|[_, last]| [Bound::Sequence(sequence), last]);
+            // The range has shrunk, so this is the first attempt at another one.
+            self.attempt_count = 0;
             return self.restart_fetch(vec![
                 format!(
                     "note: sequences {first} to {last} are left out, because a recording cannot span the expired ones after them; --from {first} --to {last} fetches those that remain"
@@ -182,7 +184,7 @@ impl RecordingFetch {
     fn restart_fetch(&mut self, notes: Vec<String>) -> Result<RecordingEvent, FetchError> {
         if self.attempt_count == MAX_ATTEMPT_COUNT {
             return Err(FetchError::Unavailable(format!(
-                "segments expired or were revoked or disputed during each of {MAX_ATTEMPT_COUNT} attempts"
+                "segments were uploaded late, revoked or disputed during each of {MAX_ATTEMPT_COUNT} attempts"
             )));
         }
         *self = Self {

@@ -146,6 +146,11 @@ impl FetchSummary {
                 }
             }
         }
+        // A newer show that was tried first may have forked from this one.
+        self.omitted.retain_mut(|range| {
+            range.first_sequence += u64::from(range.first_sequence == sequence);
+            range.first_sequence <= range.last_sequence
+        });
         self.add_sequence(&segment, [&segment]);
         self.last_header = Some(segment.last_header().clone());
         Ok(Some(RecordingEvent::Segment { segment, omission }))

@@ -345,6 +345,20 @@ impl Catalog {
         starts.filter(|&start| start >= position).min()
     }
 
+    /// Returns the span of the revoked broadcasts that begin from `position` on, up to `now_sequence`. A stolen key can
+    /// state any future sequence.
+    pub fn find_revoked_shows(
+        &self,
+        position: Position,
+        now_sequence: u64,
+    ) -> Option<Range<Position>> {
+        let revoked = (self.iter_extents())
+            .filter(|extent| extent.serial < self.floor && extent.get_start() >= position);
+        let start = revoked.clone().map(|extent| extent.get_start()).min()?;
+        let end = revoked.map(|extent| extent.end).max()?;
+        Some(start..end.min(Position::new(now_sequence, 0))).filter(|span| !span.is_empty())
+    }
+
     /// Returns the unrevoked broadcast whose end marker precedes `end`.
     pub fn find_signed_end(&self, end: Position) -> Option<Extent> {
         (self.iter_unrevoked())

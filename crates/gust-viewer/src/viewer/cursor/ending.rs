@@ -15,6 +15,8 @@ pub struct Ending {
     state: EndState,
     /// A gap or a pause may hold video that exists.
     is_unconfirmed: bool,
+    /// An earlier end of this session was unconfirmed.
+    has_warned: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +35,10 @@ impl Ending {
 
     pub fn is_unconfirmed(&self) -> bool {
         self.is_unconfirmed
+    }
+
+    pub fn has_ever_failed(&self) -> bool {
+        self.is_unconfirmed || self.has_warned
     }
 
     pub fn record_uncertain_gap(&mut self) {
@@ -84,13 +90,24 @@ impl Ending {
         }
         timeline.declare_skips(context.events);
         let has_unknown_gap = timeline.take_unknown_gap() && !timeline.playback().is_player();
-        if has_unknown_gap || self.is_unconfirmed || !is_answered {
+        let is_rewind_output = is_open_rewind && !timeline.playback().is_player();
+        // No read quorum rules out a later show. A pinned relay could forge one, and may lie in a minority.
+        let is_pinned_rewind = is_rewind_output && context.pool.config.is_pinned;
+        let now_sequence = context.estimate_unix_ms() / 1000;
+        if is_rewind_output
+            && is_answered
+            && let Some(positions) =
+                next.and_then(|next| catalog.find_revoked_shows(next, now_sequence))
+        {
+            timeline.skip_hole(positions.start, GapReason::Restart, context.events);
+            timeline.skip_hole(positions.end, GapReason::Revoked, context.events);
+            timeline.declare_skips(context.events);
+        }
+        if has_unknown_gap || self.is_unconfirmed || !is_answered || is_pinned_rewind {
+            self.has_warned = true;
             (context.events).push(ViewerEvent::Warning(ViewerWarning::Unconfirmed));
         }
-        *self = Self {
-            state: EndState::Reached,
-            ..Self::default()
-        };
+        (self.state, self.is_unconfirmed) = (EndState::Reached, false);
         timeline.finish_rewind();
     }
 }

@@ -40,8 +40,8 @@ use crate::{GapReason, Playback, StallReason, StartAt, ViewerEvent};
 
 /// The relays' time, by which a session dates its start and its reads, can be wrong by this many seconds.
 const CLOCK_ERROR_SECONDS: u64 = 2;
-/// A file that waits less was started together with its publisher, and does not depend on a read quorum at its end.
-const MIN_CHECKED_WAIT: Duration = Duration::from_secs(10);
+/// A file is incomplete if it is stopped while a published part is this many sequences ahead of it.
+const MAX_STOP_LAG_SEQUENCES: u64 = 3;
 
 #[derive(Debug)]
 pub(super) struct Cursor {
@@ -57,6 +57,8 @@ pub(super) struct Cursor {
     /// When the first relay answered the subscription.
     answered_at: Option<Instant>,
     revoked_at: Option<Instant>,
+    /// The application has ended the output, and awaits [`Self::get_confirmation`].
+    is_stopped: bool,
 }
 
 impl Cursor {
@@ -72,6 +74,7 @@ impl Cursor {
             has_lead_in: start == StartAt::Live,
             answered_at: None,
             revoked_at: None,
+            is_stopped: false,
         }
     }
 
@@ -268,15 +271,36 @@ impl Cursor {
         self.ending.record_uncertain_gap();
     }
 
+    /// Ends the output at the playback position, and starts to find out whether it is complete up to there.
+    pub fn stop_output(&mut self, timeline: &Timeline, control: &ChannelControl) {
+        let is_at_hole = (self.wait.as_ref())
+            .is_some_and(|wait| wait.is_blocking() && wait.hole.reason.is_failure());
+        let is_behind = timeline.next_position().is_some_and(|next| {
+            let first = Position::new(next.sequence + MAX_STOP_LAG_SEQUENCES, 0);
+            self.catalog.find_published(first).is_some()
+        });
+        let is_file = timeline.playback() == Playback::Lossless;
+        if is_at_hole || is_file && (is_behind || control.is_compromised()) {
+            self.ending.record_uncertain_gap();
+        }
+        self.is_stopped = true;
+    }
+
+    /// Returns whether the stopped output lacks no saved video, once its pauses are checked.
+    pub fn get_confirmation(&self) -> Option<bool> {
+        let has_failed = self.ending.has_ever_failed();
+        (has_failed || self.pauses.is_empty()).then_some(!has_failed)
+    }
+
     /// Adds the time for which a file has waited to the pauses, once its output has begun.
-    fn record_lead_in(&mut self, now: Now, timeline: &Timeline) {
+    fn record_lead_in(&mut self, context: &mut Context, timeline: &Timeline) {
         if let Some(first_sequence) = timeline.get_first_sequence()
             && std::mem::take(&mut self.has_lead_in)
             && timeline.playback() == Playback::Lossless
-            && now.instant - timeline.started_at() >= MIN_CHECKED_WAIT
         {
-            let start = self.create_entry().estimate_start(now, timeline);
-            (self.pauses).add_pause(start.sequence + CLOCK_ERROR_SECONDS..first_sequence);
+            let start = self.create_entry().estimate_start(context.now, timeline);
+            let sequences = start.sequence + CLOCK_ERROR_SECONDS..first_sequence;
+            self.pauses.add_lead_in(context, sequences);
         }
     }
 
@@ -288,9 +312,10 @@ impl Cursor {
         control: &ChannelControl,
         raid_sequence: Option<u64>,
     ) {
-        self.record_lead_in(context.now, timeline);
+        self.record_lead_in(context, timeline);
         (self.catalog).set_raid_sequence(raid_sequence.filter(|_| timeline.is_complete_output()));
         if raid_sequence.is_some()
+            || self.is_stopped
             || timeline.has_reached_end() && !timeline.is_rewinding()
             || self.ending.state() != EndState::NotReached
         {
@@ -465,20 +490,26 @@ impl Cursor {
             true => GapReason::Restart,
             false => GapReason::Unknown,
         };
-        self.record_pause(timeline, start..end, reason);
+        self.record_pause(context, timeline, start..end, reason);
         timeline.skip_pause(end, reason, context.events);
         true
     }
 
     /// Remembers a `restart` gap over `positions` for the check. A player claims nothing about what it skips.
-    fn record_pause(&mut self, timeline: &Timeline, positions: Range<Position>, reason: GapReason) {
+    fn record_pause(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+        positions: Range<Position>,
+        reason: GapReason,
+    ) {
         if reason == GapReason::Restart
             && timeline.has_started()
             && !timeline.playback().is_player()
         {
             let first_sequence = positions.start.sequence + u64::from(positions.start.part > 0);
             self.pauses
-                .add_pause(first_sequence..positions.end.sequence);
+                .add_pause(context, first_sequence..positions.end.sequence);
         }
     }
 
@@ -648,7 +679,7 @@ impl Cursor {
             }
             return false;
         }
-        if hole.reason.is_uncertain() {
+        if hole.reason.is_failure() {
             self.ending.record_uncertain_gap();
         }
         let reason = match reaction.action {
@@ -660,7 +691,7 @@ impl Cursor {
             Action::Play | Action::Skip | Action::Exit => GapReason::Restart,
         };
         if !needs_quorum && hole.reason != MissingReason::Superseded {
-            self.record_pause(timeline, hole.start..hole.end, reason);
+            self.record_pause(context, timeline, hole.start..hole.end, reason);
         }
         timeline.skip_hole(hole.end, reason, context.events);
         if let Some(serial) = signed_end {

@@ -1,7 +1,8 @@
 //! Checks the times between broadcasts that a session has passed before any record could confirm them.
 //!
-//! That needs a read quorum, since a session's control relays may all lie on one side of a partition. A large audience of
-//! pipes would overload the registrars, so a pipe asks them only if it has a link to one, which their capacity bounds.
+//! That needs a read quorum, since a session's control relays may all lie on one side of a partition. A large audience would
+//! overload the registrars, so each session reads at a random time after its pause. If the output ends before that, a
+//! pipe reads only if it has a link to a registrar, which their capacity bounds, and is otherwise unconfirmed.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,10 +21,18 @@ use crate::{Playback, RecordQuery};
 const MAX_PAUSE_COUNT: usize = 1024;
 /// Time for registrars that are busy with the show's other files.
 const QUORUM_RETRY_DURATION: Duration = Duration::from_secs(15);
+/// The seconds from a pause to the read of the registrars. An audience of 150,000 makes about 500 reads a second.
+const READ_DELAY_SECONDS: Range<u64> = 10..300;
 
 #[derive(Debug, Default)]
 pub struct Pauses {
     unchecked: Vec<Range<u64>>,
+    /// When the registrars are read for `unchecked`, unless a check begins before.
+    read_at: Option<Instant>,
+    /// That read while it runs, and the end of the last pause before it.
+    early_read: Option<(Box<RecordQuery>, u64)>,
+    /// A quorum has answered after the pauses that end by this sequence.
+    read_sequence: u64,
     check: Option<Box<Check>>,
     /// One may hold video that exists.
     has_failed: bool,
@@ -55,13 +64,47 @@ impl Check {
     }
 }
 
+fn create_query(context: &mut Context, control: &ChannelControl) -> Box<RecordQuery> {
+    let (config, rng) = (context.pool.build_current_config(), context.pool.rng.fork());
+    let query = RecordQuery::new(context.now.instant, &config, control.channel(), rng);
+    Box::new(query.with_retry_duration(QUORUM_RETRY_DURATION))
+}
+
+/// Returns whether a quorum has answered, once `query` has ended. `catalog` then has its records.
+fn advance_query(
+    query: &mut RecordQuery,
+    context: &mut Context,
+    catalog: &mut Catalog,
+) -> Option<bool> {
+    let result = query.advance_query(context.now.instant, &mut context.pool.outbox)?;
+    let records = query.round().records().iter_records();
+    Some(catalog.insert_records(records).is_ok() && result.is_ok())
+}
+
 impl Pauses {
-    pub fn add_pause(&mut self, sequences: Range<u64>) {
+    /// Adds the time before a file's first part. Few files start just before their show, so those read at once, and do
+    /// not depend on a quorum at their end.
+    pub fn add_lead_in(&mut self, context: &mut Context, sequences: Range<u64>) {
+        if !sequences.is_empty() && sequences.end - sequences.start < READ_DELAY_SECONDS.start {
+            self.read_at = Some(context.now.instant);
+        }
+        self.add_pause(context, sequences);
+    }
+
+    pub fn add_pause(&mut self, context: &mut Context, sequences: Range<u64>) {
+        if sequences.is_empty() {
+            return;
+        }
+        self.read_at.get_or_insert_with(|| {
+            let Range { start, end } = READ_DELAY_SECONDS;
+            context.now.instant
+                + Duration::from_millis(context.pool.rng.u64(start * 1000..end * 1000))
+        });
         if self.unchecked.len() == MAX_PAUSE_COUNT {
             let age = sequences.end.saturating_sub(self.unchecked.remove(0).end);
             self.has_failed |= age < RETENTION.as_secs();
         }
-        (self.unchecked).extend(Some(sequences).filter(|sequences| !sequences.is_empty()));
+        self.unchecked.push(sequences);
     }
 
     /// Returns whether every pause has been checked.
@@ -79,6 +122,9 @@ impl Pauses {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
+        if let Some((query, _)) = &self.early_read {
+            return query.poll_timeout();
+        }
         match &self.check.as_ref()?.quorum {
             QuorumRead::Running(query) => query.poll_timeout(),
             _ => None,
@@ -86,10 +132,12 @@ impl Pauses {
     }
 
     /// Starts to check the pauses so far, unless a check is running.
-    pub fn start_check(&mut self, now: Instant, pool: &Pool) {
+    pub fn start_check(&mut self, now: Instant, pool: &mut Pool) {
         if self.check.is_none() && !self.unchecked.is_empty() {
+            self.cancel_early_read(now, pool);
+            let is_read = (self.unchecked.iter()).all(|pause| pause.end <= self.read_sequence);
             let quorum = match pool.config.playback {
-                _ if pool.config.is_pinned => QuorumRead::Finished,
+                _ if pool.config.is_pinned || is_read => QuorumRead::Finished,
                 Playback::Lossless => QuorumRead::Due,
                 _ => QuorumRead::Undecided,
             };
@@ -101,9 +149,44 @@ impl Pauses {
         }
     }
 
+    fn cancel_early_read(&mut self, now: Instant, pool: &mut Pool) {
+        self.read_at = None;
+        if let Some((mut query, _)) = self.early_read.take() {
+            query.close_connections(now, &mut pool.outbox);
+        }
+    }
+
+    /// Reads the registrars once that is due. After a failure, the check does so again.
+    fn advance_early_read(
+        &mut self,
+        context: &mut Context,
+        catalog: &mut Catalog,
+        control: &ChannelControl,
+    ) {
+        if self.early_read.is_none()
+            && !context.pool.config.is_pinned
+            && (self
+                .read_at
+                .take_if(|read_at| *read_at <= context.now.instant))
+            .is_some()
+            && let Some(end) = self.unchecked.iter().map(|pause| pause.end).max()
+        {
+            self.early_read = Some((create_query(context, control), end));
+        }
+        if let Some((query, end)) = &mut self.early_read
+            && let Some(has_quorum) = advance_query(query, context, catalog)
+        {
+            if has_quorum {
+                self.read_sequence = *end;
+            }
+            self.early_read = None;
+        }
+    }
+
     /// Returns `input` if it is not for the check.
     pub fn handle_input(&mut self, now: Instant, input: Input, pool: &mut Pool) -> Option<Input> {
-        match self.check.as_mut().and_then(|check| check.get_query_mut()) {
+        let early_query = self.early_read.as_mut().map(|(query, _)| &mut **query);
+        match early_query.or(self.check.as_mut().and_then(|check| check.get_query_mut())) {
             Some(query) => query.handle_input(now, input, &mut pool.outbox),
             None => Some(input),
         }
@@ -117,29 +200,27 @@ impl Pauses {
         (control, flood): (&ChannelControl, &FloodRead),
     ) {
         let (now, Some(check)) = (context.now.instant, &mut self.check) else {
-            return;
+            return self.advance_early_read(context, catalog, control);
         };
         if matches!(check.quorum, QuorumRead::Undecided) {
             if !flood.has_read_since(check.started_at) && now - check.started_at < CLOSE_TIMEOUT {
                 return;
             }
-            check.quorum = match flood.lacks_registrar_link(check.started_at) {
+            let lacks_link = flood.lacks_registrar_link(check.started_at);
+            self.has_failed |= lacks_link;
+            check.quorum = match lacks_link {
                 true => QuorumRead::Finished,
                 false => QuorumRead::Due,
             };
         }
         if matches!(check.quorum, QuorumRead::Due) {
-            let (config, rng) = (context.pool.build_current_config(), context.pool.rng.fork());
-            let query = RecordQuery::new(now, &config, control.channel(), rng);
-            check.quorum =
-                QuorumRead::Running(Box::new(query.with_retry_duration(QUORUM_RETRY_DURATION)));
+            check.quorum = QuorumRead::Running(create_query(context, control));
         }
         if let Some(query) = check.get_query_mut() {
-            let Some(result) = query.advance_query(now, &mut context.pool.outbox) else {
+            let Some(has_quorum) = advance_query(query, context, catalog) else {
                 return;
             };
-            let records = query.round().records().iter_records();
-            self.has_failed |= catalog.insert_records(records).is_err() || result.is_err();
+            self.has_failed |= !has_quorum;
             check.quorum = QuorumRead::Finished;
         }
         let unix_seconds = context.estimate_unix_ms() / 1000;
@@ -160,6 +241,7 @@ impl Pauses {
     }
 
     pub fn close_connections(&mut self, pool: &mut Pool) {
+        self.cancel_early_read(Instant::default(), pool);
         if let Some(check) = self.check.take()
             && let QuorumRead::Running(mut query) = check.quorum
         {

@@ -12,5 +12,6 @@ mod model;
 mod network;
 mod overload;
 mod polling;
+mod reasons;
 mod relay;
 mod shows;

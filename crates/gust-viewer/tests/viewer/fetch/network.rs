@@ -448,7 +448,7 @@ impl ScriptedRelays for ModelNetwork {
             let peer = Some(relay.advertisement.id());
             let welcome = create_welcome(
                 &relay.advertisement,
-                self.now().unix_ms + relay.clock_offset_ms,
+                (self.now().unix_ms).saturating_add_signed(relay.clock_offset_ms),
             );
             inputs.push_event(established_at_ms, Input::Connected { connection, peer });
             inputs.push_event(

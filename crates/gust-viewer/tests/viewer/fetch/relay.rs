@@ -71,7 +71,7 @@ pub struct ModelRelay {
     pub round_trip_ms: u64,
     /// During this interval the relay has no connections and refuses new ones.
     pub downtime_ms: std::ops::Range<u64>,
-    pub clock_offset_ms: u64,
+    pub clock_offset_ms: i64,
     pub started_at_sequence: u64,
     pub retained_from_sequence: u64,
     pub rebuilding_through_sequence: Option<u64>,

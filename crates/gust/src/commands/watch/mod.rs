@@ -74,7 +74,14 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     let mut reporter = Reporter::new(args.events.as_deref(), config.is_pinned)?;
     let mut output = match (&args.output, &args.hls) {
         (None, Some(_)) => Output::default(),
-        (path, _) => Output::open(path.as_deref())?,
+        // Opening a named pipe blocks until it has a reader.
+        (path, _) => {
+            let path = path.clone();
+            tokio::select! {
+                output = tokio::task::spawn_blocking(move || Output::open(path.as_deref())) => output??,
+                () = shutdown.recv() => return reporter.finish_report(),
+            }
+        }
     };
     let mut hls = match &args.hls {
         Some(address) => Some(
@@ -142,7 +149,22 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             () = tokio::time::sleep(hls::REQUEST_POLL_INTERVAL), if is_hls_full => continue,
             Some(()) = OptionFuture::from(drain_deadline.map(sleep_until)) => continue,
             Some(()) = OptionFuture::from(hls.as_mut().map(HlsOutput::apply_previous_record)) => continue,
-            () = shutdown.recv() => break output.close().await?,
+            () = shutdown.recv() => {
+                // A second signal ends the wait for a stalled disk or for the relays.
+                let stop = async {
+                    output.close().await?;
+                    anyhow::Ok(watcher.stop_output().await)
+                };
+                let is_confirmed = tokio::select! {
+                    biased;
+                    result = stop => result?,
+                    () = shutdown.recv() => false,
+                };
+                if !is_confirmed {
+                    reporter.report_unconfirmed();
+                }
+                break;
+            }
         };
         reporter.report_event(&event, &watcher)?;
         if let Some((channel, sequence)) = hls.as_mut().and_then(|hls| hls.handle_event(&event)) {

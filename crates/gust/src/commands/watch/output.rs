@@ -112,15 +112,22 @@ impl Output {
         }
     }
 
+    /// Ends the output at a signal. Fails if a regular file lacks media that could have been decoded.
     pub async fn close(mut self) -> anyhow::Result<()> {
-        if self.is_writing()
-            && let Ok(result) = tokio::time::timeout(CLOSE_TIMEOUT, self.finish_write()).await
-        {
-            result?;
+        if !self.is_regular_file {
+            if self.is_writing()
+                && let Ok(result) = tokio::time::timeout(CLOSE_TIMEOUT, self.finish_write()).await
+            {
+                result?;
+            }
+            return Ok(());
         }
-        match self.writer.map(OutputWriter::finish_output) {
-            Some(Err(error @ OutputError::KeptAdts(_))) => Err(error.into()),
-            _ => Ok(()),
+        if self.is_writing() {
+            self.finish_write().await?;
+        }
+        match self.writer.map_or(Ok(()), OutputWriter::finish_output) {
+            Err(OutputError::NoKeyframe) => Ok(()),
+            result => result.context("the output file is incomplete"),
         }
     }
 }
@@ -166,6 +173,20 @@ mod tests {
         write_audio(&mut output, 48_000);
         output.close().await.unwrap();
         assert_eq!(&std::fs::read(&file).unwrap()[28..32], b"mdat");
+    }
+
+    #[tokio::test]
+    async fn shutdown_fails_if_the_file_could_not_hold_all_media() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut output = Output::open(Some(file.path())).unwrap();
+        write_audio(&mut output, 48_000);
+        let part = PlayedPart {
+            payload: bytes::Bytes::from_static(b"a byte stream"),
+            ..PlayedPart::default()
+        };
+        output.writer.as_mut().unwrap().write_part(part).unwrap();
+        let error = output.close().await.unwrap_err();
+        assert!(format!("{error:#}").contains("the output file is incomplete"));
     }
 
     #[test]

@@ -23,7 +23,7 @@ pub struct Reporter {
     started_at: Instant,
     /// `--only-relay` was given.
     is_pinned: bool,
-    /// A show has ended, and the output may lack some of it.
+    /// The output may lack saved video.
     is_unconfirmed: bool,
     played_bytes: Option<u64>,
 }
@@ -76,14 +76,17 @@ impl Reporter {
                 self.log_message(&format!("the streamer raids {target}"));
                 self.events.write_event("raid", json!({"target": target}))
             }
-            ViewerEvent::Warning(ViewerWarning::Unconfirmed) => {
-                self.is_unconfirmed = true;
-                self.events.write_event("unconfirmed", json!({}))
-            }
+            ViewerEvent::Warning(ViewerWarning::Unconfirmed) => self.report_unconfirmed(),
             ViewerEvent::Warning(warning) => self.report_warning(*warning, watcher)?,
             ViewerEvent::Header(_) | ViewerEvent::Shows => {}
         }
         Ok(())
+    }
+
+    /// Reports that the output may lack saved video.
+    pub fn report_unconfirmed(&mut self) {
+        self.is_unconfirmed = true;
+        self.events.write_event("unconfirmed", json!({}));
     }
 
     /// Closes the events file, and fails if the output is unconfirmed.

@@ -1,0 +1,60 @@
+//! A fetch doubts what a holder may still have, and nothing else.
+
+use gust_log::BroadcastRecord;
+use gust_log::BroadcastState::{Ended, Open};
+use gust_viewer::fetch::{FetchItem, MissingReason};
+
+use super::network::{FIRST, create_relays, sign_revocation};
+use super::shows::*;
+
+#[test]
+fn segment_of_a_late_backlog_has_not_expired_while_its_holders_are_silent() {
+    let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 6, true));
+    let stored = &parts[..2 * PARTS_PER_SEGMENT];
+    for (signed_offset, silent_count, reason) in [
+        (3000, 2, MissingReason::Unreachable),
+        (3000, 0, MissingReason::Expired),
+        (6, 2, MissingReason::Expired),
+    ] {
+        let mut relays = create_relays();
+        let record = BroadcastRecord {
+            signed_at_ms: (FIRST + signed_offset) * 1000,
+            ..create_record(&key, &parts, Ended, 0..3)
+        };
+        add_broadcast(&mut relays, &key, stored, record);
+        (relays.iter_mut()).for_each(|relay| relay.retained_from_sequence = FIRST + 100);
+        silence_relays(&mut relays[..silent_count]);
+        let items = start_fetch(&relays, create_bounds(0, 5)).finish_fetch();
+        assert_eq!(items.iter().find_map(FetchItem::get_defect), Some(reason));
+    }
+}
+
+#[test]
+fn fast_local_clock_adds_no_future_sequences_to_a_live_show() {
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 3570, 10, false));
+    add_show(&mut relays, &get_identity_key(), &parts, Open, 0..5);
+    (relays.iter_mut()).for_each(|relay| relay.clock_offset_ms = -20_000);
+    let (exit_code, fetched, _) = judge_fetch(&mut start_fetch(&relays, LAST_SHOW));
+    assert!(
+        exit_code == 0 && parts.starts_with(&fetched) && fetched.len() >= 8 * PARTS_PER_SEGMENT
+    );
+}
+
+#[test]
+fn open_broadcast_of_a_revoked_thief_leaves_no_doubt_about_the_streamers_show() {
+    let mut relays = create_relays();
+    let (own, stolen) = (
+        sign_broadcast(&[], 2, 0, 10, true),
+        sign_broadcast(&[], 1, 2, 3, false),
+    );
+    add_show(&mut relays, &get_identity_key(), &own, Ended, 0..5);
+    add_show(
+        &mut relays,
+        &get_exported_key(&stolen),
+        &stolen,
+        Open,
+        5..10,
+    );
+    (relays.iter_mut()).for_each(|relay| relay.records.push(sign_revocation(2)));
+    assert_output(&relays, LAST_SHOW, 0, &own);
+}
