@@ -84,13 +84,15 @@ fn assert_no_violation(seeds: &[u64], known_classes: &[Class]) {
 }
 
 #[test]
-#[ignore = "any change of timing can hide it in these seeds"]
-#[should_panic(expected = "known issue")]
-fn known_issue_gap_has_a_false_reason_if_a_partition_hides_the_records_of_a_revocation() {
-    assert_no_violation(
-        &[801_744, 804_748, 806_258],
-        &[Class::ViewerDeniesSavedVideo],
-    );
+fn gap_has_no_false_reason_if_a_partition_hides_the_records_of_a_revocation() {
+    for seed in [801_744, 804_748, 806_258, 900_375] {
+        let report = run_seeds(seed..seed + 1, None);
+        let seeds = report.list_seeds_by_class();
+        assert!(
+            !seeds.contains_key(&Class::ViewerDeniesSavedVideo),
+            "{report}"
+        );
+    }
 }
 
 #[test]

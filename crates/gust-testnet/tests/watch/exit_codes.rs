@@ -7,11 +7,11 @@ use futures_util::future::{Either, select};
 use gust_net::client::Watcher;
 use gust_publisher::Credentials;
 use gust_testnet::{Client, Spool, Streamer, Task};
-use gust_viewer::{Playback, StartAt};
+use gust_viewer::{GapReason, Playback, StartAt};
 use gust_wire::{ArchiveMessage, Message};
 
 use crate::fixture::{Channel, RELAY_COUNT, SECOND, assert_parts, list_losses};
-use crate::unseen_video::{partition_minority, wait_for_first_part};
+use crate::unseen_video::{list_gaps, partition_minority, wait_for_first_part};
 
 /// Starts a viewer that gets a signal after `seconds`, and returns whether its output is confirmed.
 fn start_stopped_viewer(
@@ -128,7 +128,8 @@ fn file_exits_0_after_a_short_wait_although_most_relays_fail_later() {
     for index in channel.list_ranks()[8..].to_vec() {
         channel.cut_power(index);
     }
-    channel.finish_show(publisher, 20);
+    channel.run_for_seconds(20);
+    channel.update_client(publisher, Streamer::finish_input);
     channel.assert_complete(viewer, 10 * SECOND, &[publisher]);
 }
 
@@ -145,6 +146,34 @@ fn pinned_rewind_exits_4_at_the_end_of_the_newest_show_that_its_relay_knows() {
     });
     let outcome = channel.wait_for_exit(viewer, 10 * SECOND, 4);
     assert_parts(&outcome, &channel.list_parts(&[publisher]));
+}
+
+#[test]
+fn pipe_does_not_call_a_show_revoked_that_it_missed_after_a_revocation() {
+    let mut channel = Channel::start(0);
+    let viewer = channel.start_viewer(Playback::Streamed, StartAt::Live);
+    let credentials = Credentials::Session(channel.export_key());
+    let revoked = channel.start_show_with(credentials, Spool::default());
+    channel.run_for_seconds(6);
+    channel.revoke_key(revoked);
+    let zone = partition_minority(&mut channel);
+    channel.set_zone(viewer, zone);
+    channel.run_for_seconds(3);
+    let missed = channel.start_show();
+    wait_for_first_part(&mut channel, missed);
+    channel.finish_show(missed, 8);
+    let last = channel.restart_show(missed);
+    channel.run_for_seconds(15);
+    channel.heal_partitions();
+    channel.finish_show(last, 20);
+    let outcome = channel.wait_for_exit(viewer, 10 * SECOND, 0);
+    let position = channel.list_parts(&[missed])[0].header.position;
+    let gaps = list_gaps(&outcome);
+    let gap = gaps
+        .iter()
+        .find(|gap| (gap.first..=gap.last).contains(&position));
+    assert_eq!(gap.map(|gap| gap.reason), Some(GapReason::Late), "{gaps:?}");
+    assert_eq!(gaps[0].reason, GapReason::Revoked);
 }
 
 #[test]

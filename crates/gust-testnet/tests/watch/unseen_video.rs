@@ -23,7 +23,7 @@ pub fn wait_for_first_part(channel: &mut Channel, publisher: Client<Streamer>) {
     });
 }
 
-fn list_gaps(outcome: &WatchOutcome) -> Vec<Gap> {
+pub fn list_gaps(outcome: &WatchOutcome) -> Vec<Gap> {
     let gaps = outcome.events.iter().filter_map(|(_, event)| match event {
         ViewerEvent::Gap(gap) => Some(*gap),
         _ => None,

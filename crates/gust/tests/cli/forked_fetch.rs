@@ -541,7 +541,8 @@ fn recording_starts_after_the_last_of_many_expired_ranges() {
     let cluster = Cluster::start(3, 3);
     let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 8000;
     let sequences = sequence..=sequence + 12;
-    let parts = create_stream(&create_key(1, sequence), sequences.clone(), 0);
+    let key = create_session_key(&derive_key("channel", 0), 1, sequences.clone());
+    let parts = create_stream(&key, sequences.clone(), 0);
     store_parts(
         &cluster,
         3,

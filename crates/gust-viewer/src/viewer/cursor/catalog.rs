@@ -15,6 +15,8 @@ pub const RETENTION: Duration = Duration::from_secs(7200);
 const MAX_RECORD_COUNT: usize = 8 * MAX_CHANNEL_RECORD_COUNT;
 /// Broadcasts whose highest header is kept.
 const MAX_HEAD_COUNT: usize = 8;
+/// A connected publisher's first record reaches every relay within this many seconds of the first part.
+const RECORD_DELAY_SECONDS: u64 = 10;
 
 #[derive(Debug)]
 pub struct Catalog {
@@ -219,6 +221,14 @@ impl Catalog {
             (extent.get_start()..extent.end).contains(&position)
                 && !self.records.has_record(extent.id)
         })
+    }
+
+    /// Returns whether the channel has a revocation, and the record of the first broadcast after `position` is overdue.
+    pub fn lacks_record_after_revocation(&self, position: Position, now_sequence: u64) -> bool {
+        self.floor > 0
+            && self.find_next_start(position).is_some_and(|start| {
+                self.is_unrecorded(start) && now_sequence >= start.sequence + RECORD_DELAY_SECONDS
+            })
     }
 
     /// Returns whether the last broadcast that begins by `position` has neither a record nor an end marker. The identity

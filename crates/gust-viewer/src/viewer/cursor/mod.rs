@@ -34,7 +34,7 @@ use super::context::Context;
 use super::key_gate::KeyGate;
 use super::link::{Link, REPLY_TIMEOUT};
 use super::pool::Pool;
-use super::timeline::{HOLE_TIMEOUT, Timeline, is_running};
+use super::timeline::{HOLE_TIMEOUT, MEMORY_SEQUENCES, Timeline, is_running};
 use crate::fetch::{Action, MissingReason, OutputKind, select_reaction};
 use crate::{GapReason, Playback, StallReason, StartAt, ViewerEvent};
 
@@ -258,7 +258,28 @@ impl Cursor {
         if self.answered_at.is_none() && context.pool.links.iter().any(Link::has_replied) {
             self.answered_at = Some(context.now.instant);
         }
+        self.limit_revoked_gap(context, timeline);
         self.create_entry().update_position(context, timeline);
+    }
+
+    /// Ends a pipe's `revoked` gap at the revocation, if it did not see the next broadcast begin. It may have missed
+    /// others too, so the rest is `late`.
+    fn limit_revoked_gap(&mut self, context: &mut Context, timeline: &mut Timeline) {
+        let (now, now_sequence) = (context.now.instant, context.estimate_unix_ms() / 1000);
+        if timeline.playback() == Playback::Streamed
+            && timeline.is_stopped_by_revocation()
+            && timeline.next_position().is_none()
+            && let Some(revoked_at) = self.revoked_at
+            && let Some(head) = timeline.window.head()
+            && let start_sequence = head.header.broadcast.first_sequence
+            && let revoked_sequence = now_sequence - (now - revoked_at).as_secs()
+            && start_sequence > revoked_sequence + MEMORY_SEQUENCES
+            && head.position.sequence > start_sequence + MEMORY_SEQUENCES
+        {
+            self.revoked_at = None;
+            timeline.declare_gap_before(Position::new(revoked_sequence + 1, 0), context.events);
+            timeline.record_interruption(now_sequence);
+        }
     }
 
     /// Returns whether a pause that the session has passed awaits its check.
@@ -619,6 +640,18 @@ impl Cursor {
             && !archive.has_quorum_since(compute_end_time(context, hole))
         {
             hole.reason = MissingReason::Unconfirmed;
+        }
+        // After a revocation, a broadcast links to nothing. Only its record tells whether its show began earlier.
+        if needs_quorum
+            && matches!(
+                hole.reason,
+                MissingReason::NeverPublished | MissingReason::BeyondHead
+            )
+            && self
+                .catalog
+                .lacks_record_after_revocation(hole.start, context.estimate_unix_ms() / 1000)
+        {
+            hole.reason = MissingReason::Unclosed;
         }
         let output = match timeline.playback() {
             _ if timeline.is_rewinding() => OutputKind::Rewind,
