@@ -42,7 +42,8 @@ pub(super) struct KeyGate {
     has_second_answer: bool,
     /// The session has started a source check, and waits for it.
     is_checking_sources: bool,
-    /// A rewind through relays that cannot catch up gets its records from the fetch.
+    /// A rewind through relays that cannot catch up gets its records from the fetch. One holder may supply
+    /// those, so an exported key waits for the subscriptions to the holders, or for a read quorum.
     relies_on_fetch: bool,
 }
 
@@ -88,7 +89,8 @@ impl KeyGate {
 
     /// The same for a segment from the archive.
     pub fn allows_saved_key(&self, delegation: &Signed<Delegation>) -> bool {
-        self.allows_key(delegation) || self.relies_on_fetch && !self.is_checking_sources
+        self.allows_key(delegation)
+            || self.relies_on_fetch && !self.is_checking_sources && !delegation.may_sign_freshness()
     }
 
     /// Returns whether the key of `delegation` may have leaked, and no proof rules out its revocation.

@@ -7,11 +7,13 @@ use gust_log::{
     ChannelAttribute, ChannelProfile, ControlRecord, IdentityFreshness, LogWriter, PartDraft,
     Payload, restrict_key,
 };
-use gust_viewer::{ViewerEvent, ViewerState};
-use gust_wire::SessionMessage;
+use gust_viewer::{StartAt, ViewerEvent, ViewerState};
+use gust_wire::{LiveMessage, Message, ReferralReason, SessionMessage};
 
 use crate::handover::sign_proofs_with_identity;
-use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_revocation, get_identity};
+use crate::harness::{
+    BASE, Harness, JOIN_MS, create_key, create_revocation, get_channel, get_identity,
+};
 use crate::raid::create_notice;
 
 /// Replaces the stream by one of a publisher that holds the identity key.
@@ -165,4 +167,25 @@ fn a_backlog_across_a_change_of_automatic_keys_plays_on_one_relay() {
     harness.relays[0].is_paused = false;
     harness.run_for(4000);
     assert_eq!(harness.list_plays()[0].1.part.header.serial(), 1);
+}
+
+#[test]
+fn a_rewind_does_not_play_an_exported_key_on_the_listing_of_one_relay() {
+    let mut harness = pause_honest_relays(1..5, 2);
+    harness.relays[0].archive = Some(harness.relays[0].parts[..100].to_vec());
+    harness.relays[0].filter = Some(Box::new(|message| match message {
+        Message::Live(LiveMessage::Subscribed { channel, .. }) => {
+            let referral = LiveMessage::Referral {
+                channel,
+                reason: ReferralReason::Unsynchronized,
+                relays: Vec::new(),
+                retry_after_ms: 1000,
+            };
+            vec![(0, referral.into())]
+        }
+        message => vec![(0, message)],
+    }));
+    (harness.viewer).watch(harness.now(), get_channel(), StartAt::Sequence(BASE));
+    harness.run_for(30_000);
+    assert_eq!(harness.list_plays().len(), 0);
 }
