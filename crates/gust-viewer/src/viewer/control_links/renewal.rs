@@ -19,6 +19,8 @@ use crate::viewer::pool::{Pool, is_certified};
 const SAMPLE_LENGTH: usize = 16;
 /// From the replacement of a lost link to the round. It spreads the requests of that relay's viewers.
 const LOSS_DELAY_MS: Range<u64> = 500..2000;
+/// The least such delay after an outage or an overload, from which all viewers recover together.
+const OUTAGE_DELAY: Duration = Duration::from_secs(30);
 /// Without a loss all links may collude, so a round after one to two such intervals also asks a relay that is no link.
 const MIN_INTERVAL: Duration = Duration::from_secs(1800);
 /// Limit on a round, and the time for which a relay that has failed is passed over.
@@ -63,6 +65,11 @@ impl Renewal {
         }
     }
 
+    /// Returns one to two times `duration`, by this viewer's random key.
+    fn extend_by_jitter(&self, duration: Duration) -> Duration {
+        duration + Duration::from_secs((self.key.value >> 8) % duration.as_secs())
+    }
+
     pub fn iter_absent(&self) -> impl Iterator<Item = AddressKey> {
         self.absent.iter().map(|entry| entry.0)
     }
@@ -101,12 +108,15 @@ impl Pool {
                 && (!round.awaited.is_empty() && elapsed < REPLY_TIMEOUT
                     || self.apply_sample(instant, &round));
             self.control_links.renewal.round = is_running.then_some(round);
-        } else if !is_failing {
+        } else if is_failing {
             let renewal = &mut self.control_links.renewal;
-            let jitter = Duration::from_secs((renewal.key.value >> 8) % MIN_INTERVAL.as_secs());
-            let due_at = *renewal
-                .due_at
-                .get_or_insert(instant + MIN_INTERVAL + jitter);
+            if !renewal.lost.is_empty() {
+                renewal.loss_due_at = Some(instant + renewal.extend_by_jitter(OUTAGE_DELAY));
+            }
+        } else {
+            let renewal = &mut self.control_links.renewal;
+            let interval = renewal.extend_by_jitter(MIN_INTERVAL);
+            let due_at = *renewal.due_at.get_or_insert(instant + interval);
             let is_back = |address| {
                 (self.links.iter()).any(|link| link.address == address && link.is_connected())
             };
