@@ -145,6 +145,7 @@ fn build_setup() -> Setup {
         load_end_time,
         end_time: load_end_time + SECOND,
         retention: 7200 * SECOND,
+        uses_wide_storage: true,
         offer_duration: PART_DURATION,
         clock_error: 0,
         clock_uncertainty: 0,

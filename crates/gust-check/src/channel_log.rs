@@ -75,6 +75,8 @@ pub struct Knowledge {
 pub struct SegmentLog {
     pub acks: Vec<(Time, RelayIndex, Digest)>,
     pub saved_time: Option<Time>,
+    /// When the streamer deleted its file.
+    pub removed_time: Option<Time>,
     /// When its block was spread, and the relays that gave a receipt for a shard.
     pub spread: Option<(Time, std::sync::Arc<[RelayIndex]>)>,
 }

@@ -79,6 +79,12 @@ pub struct Criteria {
     pub save_max_s: f64,
     /// The share of segments that must meet `save_max_s`.
     pub saved_share_min: f64,
+    /// From `saved` to five plain copies, or fewer in a network that needs fewer, while the streamer runs and reaches enough honest relays (P4).
+    pub copy_max_s: f64,
+    /// The same until the segment is spread.
+    pub spread_max_s: f64,
+    /// The share of the fetches of saved segments that may fail where no promise covers them (P4).
+    pub saved_lost_share_max: f64,
     /// The time that a cold client gets to fetch a saved segment (P4).
     pub fetch_max_s: f64,
     /// The streamer's traffic per byte offered in a raid, relative to before it (P7).
@@ -120,6 +126,9 @@ impl Default for Criteria {
             isolated_viewer_share_max: 0.0005,
             save_max_s: 10.0,
             saved_share_min: 0.999,
+            copy_max_s: 30.0,
+            spread_max_s: 120.0,
+            saved_lost_share_max: 0.0,
             fetch_max_s: 10.0,
             streamer_growth_max: 1.5,
             recovery_max_s: None,

@@ -25,6 +25,8 @@ pub struct Setup {
     pub end_time: Time,
     /// How long a saved segment must stay fetchable.
     pub retention: Time,
+    /// Whether publishers make shards, and more than five plain copies.
+    pub uses_wide_storage: bool,
     /// The media duration of one offer.
     pub offer_duration: Time,
     /// The largest error that the scenario gives a party's wall clock.

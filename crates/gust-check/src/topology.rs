@@ -19,6 +19,8 @@ const ROSTER_SPREAD_TIME: Time = 10 * crate::SECOND;
 
 pub struct Topology {
     pub relays: Vec<RelayStatus>,
+    /// The relays that run at both the start and the end. The roster has at least those.
+    pub permanent_relay_count: usize,
     /// For each pair of sites, when traffic flows both ways.
     links: Vec<Vec<IntervalSet>>,
     /// For each site, when it can reach an honest relay that the seeds name.
@@ -64,6 +66,7 @@ impl Topology {
         let site_count = setup.sites.len();
         let mut topology = Self {
             relays: relays.collect(),
+            permanent_relay_count: 0,
             links: vec![vec![IntervalSet::all(); site_count]; site_count],
             seed_access: Vec::new(),
             viewers: FxHashMap::default(),
@@ -77,6 +80,11 @@ impl Topology {
         for relay in &mut topology.relays {
             relay.listening = relay.listening.intersect(&relay.running);
         }
+        topology.permanent_relay_count = (setup.relays.iter().zip(&topology.relays))
+            .filter(|(info, status)| {
+                info.start_time == 0 && status.running.contains(setup.end_time)
+            })
+            .count();
         let compute_seed_access = |site| {
             let mut access = IntervalSet::default();
             for &relay in &setup.seed_relays {
@@ -309,34 +317,52 @@ impl Topology {
     /// Returns when the streamer of `channel` is connected to honest storage relays with disk space in three domains.
     pub fn compute_save_quorum(&self, setup: &Setup, channel: &crate::ChannelInfo) -> IntervalSet {
         let mut domains = BTreeMap::<&str, IntervalSet>::new();
-        for (index, period) in channel.storage_relays.iter().cloned() {
-            let Some(relay) = self
-                .relays
-                .get(index as usize)
-                .filter(|relay| relay.is_honest)
-            else {
-                continue;
-            };
-            let usable = self
-                .compute_reachability(channel.site, index)
-                .clip(period)
-                .subtract(&relay.disk_full);
+        for (index, usable) in self.iter_storage_times(channel) {
             domains
                 .entry(&setup.relays[index as usize].domain)
                 .or_default()
                 .extend(usable.iter());
         }
-        // Element n holds the times at which at least n domains are usable.
-        let mut at_least = vec![IntervalSet::default(); SAVE_DOMAIN_COUNT + 1];
-        at_least[0] = IntervalSet::all();
-        for usable in domains.values() {
-            for count in (0..SAVE_DOMAIN_COUNT).rev() {
-                let gained = at_least[count].intersect(usable);
-                at_least[count + 1].extend(gained.iter());
-            }
-        }
-        at_least.swap_remove(SAVE_DOMAIN_COUNT)
+        compute_overlap(domains.into_values(), SAVE_DOMAIN_COUNT)
     }
+
+    /// Returns when the streamer of `channel` is connected to `count` honest storage relays with disk space.
+    pub fn compute_storage_access(
+        &self,
+        channel: &crate::ChannelInfo,
+        count: usize,
+    ) -> IntervalSet {
+        compute_overlap(
+            self.iter_storage_times(channel).map(|(_, usable)| usable),
+            count,
+        )
+    }
+
+    /// Returns the storage relays of `channel`, each with the times at which it is honest and can store an upload.
+    fn iter_storage_times(
+        &self,
+        channel: &crate::ChannelInfo,
+    ) -> impl Iterator<Item = (RelayIndex, IntervalSet)> {
+        (channel.storage_relays.iter().cloned()).filter_map(|(index, period)| {
+            let relay = self.relays.get(index as usize)?;
+            let reachable = self.compute_reachability(channel.site, index);
+            Some((index, reachable.clip(period).subtract(&relay.disk_full)))
+        })
+    }
+}
+
+/// Returns the times that at least `min_count` of `sets` contain.
+fn compute_overlap(sets: impl Iterator<Item = IntervalSet>, min_count: usize) -> IntervalSet {
+    // Element n holds the times that at least n sets contain.
+    let mut at_least = vec![IntervalSet::default(); min_count + 1];
+    at_least[0] = IntervalSet::all();
+    for set in sets {
+        for count in (0..min_count).rev() {
+            let gained = at_least[count].intersect(&set);
+            at_least[count + 1].extend(gained.iter());
+        }
+    }
+    at_least.swap_remove(min_count)
 }
 
 impl RelayStatus {

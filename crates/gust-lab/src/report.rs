@@ -69,6 +69,7 @@ pub fn check_run(
         load_end_time: plan.get_load_end_time(),
         end_time: plan.get_end_time(),
         retention: convert_seconds(scenario.retention_s),
+        uses_wide_storage: scenario.wide_storage.unwrap_or(true),
         offer_duration: convert_milliseconds(
             scenario
                 .channels

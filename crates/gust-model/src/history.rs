@@ -86,6 +86,8 @@ pub struct Run {
     /// When and how the scenario ended it.
     pub ending: Option<(u64, Ending)>,
     pub events: Vec<(u64, PublisherEvent)>,
+    /// The sequences in its state directory at its start, and at its end. The latter include those set aside.
+    pub spooled_sequences: [BTreeSet<u64>; 2],
 }
 
 pub struct Revocation {

@@ -142,6 +142,11 @@ impl SpooledSegment {
         })
     }
 
+    /// Returns its sequence.
+    pub fn sequence(&self) -> u64 {
+        self.last.position.sequence
+    }
+
     pub(crate) fn from_part(part: &Part) -> Self {
         Self {
             broadcast: part.header.broadcast,

@@ -18,6 +18,10 @@ pub enum Check {
     ProofSpread,
     /// P3 and P6: a relay restarted with a mark or a revocation on its disk.
     RestartMemory,
+    /// P4: a publisher ran until a saved segment's plain copies were due.
+    CopyDeadline,
+    /// P4: a publisher ran until a saved segment had to be spread.
+    SpreadDeadline,
     /// P4: a cold client fetched a saved segment.
     Fetch,
     /// P4: a cold client fetched a saved segment after one of its honest ackers was lost.
@@ -34,13 +38,15 @@ pub enum Check {
 
 impl Check {
     /// Every check, in report order.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::RevokedKey,
         Self::VouchedPlay,
         Self::RenditionSwitch,
         Self::ForkDetection,
         Self::ProofSpread,
         Self::RestartMemory,
+        Self::CopyDeadline,
+        Self::SpreadDeadline,
         Self::Fetch,
         Self::FetchAfterLoss,
         Self::FetchFromShards,

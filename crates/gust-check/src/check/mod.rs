@@ -1,6 +1,7 @@
 //! Groups a history by channel, runs every check, and merges the results.
 
 mod conflict;
+mod copies;
 pub(crate) mod coverage;
 mod liveness;
 mod playback;
@@ -438,6 +439,11 @@ impl<'a> Grouper<'a> {
                     .saved_time
                     .get_or_insert(time);
                 *saved_time = time.min(*saved_time);
+            }
+            Record::Removed { channel, sequence } => {
+                let removed_time =
+                    (self.get_segment(channel, sequence).removed_time).get_or_insert(time);
+                *removed_time = time.min(*removed_time);
             }
             Record::Spread {
                 channel,

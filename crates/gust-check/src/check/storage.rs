@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::copies::CopyDuty;
 use super::summary::{Counter, Summary};
 use super::{Context, format_time};
 use crate::channel_log::SegmentLog;
@@ -34,7 +35,9 @@ pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summ
     let is_named = |relay, time: Time| {
         (channel.holder_times.get(&relay)).is_some_and(|&named_time| named_time <= time)
     };
+    let duty = CopyDuty::new(context, quorum);
     for (&sequence, segment) in &channel.segments {
+        duty.check_segment(sequence, segment, summary);
         let Some(time) = segment.saved_time else {
             continue;
         };
@@ -58,7 +61,7 @@ pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summ
     }
     check_save_times(context, quorum, summary);
     for (end_time, fetch) in &channel.fetches {
-        check_fetch(context, *end_time, fetch, summary);
+        check_fetch(context, &duty, *end_time, fetch, summary);
     }
 }
 
@@ -158,7 +161,13 @@ fn check_save_times(context: &Context, quorum: &IntervalSet, summary: &mut Summa
     }
 }
 
-fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut Summary) {
+fn check_fetch(
+    context: &Context,
+    duty: &CopyDuty,
+    end_time: Time,
+    fetch: &Fetch,
+    summary: &mut Summary,
+) {
     let Fetch {
         sequence,
         start_time,
@@ -249,9 +258,14 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
             .iter()
             .any(|rival| contains_sign(Some(rival), &is_saved));
     let is_wrong = fetch.result.is_ok() && !is_exact && !is_remaining_rival;
-    if is_wrong || has_copies || has_shards {
+    // A segment that is spread outlasts its liars and the tolerated losses.
+    let is_spread_due = (duty.find_spread_deadline(segment)).is_some_and(|time| time <= start_time)
+        && can_bootstrap(context, fetch.site, relays, &window)
+        && is_within_fault_budget(context, fetch.site, &list_honest(context, &ackers), window);
+    if is_wrong || has_copies || has_shards || is_spread_due {
         summary.add_violation(violation);
     } else {
+        summary.add_miss(Counter::UnpromisedLosses, violation.clone());
         summary
             .notes
             .push(format!("Lost outside the promise: {violation}"));
@@ -412,16 +426,17 @@ fn is_fetch_promised(
             .compute_reachability(site, relay)
             .covers(window.clone())
     };
-    let honest: Vec<_> = ackers
-        .iter()
-        .map(|(&relay, &time)| (relay, time))
-        .filter(|&(relay, _)| topology.get_relay(relay).is_honest)
-        .collect();
+    let honest = list_honest(context, ackers);
     can_bootstrap(context, site, bootstrap_relays, &window)
         && (honest.iter().any(|&(relay, time)| {
             is_reachable(relay) && has_copy(context, relay, time..window.end)
         }) || honest.len() >= SAVE_DOMAIN_COUNT
             && is_within_fault_budget(context, site, &honest, window.clone()))
+}
+
+fn list_honest(context: &Context, ackers: &BTreeMap<RelayIndex, Time>) -> Vec<(RelayIndex, Time)> {
+    let ackers = ackers.iter().map(|(&relay, &time)| (relay, time));
+    (ackers.filter(|&(relay, _)| context.topology.get_relay(relay).is_honest)).collect()
 }
 
 /// Returns whether a client at `site` reaches an honest relay that it was given throughout `window`.

@@ -90,6 +90,8 @@ pub enum Counter {
     OfferedSegments,
     UnsavedSegments,
     LostSegments,
+    /// Those of `LostSegments` that no promise covers.
+    UnpromisedLosses,
     AmbiguousFetches,
 }
 

@@ -298,6 +298,8 @@ pub enum Record {
         channel: ChannelRank,
         relays: Vec<RelayIndex>,
     },
+    /// The streamer deleted the segment's file from its spool.
+    Removed { channel: ChannelRank, sequence: u64 },
 }
 
 /// The records of one shard, or of a whole run after [`History::merge`].

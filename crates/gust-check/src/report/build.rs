@@ -42,6 +42,12 @@ impl Report {
             save_count,
             setup.criteria.saved_share_min,
         );
+        judge_misses(
+            &mut summary,
+            Counter::UnpromisedLosses,
+            figures.fetch_count,
+            1.0 - setup.criteria.saved_lost_share_max,
+        );
         if let Some(lateness) = figures
             .generator_lateness_p99_ms
             .filter(|&lateness| lateness > MAX_GENERATOR_LATENESS_MS)

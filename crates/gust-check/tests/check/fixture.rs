@@ -88,12 +88,17 @@ impl Run {
             name: "test".into(),
             backend: "fixture".into(),
             seed: 0,
-            criteria: Criteria::default(),
+            // Its segments have three acks, so that a test can destroy them all. `copies` restores the default.
+            criteria: Criteria {
+                copy_max_s: 120.0,
+                ..Criteria::default()
+            },
             goals: Goals::default(),
             warmup_end_time: 0,
             load_end_time: 60 * SECOND,
             end_time: 72 * SECOND,
             retention: 7200 * SECOND,
+            uses_wide_storage: true,
             offer_duration: PART_DURATION,
             clock_error: 0,
             clock_uncertainty: 0,

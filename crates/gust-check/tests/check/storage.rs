@@ -30,6 +30,13 @@ fn build_fetch(end_s: Time, result: Result<Vec<Digest>, String>) -> Run {
     run
 }
 
+/// A fetch that fails, in a scenario that tolerates every loss that no promise covers.
+fn build_tolerated_loss() -> Run {
+    let mut run = build_fetch(65, Err("not found".into()));
+    run.setup.criteria.saved_lost_share_max = 1.0;
+    run
+}
+
 fn destroy_relays(run: &mut Run, start_s: Time, relays: &[RelayIndex]) {
     run.add_fault(
         start_s,
@@ -163,7 +170,7 @@ fn fetch_must_return_the_exact_bytes_in_time() {
 
 #[test]
 fn loss_with_a_surviving_honest_acker_violates_p4() {
-    let mut run = build_fetch(65, Err("not found".into()));
+    let mut run = build_tolerated_loss();
     run.add_fault(1, None, FaultKind::Malicious { relays: vec![0] });
     destroy_relays(&mut run, 10, &[1]);
     run.assert_violates(P4, "failed (not found)");
@@ -171,24 +178,35 @@ fn loss_with_a_surviving_honest_acker_violates_p4() {
 
 #[test]
 fn loss_after_time_to_repair_violates_p4() {
-    let mut run = build_fetch(65, Err("not found".into()));
+    let mut run = build_tolerated_loss();
     destroy_relays(&mut run, 10, &[0, 1]);
     destroy_relays(&mut run, 40, &[2]);
     run.assert_violates(P4, "failed (not found)");
 }
 
 #[test]
-fn loss_to_a_liar_and_two_crashes_is_counted_but_allowed() {
-    let mut run = build_fetch(65, Err("not found".into()));
+fn loss_to_a_liar_and_two_crashes_is_allowed_only_by_the_scenario_and_before_it_must_be_spread() {
+    let mut run = build_tolerated_loss();
     run.add_fault(1, None, FaultKind::Malicious { relays: vec![2] });
     destroy_relays(&mut run, 10, &[0, 1]);
     assert_eq!(run.assert_passes().figures.saved_lost_share, Some(1.0));
+    run.setup.criteria.saved_lost_share_max = Criteria::default().saved_lost_share_max;
+    run.assert_violates(P4, "failed (not found)");
+    let is_excused = |run: &Run| {
+        let notes = run.check_history().notes;
+        notes.iter().any(|note| note.starts_with("Lost outside"))
+    };
+    run.setup.criteria.spread_max_s = 5.0;
+    assert!(!is_excused(&run));
+    let (channel, is_clean) = (CHANNEL, false);
+    run.add_fault(6, None, FaultKind::StreamStop { channel, is_clean });
+    assert!(is_excused(&run));
 }
 
 #[test]
 fn loss_with_eight_honest_shards_violates_p4() {
     for shard_count in [7, 8] {
-        let mut run = build_fetch(65, Err("not found".into()));
+        let mut run = build_tolerated_loss();
         run.add_fault(1, None, FaultKind::Malicious { relays: vec![2] });
         destroy_relays(&mut run, 10, &[0, 1]);
         // The fixture has few relays, so one stands for several holders.
@@ -271,6 +289,7 @@ fn rival_of_a_segment_lost_outside_the_promise_is_a_loss_only_with_a_warning() {
     let rival = [prefix, &[build_rival(14).part.payload]].concat();
     let build_run = |payloads: &[Digest], warning, destroyed: &[RelayIndex]| {
         let mut run = build_fetch(56, Ok(payloads.to_vec()));
+        run.setup.criteria.saved_lost_share_max = 1.0;
         if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
             fetch.warning = warning;
         }
@@ -306,6 +325,7 @@ fn rival_of_a_segment_lost_outside_the_promise_is_a_loss_only_with_a_warning() {
 #[test]
 fn failures_of_relays_that_hold_no_copy_excuse_no_loss() {
     let mut run = build_fetch(56, Err("unavailable".into()));
+    run.setup.criteria.saved_lost_share_max = 1.0;
     destroy_relays(&mut run, 5, &[0, 1]);
     destroy_relays(&mut run, 40, &[2]);
     let targets = target_relays(&[3, 4, 5]);

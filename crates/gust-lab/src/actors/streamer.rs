@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use gust_check::{Author, ChannelRank, MILLISECOND, Record, RelayIndex, SECOND, Time};
 use gust_log::{Delegation, Part};
-use gust_publisher::{Credentials, MemoryDisk, Publisher, PublisherConfig, PublisherEvent};
+use gust_publisher::{
+    Credentials, DiskRequest, MemoryDisk, Publisher, PublisherConfig, PublisherEvent,
+};
 use gust_wire::{Command, ConnectionId, Input, Node, Now, measure_frame};
 
 use super::client::Role;
@@ -305,6 +307,10 @@ impl Role for Streamer {
         self.offer_media(now, recorder);
         while let Some(publisher) = &mut self.publisher {
             while let Some(request) = publisher.poll_disk_request() {
+                if let DiskRequest::RemoveSegment(sequence) = request {
+                    let (channel, time) = (self.channel, convert_to_time(now.instant));
+                    recorder.record(time, Record::Removed { channel, sequence });
+                }
                 if let Some(response) = self.disk.execute_request(request) {
                     publisher.handle_disk_response(now, response);
                 }

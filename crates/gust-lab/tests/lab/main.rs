@@ -1,6 +1,7 @@
 //! Tests of the lab, with a module per topic.
 
 mod churn;
+mod colluding_homes;
 mod compare;
 mod explore;
 mod first_contact;

@@ -1,5 +1,6 @@
 //! Starts and ends the runs of `gust publish`.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -76,6 +77,7 @@ impl Publishers {
             Credentials::Identity(_) => KeyKind::Identity,
             Credentials::Session(_) => KeyKind::Exported,
         };
+        let spooled_sequences = [list_spooled_sequences(&spool), BTreeSet::new()];
         let client =
             network.start_publisher_with(PublisherConfig::new(network_file, credentials), spool);
         let run = Run {
@@ -91,6 +93,7 @@ impl Publishers {
             spool: source,
             ending: None,
             events: Vec::new(),
+            spooled_sequences,
         };
         self.runs.push((client, run));
         client
@@ -199,8 +202,12 @@ impl Publishers {
 
     /// Kills the runs that have not stopped, and returns all with their events.
     pub fn stop_runs(self, network: &mut TestNetwork) -> Vec<Run> {
-        let runs = self.runs.into_iter().map(|(client, run)| {
+        let runs = self.runs.into_iter().map(|(client, mut run)| {
             network.kill_process(client);
+            let spool = network.get_client(client).get_spool();
+            run.spooled_sequences[1] = list_spooled_sequences(spool);
+            let set_aside = spool.get_set_aside().iter();
+            run.spooled_sequences[1].extend(set_aside.map(|part| part.header.position.sequence));
             let events = network.get_client(client).get_events().iter();
             Run {
                 events: events
@@ -211,4 +218,9 @@ impl Publishers {
         });
         runs.collect()
     }
+}
+
+fn list_spooled_sequences(spool: &Spool) -> BTreeSet<u64> {
+    let segments = spool.load_state().segments.into_iter();
+    (segments.map(|segment| segment.sequence())).collect()
 }

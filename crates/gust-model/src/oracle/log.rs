@@ -22,6 +22,8 @@ pub struct Segment<'a> {
     pub save: Option<Save>,
     /// When each relay's receipt arrived, and the highest part that it covers.
     pub receipts: Vec<(u64, usize, Position)>,
+    /// When its block first had enough receipts for shards.
+    pub sharded_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +123,7 @@ impl<'a> ChannelLog<'a> {
                         parts,
                         save: None,
                         receipts,
+                        sharded_ms: None,
                     });
                 }
                 self.segments.last_mut()?.parts.push((time_ms, part));
@@ -153,6 +156,15 @@ impl<'a> ChannelLog<'a> {
                     last,
                     run_index,
                 });
+            }
+            PublisherEvent::Spread { sequences, .. } => {
+                let (runs, segments) = (&self.history.runs, self.segments.iter_mut());
+                for segment in segments.filter(|segment| {
+                    sequences.contains(&segment.sequence)
+                        && runs[segment.run_index].role == runs[run_index].role
+                }) {
+                    segment.sharded_ms.get_or_insert(time_ms);
+                }
             }
             _ => {}
         }

@@ -1,5 +1,6 @@
 //! Judges a history. The truth is what the publishers signed and reported, and which faults the scenario caused.
 
+mod duty;
 mod fetch;
 mod log;
 mod publisher;
@@ -22,6 +23,7 @@ pub fn judge_history(history: &History) -> Verdict {
     for channel in 0..history.scenario.channel_keys.len() {
         let log = ChannelLog::new(history, channel);
         publisher::check_publishers(&log, &mut verdict);
+        duty::check_duties(&log, &mut verdict);
         for read in history.reads.iter().filter(|read| read.channel == channel) {
             let check = &mut ReadCheck {
                 log: &log,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use gust_log::SAVED_DOMAIN_COUNT;
 use gust_publisher::{AbandonReason, PublishError, PublisherEvent};
 
+use super::duty::is_spread_by;
 use super::log::{ChannelLog, Segment};
 use crate::finding::{Class, Limit, Verdict};
 use crate::history::Run;
@@ -14,12 +15,14 @@ use crate::scenario::{Ending, Family, KeyKind, Role, SpoolSource};
 const NOTICE_DURATION_SECONDS: u64 = 5;
 
 /// A part that was signed this long before a kill is in the state directory.
-const SPOOL_DELAY_MS: u64 = 100;
+pub const SPOOL_DELAY_MS: u64 = 100;
 /// A publisher must exit this long after its input has ended and the network has recovered. It covers a wait of 60 s
 /// for a silent encoder.
 const EXIT_TIMEOUT_MS: u64 = 85_000;
 /// The same where no other encoder has run.
 const SAVE_TIMEOUT_MS: u64 = 30_000;
+/// A spread segment survives the loss of this many disks at once.
+const TOLERATED_LOSS_COUNT: usize = 2;
 
 pub fn check_publishers(log: &ChannelLog, verdict: &mut Verdict) {
     for (index, run) in log.iter_runs().filter(|(_, run)| run.role != Role::Thief) {
@@ -176,7 +179,8 @@ fn find_unreported_segment<'a>(log: &'a ChannelLog, run_index: usize) -> Option<
     })
 }
 
-/// A loss breaks the promise if an honest acknowledging relay kept its disk, or if three acknowledged and could repair.
+/// A loss breaks the promise if an honest acknowledging relay kept its disk, if three acknowledged and could repair,
+/// or if the segment was spread and at most two disks were lost. [`super::duty`] judges one that was not spread.
 fn is_protected(log: &ChannelLog, segment: &Segment) -> bool {
     let (relays, times) = (
         &log.history.relays,
@@ -194,12 +198,20 @@ fn is_protected(log: &ChannelLog, segment: &Segment) -> bool {
             &(log.history.stopped_ms..=log.history.stopped_ms),
         )
     };
-    honest
-        .iter()
-        .any(|&relay| !relays.has_lost_disk(relay, &times) && is_present(relay))
+    let losses = (relays.disk_losses.iter()).filter(|(time_ms, _)| times.contains(time_ms));
+    let acker_losses = losses.clone().filter(|(_, relay)| honest.contains(relay));
+    let first_loss_ms = acker_losses.map(|&(time_ms, _)| time_ms).min();
+    let repair_times = first_loss_ms.unwrap_or(*times.start())..=*times.end();
+    let is_tolerated = losses.count() <= TOLERATED_LOSS_COUNT
+        && log.history.recovered_ms.is_some()
+        && is_spread_by(log, segment, *repair_times.start());
+    is_tolerated
+        || honest
+            .iter()
+            .any(|&relay| !relays.has_lost_disk(relay, &times) && is_present(relay))
         || honest.len() >= SAVED_DOMAIN_COUNT
             && log.history.recovered_ms.is_some()
-            && relays.iter_partitions(&times).next().is_none()
+            && relays.iter_partitions(&repair_times).next().is_none()
 }
 
 /// Returns whether both `runs` reached every relay for `NOTICE_DURATION_SECONDS` while one of them was publishing, before `end_ms`.

@@ -117,7 +117,8 @@ impl<'a> ReadCheck<'a> {
                     });
                 is_cut_off
                     .then_some(Limit::RevocationBeyondPartition)
-                    .or(self.find_hiding_limit(time_ms))
+                    .or((self.find_hiding_limit(time_ms))
+                        .filter(|&limit| limit == Limit::NoHonestContact))
             }
         };
         self.report(
