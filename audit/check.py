@@ -83,11 +83,11 @@ def check_publisher(history: History, findings: Findings, source: Action) -> Non
 
 
 def is_loss_accepted(history: History, save: Record, time: float) -> bool:
-    """Until it is spread, a segment with a lying acker is lost with its last honest acker."""
+    """An unspread segment with a lying acker is lost with its honest ackers and its publisher."""
     relay_ids = {receipt["relay"] for receipt in save["receipts"]}
     honest = [r for r in history.plan.relays if r.relay_id in relay_ids and not r.is_malicious]
     loss_times = [history.find_event_time(relay.name, "erased") for relay in honest]
-    loss_time = max(loss_times, default=save["time"])
+    loss_time = max([*loss_times, history.find_event_time(save["name"], "exit")])
     return len(honest) < 3 and loss_time < min(time, save["time"] + SPREAD_LIMIT_S)
 
 
