@@ -35,6 +35,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 /// Interval between the single lookups that follow changes of the roster.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// One refresh in this many asks a bootstrap relay or a relay of the sample.
+const UNRANKED_REFRESH_PERIOD: usize = 4;
 /// Relays that the first search asks at once for a rare command that must not wait.
 const WIDE_SEARCH_WIDTH: usize = 4 * MIN_SEARCH_WIDTH;
 
@@ -222,6 +224,7 @@ impl Discovery {
         for _ in open_count..width {
             let responder = self.responder.take_if(|_| is_exhausted);
             if let Some(index) = (responder.map(|contact| self.lookups.insert_contact(contact)))
+                .or_else(|| (!needs_relays).then(|| self.choose_ranked_relay())?)
                 .or_else(|| self.choose_random_relay())
                 && try_acquire()
             {
@@ -323,6 +326,20 @@ impl Discovery {
         self.rng.choice(indices)
     }
 
+    /// Returns one of the first ranks for most refreshes. The sample comes from earlier answers, so colluders
+    /// that name only one another take it over in time, and the order then forgets every honest relay. They
+    /// cannot forge a rank. The other refreshes can correct an order that has only colluders.
+    fn choose_ranked_relay(&mut self) -> Option<usize> {
+        if self.rng.usize(..UNRANKED_REFRESH_PERIOD) == 0 {
+            return None;
+        }
+        let order = self.directory.order();
+        let relay = self
+            .rng
+            .choice(&order[..order.len().min(LONG_QUERY_LENGTH)])?;
+        Some(self.lookups.insert_contact(Contact::from_relay(relay)))
+    }
+
     fn choose_order_length(&mut self, is_wide: bool) -> usize {
         self.lookup_count += 1;
         match self.lookup_count % MIN_SEARCH_WIDTH {
@@ -375,3 +392,6 @@ pub(crate) fn queue_bootstrap_relays(
     contacts.truncate(MAX_BOOTSTRAP_COUNT);
     RelayRequests::new(network.authorities.clone(), contacts, retry_delay)
 }
+
+#[cfg(test)]
+mod tests;
