@@ -11,7 +11,10 @@ use gust_log::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, MIN_SEARCH_WIDTH, RelayQuery, SeedList, SessionMessage, Transport};
+use crate::{
+    Contact, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, RelayQuery, SeedList, SessionMessage,
+    Transport,
+};
 
 /// Contacts that are drawn from the cache, the seeds and the bootstrap list in turn.
 pub const MAX_CONTACT_COUNT: usize = 16;
@@ -172,6 +175,23 @@ impl KnownPeers {
         take_in_turn(&mut sources[..1], usize::MAX, &mut contacts);
         contacts.shrink_to_fit();
         contacts
+    }
+
+    /// Extends `contacts` with random relays of the seeds, to at most [`MAX_RELAYS_PER_MESSAGE`]. In an old seed
+    /// list, all of the first [`MAX_CONTACT_COUNT`] may have left or collude.
+    pub fn append_seeded(
+        &self,
+        contacts: &mut Vec<Contact>,
+        transport: Transport,
+        rng: &mut fastrand::Rng,
+    ) {
+        let mut sources = Vec::from_iter(self.seeded.iter().map(|list| {
+            let mut usable =
+                Vec::from_iter(list.iter().filter(|contact| transport.can_dial(contact)));
+            rng.shuffle(&mut usable);
+            usable
+        }));
+        take_in_turn(&mut sources, MAX_RELAYS_PER_MESSAGE, contacts);
     }
 }
 

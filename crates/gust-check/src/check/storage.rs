@@ -194,7 +194,7 @@ fn check_fetch(
     };
     summary.mark_exercised(Check::Fetch, true);
     summary.mark_exercised(Check::FetchAfterLoss, ackers.iter().any(is_lost));
-    let relays = &fetch.bootstrap_relays;
+    let relays = &[&fetch.bootstrap_relays[..], &context.setup.seed_relays].concat();
     let has_copies = is_fetch_promised(context, fetch.site, relays, &ackers, window.clone());
     let has_shards = is_rebuild_promised(context, fetch.site, relays, segment, window.clone());
     summary.mark_exercised(Check::FetchFromShards, has_shards && !has_copies);

@@ -24,6 +24,7 @@ impl Auditor {
             fetch.sequence..=fetch.sequence,
         );
         // As in `gust fetch`.
+        config.known_peers = environment.build_known_peers(party);
         config.requires_confirmation = true;
         let seed = environment.plan.scenario.seed ^ party.to_index();
         Self {

@@ -16,7 +16,7 @@ pub struct Contacts {
     pub listed: Vec<RelayIndex>,
     /// The relays in its peer cache.
     pub cached: Vec<RelayIndex>,
-    /// It is a viewer that came through a link, and so also has the seeds.
+    /// It is a viewer that came through a link, or a fetch, and so also has the seeds.
     pub follows_link: bool,
 }
 
@@ -90,9 +90,16 @@ impl Directory {
         &self.seed_relays
     }
 
-    /// Returns the contacts of a party that is no viewer. Its driver has resolved the seeds.
+    /// Returns the contacts of a party that is no viewer. Except for a fetch, its driver has chosen among the seeds.
     pub fn draw_contacts(&self, party: Party, has_network_file: bool) -> Contacts {
         let listed = match self.network.as_ref().filter(|_| has_network_file) {
+            Some(network) if matches!(party, Party::Auditor(_)) => {
+                return Contacts {
+                    listed: network.bootstrap.iter().map(decode_relay).collect(),
+                    cached: Vec::new(),
+                    follows_link: true,
+                };
+            }
             Some(network) => {
                 let mut rng = self.derive_product_rng("contacts", party.to_index());
                 let contacts =

@@ -76,6 +76,7 @@ impl Search {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut unused_bootstrap =
             (config.known_peers).order_contacts(&config.bootstrap, config.transport, &mut rng);
+        (config.known_peers).append_seeded(&mut unused_bootstrap, config.transport, &mut rng);
         unused_bootstrap.reverse();
         Self {
             sequences: config.sequences.clone(),
