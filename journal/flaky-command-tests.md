@@ -32,4 +32,18 @@ Pauses of over a second find nothing useful, since a relay then synchronizes aga
 | Fault sequences, malicious behaviours | A lag of 2.2 s | 4.8 s | The CPUs are saturated for seconds |
 | Partitions | Live again after 1 to 2.6 s; 4.6 s once under load | 5 s | The same |
 | Any viewer that leaves `live` | At 4.8 s | 5 s | It is not scheduled for 0.2 s at that moment |
-| `absent-fifth-fails-fetches.py` | | | 10 of a show's 20 registrars are among the 12 absent relays: 0.3% of runs (calculated) |
+
+## One namespace for each test
+
+The first wrong guess above was only half wrong. A WHIP test's client once received a datagram that it could not parse, and then passed 96 of 96 runs alone: most likely a neighbour was
+still sending to a UDP port that it had been given.
+
+| Option | Verdict |
+|---|---|
+| Clients ignore strangers | Rejected. It repairs one test, and the product's own sockets would still hear neighbours |
+| A network and PID namespace for each test | Chosen. It costs 40 ms a test, ends leftover processes, and makes a signal to a reused PID harmless to other tests |
+| The same for the browser tests, each in its own Node.js process | Chosen. It costs 1.6 s of CPU a test, and a proxy no longer shares its event loop with 15 other tests |
+| Disjoint CPUs for the three stages | Not tried. They use a fifth of the machine on average, so a burst is better served by all CPUs |
+| One test per CPU over the three stages | Chosen: 32 at once on 32 CPUs, where there were 46 |
+
+`absent-fifth-fails-fetches.py` now draws again if its absent relays would take a show's read quorum, for which the fetch must exit 4.
