@@ -19,6 +19,9 @@ so an outage postpones them. The checkers compute the number of copies themselve
 
 Those seeds have 1,743 deadlines for copies, and 1,843 unspread segments at the end of a run.
 
+The first version of the oracle reported `EarlyDeletion` in 4 of 1,200 further seeds. In each, a backup held only the start of a segment that an earlier run had saved whole.
+A run now owes an earlier segment only if its file has the saved parts.
+
 ## Other excuses
 
 - A thief's video is no longer excused by colluders that span a partition or by ranks that change in one, unless the partition kept the revocation away.

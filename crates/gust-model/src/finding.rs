@@ -132,6 +132,18 @@ impl Class {
     }
 }
 
+impl Limit {
+    /// Returns the share of the seeds with faults in which it may occur. A higher one shows a regression that it excuses.
+    pub fn get_max_seed_share(self) -> f64 {
+        match self {
+            Self::UnrevokedStolenKey => 0.06,
+            Self::UnregisteredShow => 0.04,
+            Self::RevocationBeyondPartition | Self::ForkAcrossPartition => 0.015,
+            _ => 0.01,
+        }
+    }
+}
+
 impl Violation {
     /// Returns its limit, or else its class.
     pub fn to_finding(&self) -> Finding {

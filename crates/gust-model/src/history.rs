@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use gust_log::{BroadcastId, REGISTRAR_COUNT, RelayId};
+use gust_log::{BroadcastId, Position, REGISTRAR_COUNT, RelayId};
 use gust_net::client::ShowListing;
 use gust_publisher::{PublishError, PublisherEvent};
 use gust_testnet::{FetchOutcome, Host, WatchOutcome};
@@ -86,8 +86,10 @@ pub struct Run {
     /// When and how the scenario ended it.
     pub ending: Option<(u64, Ending)>,
     pub events: Vec<(u64, PublisherEvent)>,
-    /// The sequences in its state directory at its start, and at its end. The latter include those set aside.
-    pub spooled_sequences: [BTreeSet<u64>; 2],
+    /// The last part of each segment in its state directory at its start.
+    pub initial_positions: Vec<Position>,
+    /// The sequences in its state directory at its end, those set aside included.
+    pub final_sequences: BTreeSet<u64>,
 }
 
 pub struct Revocation {

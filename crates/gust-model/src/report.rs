@@ -44,7 +44,7 @@ impl Report {
         classes.collect()
     }
 
-    /// Describes each availability that is below its target.
+    /// Describes each availability that is below its target, and each accepted limit that occurs in too many seeds.
     pub fn list_missed_targets(&self, tolerance: Tolerance) -> Vec<String> {
         let samples = self.count_samples().into_iter();
         let missed = samples.filter(|&((_, metric), (failure_count, count))| {
@@ -52,11 +52,35 @@ impl Report {
             failure_count as f64
                 > match tolerance {
                     Tolerance::Exact => allowed_count,
-                    Tolerance::Statistical => (allowed_count + 3.0 * allowed_count.sqrt()).ceil(),
+                    Tolerance::Statistical => add_margin(allowed_count),
                 }
         });
         let lines = missed.map(|((family, metric), (failure_count, count))| {
             format!("{family:?}: {failure_count} of {count} of {metric:?} failed")
+        });
+        lines.chain(self.list_exceeded_limits()).collect()
+    }
+
+    fn list_exceeded_limits(&self) -> Vec<String> {
+        let families = self
+            .verdicts
+            .iter()
+            .map(|(seed, _)| Family::from_seed(*seed));
+        let seed_count = families
+            .filter(|family| matches!(family, Family::Faults | Family::Leases))
+            .count();
+        let findings = self.list_seeds_by_finding().into_iter();
+        let lines = findings.filter_map(|(finding, seeds)| {
+            let Finding::Limit(limit) = finding else {
+                return None;
+            };
+            let max_count = add_margin(limit.get_max_seed_share() * seed_count as f64);
+            (seeds.len() as f64 > max_count).then(|| {
+                format!(
+                    "{limit:?} in {} seeds, expected at most {max_count}",
+                    seeds.len()
+                )
+            })
         });
         lines.collect()
     }
@@ -122,6 +146,11 @@ impl Report {
     }
 }
 
+/// Returns `expected_count` plus three standard deviations.
+fn add_margin(expected_count: f64) -> f64 {
+    (expected_count + 3.0 * expected_count.sqrt()).ceil()
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let seed_count = self.verdicts.len();
@@ -141,6 +170,9 @@ impl fmt::Display for Report {
                 "  {kind:9}{name:30}{:6} {percent:6.2}%  {examples:?}",
                 seeds.len()
             )?;
+        }
+        for line in self.list_exceeded_limits() {
+            writeln!(formatter, "  {line}")?;
         }
         writeln!(formatter, "Availability")?;
         for ((family, metric), (failure_count, count)) in self.count_samples() {

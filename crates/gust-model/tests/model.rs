@@ -33,7 +33,7 @@ fn seeds_show_each_frequent_known_issue_and_no_unknown_violation() {
         report
             .list_missed_targets(Tolerance::Statistical)
             .is_empty(),
-        "an availability target is missed\n{report}"
+        "an availability target is missed, or an accepted limit is too frequent\n{report}"
     );
     for (situation, count) in report.sum_coverage() {
         assert!(count > 0, "no seed has {situation}\n{report}");

@@ -142,9 +142,9 @@ impl SpooledSegment {
         })
     }
 
-    /// Returns its sequence.
-    pub fn sequence(&self) -> u64 {
-        self.last.position.sequence
+    /// Returns the position of the last part in its file.
+    pub fn last_position(&self) -> gust_log::Position {
+        self.last.position
     }
 
     pub(crate) fn from_part(part: &Part) -> Self {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::BroadcastId;
-use gust_log::{SecretKey, SessionKey};
+use gust_log::{Position, SecretKey, SessionKey};
 use gust_publisher::{Credentials, PublisherConfig, PublisherEvent};
 use gust_testnet::{Client, HostState, Spool, Streamer, TestNetwork};
 use gust_wire::{ArchiveMessage, Message, Network};
@@ -77,7 +77,7 @@ impl Publishers {
             Credentials::Identity(_) => KeyKind::Identity,
             Credentials::Session(_) => KeyKind::Exported,
         };
-        let spooled_sequences = [list_spooled_sequences(&spool), BTreeSet::new()];
+        let initial_positions = list_last_positions(&spool);
         let client =
             network.start_publisher_with(PublisherConfig::new(network_file, credentials), spool);
         let run = Run {
@@ -93,7 +93,8 @@ impl Publishers {
             spool: source,
             ending: None,
             events: Vec::new(),
-            spooled_sequences,
+            initial_positions,
+            final_sequences: BTreeSet::new(),
         };
         self.runs.push((client, run));
         client
@@ -205,9 +206,9 @@ impl Publishers {
         let runs = self.runs.into_iter().map(|(client, mut run)| {
             network.kill_process(client);
             let spool = network.get_client(client).get_spool();
-            run.spooled_sequences[1] = list_spooled_sequences(spool);
-            let set_aside = spool.get_set_aside().iter();
-            run.spooled_sequences[1].extend(set_aside.map(|part| part.header.position.sequence));
+            let set_aside = (spool.get_set_aside().iter()).map(|part| part.header.position);
+            let positions = list_last_positions(spool).into_iter().chain(set_aside);
+            run.final_sequences = positions.map(|position| position.sequence).collect();
             let events = network.get_client(client).get_events().iter();
             Run {
                 events: events
@@ -220,7 +221,7 @@ impl Publishers {
     }
 }
 
-fn list_spooled_sequences(spool: &Spool) -> BTreeSet<u64> {
+fn list_last_positions(spool: &Spool) -> Vec<Position> {
     let segments = spool.load_state().segments.into_iter();
-    (segments.map(|segment| segment.sequence())).collect()
+    (segments.map(|segment| segment.last_position())).collect()
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use gust_log::{HOME_COUNT, REGISTRAR_COUNT, SAVED_DOMAIN_COUNT};
+use gust_log::{HOME_COUNT, Position, REGISTRAR_COUNT, SAVED_DOMAIN_COUNT};
 
 use super::log::{ChannelLog, Segment};
 use super::publisher::SPOOL_DELAY_MS;
@@ -24,7 +24,12 @@ pub fn check_duties(log: &ChannelLog, verdict: &mut Verdict) {
     for (run_index, run) in log.iter_runs().filter(|(_, run)| run.role != Role::Thief) {
         let end_ms = get_end_ms(log, run);
         let segments = log.segments.iter().filter(|segment| {
-            let is_spooled = run.spooled_sequences[0].contains(&segment.sequence)
+            // A backup may have only the start of what an earlier run saved.
+            let has_saved_parts = |last: &Position| {
+                last.sequence == segment.sequence
+                    && segment.save.is_some_and(|save| save.last <= *last)
+            };
+            let is_spooled = run.initial_positions.iter().any(has_saved_parts)
                 && log.get_run(segment.run_index).role == run.role;
             (segment.run_index == run_index || is_spooled)
                 && segment.is_saved_by(end_ms)
@@ -67,7 +72,7 @@ fn find_breach(
     if !is_spread_by(log, segment, end_ms) {
         verdict.add_coverage("unspread segments at a run's end", 1);
         let was_written = segment.get_signed_ms() + SPOOL_DELAY_MS <= end_ms;
-        if was_written && !run.spooled_sequences[1].contains(&segment.sequence) {
+        if was_written && !run.final_sequences.contains(&segment.sequence) {
             return Some((Class::EarlyDeletion, "deletes the unspread file of"));
         }
         if matches!(run.get_result(), Some((_, Ok(())))) {
