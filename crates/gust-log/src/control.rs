@@ -281,6 +281,19 @@ impl ChannelControl {
             .unwrap_or_default()
     }
 
+    /// Returns the profile of the show `id` that began with `title`. That title counts unless an unrevoked key has
+    /// set one since, even an empty one: an encoder with an older key cannot replace an earlier show's profile.
+    pub fn get_show_profile(&self, id: crate::BroadcastId, title: &str) -> ChannelProfile {
+        let profile = self.profile();
+        let is_set_since = self.profile.as_ref().is_some_and(|attribute| {
+            attribute.sequence() >= id.first_sequence && !self.is_revoked(attribute.serial())
+        });
+        match ChannelProfile::new(profile.name().unwrap_or_default(), title) {
+            Ok(original) if !is_set_since => original,
+            _ => profile,
+        }
+    }
+
     /// Returns the newest signed profile, even if its key is revoked.
     pub fn profile_record(&self) -> Option<&Delegated<ChannelAttribute>> {
         self.profile.as_ref()

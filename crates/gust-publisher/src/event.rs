@@ -125,6 +125,10 @@ pub enum PublisherWarning {
     )]
     InputSuperseded,
     #[error(
+        "a newer key has set the name and title that viewers see; change them with `gust profile --identity`"
+    )]
+    ProfileOutranked,
+    #[error(
         "the relays' clocks differ from this machine's by {offset_ms} ms; using the relays' time"
     )]
     ClockCorrected { offset_ms: i64 },

@@ -260,7 +260,9 @@ impl Publisher {
                 .emit_event(PublisherEvent::KeyChanged(delegation));
         }
         if let Some(key) = self.keys.current_key() {
-            self.profile.sign_profile(key, sequence, &self.control);
+            if !self.profile.sign_profile(key, sequence, &self.control) {
+                self.output.emit_warning(PublisherWarning::ProfileOutranked);
+            }
             self.thumbnail.sign_image(key, sequence, &self.control);
         }
         self.report_key_expiry(sequence);

@@ -46,8 +46,13 @@ impl ProfileSender {
     }
 
     /// Signs the profile unless the network has it already, and again if its key is revoked. One that the
-    /// streamer has set during this show stays.
-    pub fn sign_profile(&mut self, key: &SessionKey, sequence: u64, control: &ChannelControl) {
+    /// streamer has set during this show stays. Returns `false` if a newer key's profile outranks the signed one.
+    pub fn sign_profile(
+        &mut self,
+        key: &SessionKey,
+        sequence: u64,
+        control: &ChannelControl,
+    ) -> bool {
         let is_due = match self.record {
             Some((_, serial)) => control.is_revoked(serial),
             None => self.is_replaced(control),
@@ -63,7 +68,10 @@ impl ProfileSender {
                 key.delegation.serial,
             ));
             (self.holders, self.retry_at) = Default::default();
+            return (control.profile_record())
+                .is_none_or(|other| other.serial() <= key.delegation.serial);
         }
+        true
     }
 
     pub fn send_record(&mut self, now: Instant, homes: &Homes, outbox: &mut Outbox) {

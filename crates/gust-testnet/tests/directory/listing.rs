@@ -30,6 +30,10 @@ struct Directory(Rc<RefCell<BTreeMap<ChannelId, LiveChannel>>>);
 
 impl Directory {
     fn start(network: &mut TestNetwork) -> Self {
+        Self::start_task(network).0
+    }
+
+    fn start_task(network: &mut TestNetwork) -> (Self, gust_testnet::Host) {
         let (directory, config) = (Self::default(), network.get_network().clone());
         let channels = directory.0.clone();
         let apply_change = move |change| match change {
@@ -39,9 +43,10 @@ impl Directory {
         let apply_changes = move |changes: Vec<_>| {
             changes.into_iter().map(&apply_change).for_each(drop);
         };
-        network.spawn_task(async move { follow_channels(&config, |_| {}, apply_changes).await });
+        let task = network
+            .spawn_task(async move { follow_channels(&config, |_| {}, apply_changes).await });
         network.run_for_seconds(3);
-        directory
+        (directory, task.into())
     }
 
     fn find(&self, index: u64) -> Option<LiveChannel> {
@@ -439,6 +444,65 @@ fn a_profile_that_is_set_during_a_show_stays_although_the_publisher_has_signed_n
     set_title(&mut network, "Last level");
     let live = directory.find(0).unwrap();
     assert_eq!((live.title(), live.show()), (Some("Last level"), show));
+}
+
+#[test]
+fn a_show_has_its_own_title_under_an_older_key_and_none_once_that_is_cleared() {
+    let mut network = start_network(RELAY_COUNT, 0);
+    let (directory, key) = (Directory::start(&mut network), export_key(&network));
+    let start_seconds = network.now().unix_ms / 1000;
+    let newer_key = gust_log::fixtures::create_session_key(
+        &create_channel(0).0,
+        key.delegation.serial + 1,
+        start_seconds..=start_seconds + 600,
+    );
+    let set_title = |network: &mut TestNetwork, title| {
+        let profile = ChannelProfile::new("Gunnvor", title).unwrap();
+        let attribute = ChannelAttribute::sign(&newer_key, network.now().unix_ms / 1000, &profile);
+        submit_record(network, ControlRecord::ChannelAttribute(attribute));
+        network.run_for_seconds(10);
+    };
+    set_title(&mut network, "Technical difficulties");
+    start_exported(&mut network, &key);
+    directory.wait_for(&mut network, 0, true, 10 * SECOND);
+    network.run_for_seconds(5);
+    assert_eq!(directory.find(0).unwrap().title(), Some("Speedrun"));
+    set_title(&mut network, "");
+    assert_eq!(directory.find(0).unwrap().title(), None);
+}
+
+#[test]
+fn a_list_that_reaches_no_home_of_a_live_channel_is_unconfirmed() {
+    let mut network = start_network(RELAY_COUNT, 0);
+    start_listed(&mut network, 0);
+    network.run_for_seconds(10);
+    let (order, config) = (
+        network.get_storage_order(0, create_channel(0).1),
+        network.get_network().clone(),
+    );
+    let homes = network.create_zone(order[..10].iter().copied());
+    let task = network.spawn_task(async move { list_channels(&config).await.unwrap() });
+    let client = network.create_zone([task]);
+    network.block_path(client, homes);
+    let list = network.wait_for_task(task);
+    assert!(list.channels.is_empty() && !list.is_confirmed);
+}
+
+#[test]
+fn a_directory_keeps_its_channels_across_a_step_of_its_clock() {
+    for offset_ms in [-120_000, 120_000] {
+        let mut network = start_network(RELAY_COUNT, 0);
+        let (directory, task) = Directory::start_task(&mut network);
+        start_listed(&mut network, 0);
+        directory.wait_for(&mut network, 0, true, 10 * SECOND);
+        network.set_clock_offset(task, offset_ms);
+        start_listed(&mut network, 1);
+        for _ in 0..75 {
+            network.run_for_seconds(1);
+            assert!(directory.find(0).is_some());
+        }
+        assert!(directory.find(1).is_some());
+    }
 }
 
 #[test]

@@ -231,6 +231,13 @@ impl StatusQuery {
                     || Some(head.position.sequence) >= show.as_ref().and_then(find_last_sequence)
             };
             let manifest = session.timeline().renditions.manifest();
+            let profile = match &show {
+                _ if quorum.is_err() && session.get_profile() != control.profile() => {
+                    session.get_profile()
+                }
+                Some(show) => control.get_show_profile(show.id(), show.title().unwrap_or_default()),
+                None => control.profile(),
+            };
             ChannelStatus {
                 state,
                 confirmation,
@@ -240,7 +247,7 @@ impl StatusQuery {
                     .filter(|_| diagnosis.has_oldest_sequence()),
                 head: diagnosis.newest_header().filter(is_current).cloned(),
                 show,
-                profile: quorum.map_or_else(|_| session.get_profile(), |()| control.profile()),
+                profile,
                 renditions: manifest.map_or_else(Vec::new, |manifest| manifest.renditions.clone()),
                 revocation_floor: control.floor(),
                 proof: control.proof().cloned(),

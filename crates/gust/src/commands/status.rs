@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use gust_log::Show;
+
 use gust_net::client::{AudienceQuery, StatusError, query_status};
 use gust_viewer::{ChannelState, StallReason};
 use gust_wire::{Network, Transport};
@@ -55,7 +55,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
     let head_sequence = status.find_head_sequence();
     let show = status.show.as_ref();
     let show_id = show.map(|show| show.id().to_string());
-    let title = (status.profile.title()).or_else(|| show.and_then(Show::title));
+    let title = status.profile.title();
     let first_sequence = status.available_range.map(|range| range.first_sequence);
     let conflict_sequence = status
         .proof

@@ -46,6 +46,8 @@ struct Entry {
     is_admitted: Option<bool>,
     viewer_count: Option<u64>,
     is_wide: bool,
+    /// No home or holder answered the last survey.
+    is_unobserved: bool,
     /// What [`Catalog::take_changes`] last reported, if it was live.
     reported: Option<Fingerprint>,
 }
@@ -110,6 +112,7 @@ impl Catalog {
             is_admitted: None,
             viewer_count: None,
             is_wide: false,
+            is_unobserved: false,
             reported: None,
         });
         let has_new_profile = entry.merge_control(&control)?;
@@ -142,7 +145,17 @@ impl Catalog {
         if let Some(entry) = self.channels.get_mut(&channel) {
             entry.is_admitted = result.is_admitted.or(entry.is_admitted);
             (entry.viewer_count, entry.is_wide) = (result.viewer_count, result.is_wide);
+            entry.is_unobserved = !result.has_head_answer;
         }
+    }
+
+    /// Returns whether a channel with an open record is omitted although no relay that has its head has answered.
+    pub fn has_unobserved_channel(&self, now_ms: u64) -> bool {
+        (self.channels.values()).any(|entry| {
+            entry.is_unobserved
+                && entry.is_admitted != Some(false)
+                && entry.find_live_record(now_ms).is_none()
+        })
     }
 
     /// Returns every channel that may be live, in the order of their IDs.
@@ -306,7 +319,7 @@ impl Entry {
             record: record.clone(),
             control_records,
             floor: self.control.floor(),
-            profile: self.control.profile(),
+            profile: self.control.get_show_profile(record.show, &record.title),
             viewer_count: self.viewer_count,
             holders: holders.map(|relay| Contact::from_relay(relay)).collect(),
         }

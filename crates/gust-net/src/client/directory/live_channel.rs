@@ -49,9 +49,9 @@ impl LiveChannel {
         self.profile.name()
     }
 
-    /// Returns the title of the profile, or else the one with which the show began.
+    /// Returns the title that was last set during the show, or else the one with which it began.
     pub fn title(&self) -> Option<&str> {
-        (self.profile.title()).or(Some(&*self.record.title).filter(|title| !title.is_empty()))
+        self.profile.title()
     }
 
     /// Returns the category.

@@ -38,6 +38,8 @@ pub(super) struct SurveyResult {
     pub is_wide: bool,
     /// What most of those that answered say, if any did.
     pub is_admitted: Option<bool>,
+    /// A relay that was asked for the head has answered.
+    pub has_head_answer: bool,
 }
 
 #[derive(Default)]
@@ -46,6 +48,7 @@ struct Tally {
     counts: Vec<Option<RelayCounts>>,
     /// The relays that admit the channel, less those that do not.
     admission_margin: i32,
+    has_head_answer: bool,
 }
 
 /// One channel in the requests to a relay.
@@ -130,6 +133,7 @@ impl Roster {
                     });
                 }
                 if question.needs_head {
+                    tallies[target_index].has_head_answer = true;
                     handle_report(targets[target_index].channel, report);
                 }
             }
@@ -142,6 +146,7 @@ impl Roster {
             is_wide: is_wide_audience(&tally.counts),
             is_admitted: (tally.counts.iter().any(Option::is_some))
                 .then_some(tally.admission_margin >= 0),
+            has_head_answer: tally.has_head_answer,
         };
         tallies.into_iter().map(conclude).collect()
     }

@@ -13,7 +13,7 @@ use futures_util::future::{Either, join, join_all, join4, select};
 use gust_log::{Advertisement, ChannelId};
 use gust_platform::generate_short_seed;
 use gust_transport::{Clock, SystemClock, sleep};
-use gust_wire::{Contact, Instant, MAX_CONTACT_COUNT, Network, Transport};
+use gust_wire::{Contact, Instant, MAX_CONTACT_COUNT, Network, Now, Transport};
 
 use super::catalog::{Catalog, PROFILE_WAIT_SECONDS};
 use super::live_channel::{ChannelChange, LiveChannel};
@@ -55,6 +55,8 @@ pub async fn list_channels(network: &Network) -> Result<ChannelList, DeliveryErr
             targets.retain(|target| target.is_wide);
             tracker.survey_channels(&targets).await;
             tracker.wait_for_profiles().await;
+            let is_confirmed = is_confirmed
+                && !(tracker.catalog.borrow()).has_unobserved_channel(tracker.get_unix_ms());
             let changes = tracker.take_changes().into_iter();
             let mut channels = Vec::from_iter(changes.filter_map(|change| match change {
                 ChannelChange::Live(channel) => Some(*channel),
@@ -93,7 +95,13 @@ pub async fn follow_channels(
         };
         let renew_roster = async {
             loop {
-                sleep(network.lease.get_renewal_interval()).await;
+                let due_at = get_instant() + network.lease.get_renewal_interval();
+                loop {
+                    sleep(MIN_SURVEY_INTERVAL.min(due_at - get_instant())).await;
+                    if get_instant() >= due_at || tracker.has_clock_jumped() {
+                        break;
+                    }
+                }
                 match tracker.load_roster().await {
                     Ok(()) => handle_roster(tracker.get_roster().relays()),
                     Err(error) => tracing::warn!("cannot renew the roster: {error}"),
@@ -122,14 +130,14 @@ struct Tracker<'a> {
     source_addresses: RefCell<BTreeSet<Arc<str>>>,
     /// The relays that have been a source, and whether their whole list was ever copied.
     outcomes: RefCell<BTreeMap<Arc<str>, bool>>,
-    /// How far the relays' clocks are ahead of this one.
-    clock_offset_ms: Cell<i64>,
+    /// This machine's clocks at the last measurement, and the relays' Unix time in milliseconds then.
+    time_reference: Cell<(Now, u64)>,
     rng: RefCell<fastrand::Rng>,
 }
 
 impl<'a> Tracker<'a> {
     fn new(network: &'a Network) -> std::io::Result<Self> {
-        let bootstrap = network.bootstrap.iter().cloned();
+        let (bootstrap, now) = (network.bootstrap.iter().cloned(), SystemClock.now());
         Ok(Self {
             network,
             catalog: Catalog::new(network.id()).into(),
@@ -137,13 +145,23 @@ impl<'a> Tracker<'a> {
             candidates: RefCell::new(bootstrap.filter(|it| Transport::Tls.can_dial(it)).collect()),
             source_addresses: RefCell::default(),
             outcomes: RefCell::default(),
-            clock_offset_ms: Cell::new(0),
+            time_reference: Cell::new((now, now.unix_ms)),
             rng: fastrand::Rng::with_seed(generate_short_seed()?).into(),
         })
     }
 
     fn get_unix_ms(&self) -> u64 {
-        (SystemClock.now().unix_ms).saturating_add_signed(self.clock_offset_ms.get())
+        let (measured_at, unix_ms) = self.time_reference.get();
+        unix_ms + (get_instant() - measured_at.instant).as_millis() as u64
+    }
+
+    /// Returns whether the wall clock has jumped since the relays' time was measured. After a step the monotonic
+    /// clock is right, and after a suspend it is not.
+    fn has_clock_jumped(&self) -> bool {
+        let ((measured_at, _), now) = (self.time_reference.get(), SystemClock.now());
+        let expected_ms =
+            measured_at.unix_ms + (now.instant - measured_at.instant).as_millis() as u64;
+        u128::from(now.unix_ms.abs_diff(expected_ms)) > MIN_SURVEY_INTERVAL.as_millis()
     }
 
     fn get_roster(&self) -> Rc<Roster> {
@@ -250,8 +268,7 @@ impl<'a> Tracker<'a> {
         let time_query = async {
             let unix_ms = query_network_time(&network, ChannelId(network.id().0)).await;
             if let Ok(Some(unix_ms)) = unix_ms {
-                let offset_ms = unix_ms as i64 - SystemClock.now().unix_ms as i64;
-                self.clock_offset_ms.set(offset_ms);
+                self.time_reference.set((SystemClock.now(), unix_ms));
             }
         };
         let relays = join(query_leased_relays(&network), time_query).await.0?;
