@@ -56,7 +56,7 @@ impl ItemBuilder<'_> {
                 .min(resolver.find_run_end(cursor)),
         };
         let (show, next) = (self.find_show(), window.select_successor(search));
-        let surroundings = Surroundings {
+        let mut surroundings = Surroundings {
             evidence,
             resolver: &resolver,
             show: show.as_ref(),
@@ -81,6 +81,11 @@ impl ItemBuilder<'_> {
                 _ => self.start_sequence + 1,
             },
         };
+        // An unrecorded broadcast of another show says nothing about this one.
+        surroundings.next = next.filter(|next| {
+            let broadcast = next.first_header().broadcast;
+            evidence.broadcasts().has_record(broadcast) || !surroundings.is_other_show(broadcast)
+        });
         let Some(mut segment) = segment else {
             return FetchItem::Missing(surroundings.explain_range(cursor, last_sequence));
         };

@@ -103,11 +103,14 @@ impl Surroundings<'_> {
         (self.explain_published(sequence)).unwrap_or_else(|| self.explain_uncounted(sequence))
     }
 
-    /// Returns whether a record puts `broadcast` in another show than the selected one.
+    /// Returns whether a record puts `broadcast` in another show than the selected one, or closes that one before it.
     pub fn is_other_show(&self, broadcast: BroadcastId) -> bool {
         self.show.is_some_and(|show| {
-            self.evidence.broadcasts().has_record(broadcast)
-                && show.broadcasts().iter().all(|own| own.id() != broadcast)
+            let mut own_ids = show.broadcasts().iter().map(|own| own.id());
+            match self.evidence.broadcasts().has_record(broadcast) {
+                true => own_ids.all(|id| id != broadcast),
+                false => show.is_closed() && own_ids.all(|id| id < broadcast),
+            }
         })
     }
 

@@ -186,6 +186,8 @@ impl RecordingContents {
         let id = SegmentId::from_last_header(&part.header);
         self.segments.pop_if(|last| last.sequence == id.sequence);
         self.segments.push(id);
+        // A signed end covers only the parts before it.
+        self.closed_show = None;
         if let Some(init) = &part.init {
             self.manifest = Manifest::from_init(init).ok().flatten();
         }

@@ -148,7 +148,7 @@ impl<W: Write> RecordingWriter<W> {
         records
             .iter()
             .for_each(|record| progress.add_record(record.clone()));
-        let is_whole = progress.check_show(id).is_ok();
+        let is_whole = matches!(progress.check_show(id), Ok(Some(_)));
         if is_whole {
             self.write_records(records)?;
             self.write_entry(&Entry::Show(id))?;
@@ -345,7 +345,7 @@ impl<R: Read> RecordingReader<R> {
                 Entry::Show(id) => {
                     let serial = (self.progress.check_show(id))
                         .map_err(|error| RecordingError::Shortened(id, error))?;
-                    self.contents.closed_show = Some((id, serial));
+                    self.contents.closed_show = serial.map(|serial| (id, serial));
                 }
                 Entry::Control(record) => {
                     record

@@ -85,8 +85,8 @@ impl RecordedProgress {
     }
 
     /// Checks that the records close the show `id`, and that each segment of it is held or abandoned. Returns the lowest
-    /// serial among their keys.
-    pub fn check_show(&self, id: BroadcastId) -> Result<u64, ShowError> {
+    /// serial among their keys, or `None` if the recording also holds a broadcast of another show.
+    pub fn check_show(&self, id: BroadcastId) -> Result<Option<u64>, ShowError> {
         let records = self.records.iter().filter(|record| record.show == id);
         let held = records
             .clone()
@@ -127,7 +127,8 @@ impl RecordedProgress {
             .broadcasts()
             .iter()
             .map(|broadcast| broadcast.record.serial());
-        Ok(serials.min().unwrap_or(0))
+        let is_own = |&id: &BroadcastId| show.broadcasts().iter().any(|own| own.id() == id);
+        Ok(serials.min().filter(|_| self.held.keys().all(is_own)))
     }
 
     fn merge_progress(&mut self, broadcast: BroadcastId, serial: u64, progress: &Progress) {

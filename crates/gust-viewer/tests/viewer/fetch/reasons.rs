@@ -1,8 +1,8 @@
 //! A fetch doubts what a holder may still have, and nothing else.
 
-use gust_log::BroadcastRecord;
-use gust_log::BroadcastState::{Ended, Open};
-use gust_viewer::fetch::{FetchItem, MissingReason};
+use gust_log::BroadcastState::{Aborted, Ended, Open};
+use gust_log::{BroadcastRecord, VerifiedBroadcastRecord};
+use gust_viewer::fetch::{Bound, FetchItem, MissingReason, RecordingWriter};
 
 use super::network::{FIRST, create_relays, sign_revocation};
 use super::shows::*;
@@ -57,4 +57,31 @@ fn open_broadcast_of_a_revoked_thief_leaves_no_doubt_about_the_streamers_show() 
     );
     (relays.iter_mut()).for_each(|relay| relay.records.push(sign_revocation(2)));
     assert_output(&relays, LAST_SHOW, 0, &own);
+}
+
+#[test]
+fn aborted_show_excludes_a_later_broadcast_without_a_record() {
+    let own = sign_broadcast(&[], 1, 0, 4, false);
+    for has_end in [false, true] {
+        let other = sign_broadcast(&own, 2, 8, 2, has_end);
+        for stored in [&other[..], &other[..1], &other[..3], &other[2..]] {
+            let mut relays = store_on_homes(stored, 0);
+            add_show(&mut relays, &get_identity_key(), &own, Aborted, 0..5);
+            assert_output(&relays, [Bound::Show(own[0].header.broadcast); 2], 0, &own);
+        }
+    }
+}
+
+#[test]
+fn recording_with_a_broadcast_of_another_show_is_no_whole_show() {
+    let (key, own) = (get_identity_key(), sign_broadcast(&[], 1, 0, 4, false));
+    let other = sign_broadcast(&own, 2, 8, 2, true);
+    let record = key.sign_record(create_record(&key, &own, Aborted, 0..5));
+    let (show, network) = (record.show, record.network);
+    let records = [VerifiedBroadcastRecord::verify(record, network).unwrap()];
+    for (parts, is_whole) in [(own.clone(), true), ([own, other].concat(), false)] {
+        let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+        (parts.iter()).for_each(|part| writer.write_part(part).unwrap());
+        assert_eq!(writer.write_show_end(show, &records).unwrap(), is_whole);
+    }
 }
