@@ -74,6 +74,13 @@ impl MediaStream {
         self.gap_reason.get_or_insert(reason);
     }
 
+    /// Handles a part that lacks the media of its rendition. Unlike a gap, the next part links to it.
+    pub fn handle_omission(&mut self) {
+        self.assembler.restart_at_keyframe();
+        self.gap_reason
+            .get_or_insert(GapReason::Unavailable.as_str());
+    }
+
     /// Handles a gap that ends in `last_sequence`, and that may be followed by no part.
     pub fn handle_gap_until(&mut self, reason: GapReason, last_sequence: u64) {
         self.handle_gap(reason.as_str());

@@ -93,7 +93,7 @@ impl RemoteRecording {
                 self.manifest = Manifest::from_init(init).ok().flatten();
             }
             if (self.manifest.as_ref()).is_some_and(|manifest| manifest.is_omitted(0, header)) {
-                self.media.handle_gap(GapReason::Unavailable.as_str());
+                self.media.handle_omission();
             }
             let played = PlayedPart::from(&part);
             for mut fragment in (self.media).push_part(played, header.capture_time_ms, false)? {
