@@ -128,28 +128,23 @@ impl Pool {
         }
     }
 
-    /// Counts the bootstrap relays that answer, also those that a referral has led to.
-    fn count_sampled_links(&self, now: Instant) -> usize {
-        self.count_links(|link| {
-            self.control_links.candidates.get_trust(link.address) == Trust::Bootstrap
-                && link.is_connected()
-                && !self.is_overdue(now, link)
-        })
+    /// Returns whether too few control links of the sample work. Colluders choose the referred links, so those do not count.
+    fn lacks_sampled_links(&self, now: Instant) -> bool {
+        self.count_working(now, Trust::Bootstrap, false) < self.control_link_target()
     }
 
     /// Returns whether a lost link causes a round now. A reserve replaces it first, since the others may all
-    /// collude. Without one, most links must remain: an outage is no time to choose new ones.
+    /// collude.
     fn poll_loss(&mut self, now: Instant) -> bool {
         if self.control_links.renewal.lost.is_empty() {
             return false;
         }
-        let (count, target) = (self.count_sampled_links(now), self.control_link_target());
         let has_reserve = self.control_links.candidates.iter().any(|entry| {
             entry.trust == Trust::Bootstrap
                 && entry.dial_count == 0
                 && self.is_dialable(now, &entry.contact)
         });
-        if count < target && (count * 2 <= target || has_reserve) {
+        if has_reserve && self.lacks_sampled_links(now) {
             return false;
         }
         let renewal = &mut self.control_links.renewal;
@@ -171,7 +166,7 @@ impl Pool {
             let (query, count) = (RelayQuery::Sample { key, transport }, SAMPLE_LENGTH as u16);
             (self.outbox).send_control(connection, SessionMessage::GetRelays { query, count });
         }
-        let is_short = self.count_sampled_links(now.instant) < self.control_link_target();
+        let is_short = self.lacks_sampled_links(now.instant);
         let ControlLinks {
             candidates,
             renewal,
