@@ -13,6 +13,33 @@ const DIST_DIRECTORY = fileURLToPath(new URL("../dist", import.meta.url));
 const HEADER_LENGTH = 9;
 const CONTENT_TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript" };
 
+/** Serves the player and `recordings`, and adds the start of each range to `starts`. Returns the base URL. */
+async function serveRecordings(
+  recordings: Record<string, Buffer>,
+  starts: number[] = [],
+): Promise<string> {
+  const server = createServer((request, response) => {
+    const name = path.basename(request.url!);
+    const content = recordings[name];
+    if (name === "missing.gust" || name === "favicon.ico") return response.writeHead(404).end();
+    if (name === "whole.gust") return response.end(content);
+    response.setHeader("Content-Type", CONTENT_TYPES[path.extname(name)] ?? "text/css");
+    if (!content) return response.end(readFileSync(path.join(DIST_DIRECTORY, name)));
+    const range = /(\d+)-(\d*)/.exec(request.headers.range ?? "");
+    // A whole response has its compressed length.
+    if (!range) return response.writeHead(200, { "Content-Length": content.length >> 1 }).end();
+    const [first, last] = [Number(range[1]), range[2] ? Number(range[2]) : content.length];
+    const body = content.subarray(first, last + 1);
+    starts.push(first);
+    // Another origin does not expose this header.
+    if (name !== "compressed.gust")
+      response.setHeader("Content-Range", `bytes ${first}-${last}/${content.length}`);
+    response.writeHead(206, { "Content-Length": body.length }).end(body);
+  });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+}
+
 describeSuite("remote recordings", () => {
   testPlayer("seeks with range requests, and stops at a forged part", async (fixture) => {
     const { cluster, player } = fixture;
@@ -33,28 +60,16 @@ describeSuite("remote recordings", () => {
     forged[Math.floor(show.length / 5)]! ^= 1;
 
     const starts: number[] = [];
-    const server = createServer((request, response) => {
-      const name = path.basename(request.url!);
-      const content = { "forged.gust": forged, "cut.gust": show.subarray(0, -1) }[name] ?? show;
-      const [, first, last] = (/(\d+)-(\d+)/.exec(request.headers.range ?? "") ?? []).map(Number);
-      if (name === "missing.gust" || name === "favicon.ico") return response.writeHead(404).end();
-      if (name === "whole.gust") return response.end(show);
-      response.setHeader("Content-Type", CONTENT_TYPES[path.extname(name)] ?? "text/css");
-      if (!name.endsWith(".gust"))
-        return response.end(readFileSync(path.join(DIST_DIRECTORY, name)));
-      if (name === "compressed.gust") {
-        // As from another origin, there is no `Content-Range`. A whole response has its compressed length.
-        const range = /(\d+)-(\d*)/.exec(request.headers.range ?? "");
-        if (!range) return response.writeHead(200, { "Content-Length": show.length >> 1 }).end();
-        const body = show.subarray(Number(range[1]), Number(range[2] || show.length) + 1);
-        return response.writeHead(206, { "Content-Length": body.length }).end(body);
-      }
-      starts.push(first!);
-      response.writeHead(206, { "Content-Range": `bytes ${first}-${last}/${content.length}` });
-      response.end(content.subarray(first, last! + 1));
-    });
-    await once(server.listen(0, "127.0.0.1").unref(), "listening");
-    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+    const url = await serveRecordings(
+      {
+        "show.gust": show,
+        "whole.gust": show,
+        "compressed.gust": show,
+        "forged.gust": forged,
+        "cut.gust": show.subarray(0, -1),
+      },
+      starts,
+    );
     const openName = (name: string) => page.goto(`${url}index.html#${url}${name}`);
     const waitForError = (reason: string) =>
       waitUntil(reason, async () => (await player.readStatus()).reason === reason);
@@ -89,5 +104,21 @@ describeSuite("remote recordings", () => {
     await openName("compressed.gust");
     await player.waitForState("file");
     assert.equal((await player.readStatus()).timeline!.last, last);
+  });
+
+  testPlayer("reports a gap in the highest rendition", async ({ cluster, player }) => {
+    await cluster.generateIdentity();
+    const { publisher, rtmpUrl } = await cluster.startPublisher(
+      "--identity identity.key --record show.gust",
+    );
+    const encoder = fileURLToPath(new URL("support/stopping_encoder.py", import.meta.url));
+    await cluster.runCommand(`python3 -B ${encoder} ${rtmpUrl}`);
+    await publisher.waitForDisconnects();
+    await publisher.stop("SIGINT");
+    const url = await serveRecordings({
+      "show.gust": readFileSync(path.join(cluster.directory, "show.gust")),
+    });
+    await player.page.goto(`${url}index.html#${url}show.gust`);
+    await player.waitForNotice(/^Gap: [4-6] s missing/);
   });
 });
