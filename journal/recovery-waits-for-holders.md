@@ -9,7 +9,7 @@ at least, and the record names them.
 | Every named holder | Both pass. A kill with one of five relays down then exits 4, and `dead_publishers_show_is_fetched_recorded_and_survives_a_revocation` failed |
 | Every holder, unless the silent ones and a fifth of the roster are together under three | Chosen. Any three holders then include an honest answer. It spares one silent holder among under ten relays |
 
-A lost file always needs every holder. One that has left the roster is not awaited, and none is after four hours, when copies and
+A lost file always needs every holder. One that has left the roster is not awaited unless three of the last holders are silent, and none is after four hours, when copies and
 records have expired: a holder that never answers would otherwise fail every later run.
 
 **Cost:** from ten relays on, a restart whose holder is down leaves the earlier show open and exits 4, until that relay returns or its lease lapses.

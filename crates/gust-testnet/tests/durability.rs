@@ -662,3 +662,25 @@ fn saved_segment_counts_as_registered_only_once_a_quorum_has_its_record() {
     setup.network.heal_partitions();
     (setup.network).wait_until(Duration::from_secs(40), is_registered);
 }
+
+#[test]
+fn colluders_that_name_only_each_other_do_not_make_their_copies_suffice() {
+    let mut setup = Setup::start(15, 17);
+    let mut publisher = setup.run_show().publisher;
+    let colluders = [0, 1, 2];
+    (setup.network).start_attack(&colluders, &[Behaviour::Lure]);
+    let zone = setup.network.partition_hosts(colluders);
+    let mut saved_sequences = std::collections::BTreeSet::new();
+    for _ in 0..2 {
+        publisher = setup.restart_publisher(publisher);
+        setup.network.set_zone(publisher, zone);
+        setup.network.run_for_seconds(40);
+        let result = setup.wait_for_exit(publisher).result;
+        saved_sequences.extend(setup.network.get_client(publisher).list_saved_sequences());
+        assert!(
+            matches!(result, Err(PublishError::NotSpread { .. })),
+            "{result:?}"
+        );
+        assert_eq!(setup.count_files(publisher), saved_sequences.len());
+    }
+}

@@ -325,7 +325,10 @@ impl Publisher {
             },
             key_serial: self.state.key_serial.max(header.serial()),
             broadcast: Some(header.broadcast),
-            relays: relays.map(|relay| Contact::from_relay(relay)).collect(),
+            relays: match self.homes.is_order_short() && !self.state.relays.is_empty() {
+                true => self.state.relays.clone(),
+                false => relays.map(|relay| Contact::from_relay(relay)).collect(),
+            },
             paired_at_seconds: self.state.paired_at_seconds,
             unsettled_broadcasts: self.state.unsettled_broadcasts.clone(),
         };

@@ -30,19 +30,23 @@ pub(super) struct Redundancy {
     /// The plain copies that outlast a fifth of the roster and two crashes.
     copy_count: usize,
     storing_count: usize,
+    /// Relays that are expected and not in the order. They may store.
+    unlisted_count: usize,
     uses_wide_storage: bool,
 }
 
 impl Redundancy {
-    /// `order` is the known start of the storage order, in which relays without storage come last.
-    pub fn new(order: &[Advertisement], uses_wide_storage: bool) -> Self {
+    /// `order` is the known start of the storage order, in which relays without storage come last. The roster has
+    /// at least `min_relay_count` relays.
+    pub fn new(order: &[Advertisement], min_relay_count: usize, uses_wide_storage: bool) -> Self {
         Self {
             // A lookup returns no more entries, so the roster may have any size.
-            copy_count: compute_copy_count(match order.len() {
+            copy_count: compute_copy_count(match order.len().max(min_relay_count) {
                 LONG_QUERY_LENGTH.. => usize::MAX,
                 relay_count => relay_count,
             }),
             storing_count: order.iter().filter(|relay| relay.has_storage()).count(),
+            unlisted_count: min_relay_count.saturating_sub(order.len()),
             uses_wide_storage,
         }
     }
@@ -57,9 +61,10 @@ impl Redundancy {
             true => self.copy_count,
             false => self.copy_count.min(HOME_COUNT),
         };
+        let max_count = self.storing_count + self.unlisted_count;
         CopyTarget {
-            required_count: required_count.min(self.storing_count),
-            preferred_count: required_count.max(HOME_COUNT).min(self.storing_count),
+            required_count: required_count.min(max_count),
+            preferred_count: required_count.max(HOME_COUNT).min(max_count),
         }
     }
 }

@@ -168,6 +168,10 @@ impl Publisher {
         state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
         let statement_key = config.credentials.to_statement_key();
         let mut network = config.network;
+        let min_relay_count = state
+            .relays
+            .len()
+            .max(network.bootstrap.len().min(HOME_COUNT));
         let mut known_relays = state.relays.iter().cloned();
         network
             .bootstrap
@@ -220,6 +224,7 @@ impl Publisher {
             published_bytes: 0,
             is_input_delayed: false,
         };
+        publisher.homes.set_min_relay_count(min_relay_count);
         publisher.handle_timeout(now);
         publisher
     }
@@ -425,6 +430,9 @@ impl Publisher {
             _ => &[],
         };
         let other_homes = [other_homes, self.spool.get_awaited_holders()].concat();
+        if self.registration.has_had_quorum() {
+            self.homes.set_min_relay_count(0);
+        }
         (self.homes).set_backlog(self.spool.describe_backlog());
         let has_enough_relays = (self.homes).maintain_links(
             now,
@@ -479,7 +487,9 @@ impl Publisher {
             let records = self.known_broadcasts.iter_records(self.control.floor());
             let order = self.discovery.directory.order();
             let has_left = |id| {
-                !self.discovery.is_order_truncated() && order.iter().all(|relay| relay.id() != id)
+                !self.discovery.is_order_truncated()
+                    && !self.homes.is_order_short()
+                    && order.iter().all(|relay| relay.id() != id)
             };
             (self.spool).check_recovered(now, records, has_left, &self.homes, &mut self.output);
         }

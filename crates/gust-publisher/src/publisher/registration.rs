@@ -44,6 +44,8 @@ pub(super) struct Registration {
     backoff: Backoff,
     /// Why the latest round failed, unless one has succeeded since.
     failure: Option<QuorumError>,
+    /// A round has succeeded.
+    has_had_quorum: bool,
     warning: Warning,
     exit_deadline: Option<Instant>,
     rng: Rng,
@@ -85,6 +87,7 @@ impl Registration {
             next_round_at: Instant::default(),
             backoff: Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_WINDOW),
             failure: None,
+            has_had_quorum: false,
             warning: Warning::NotNeeded,
             exit_deadline: None,
             rng: Rng::with_seed(u64::from_le_bytes(seed.as_chunks().0[0])),
@@ -94,6 +97,10 @@ impl Registration {
     /// Returns whether `state` has each unsettled broadcast and its state. Progress can wait for the next write.
     pub fn is_stored(&self, state: &PublisherState) -> bool {
         self.log.is_stored(&state.unsettled_broadcasts)
+    }
+
+    pub fn has_had_quorum(&self) -> bool {
+        self.has_had_quorum
     }
 
     /// See [`ShowLog::is_registered`].
@@ -266,6 +273,7 @@ impl Registration {
         match result {
             Ok(()) => {
                 (self.failure, self.warning) = (None, Warning::NotNeeded);
+                self.has_had_quorum = true;
                 self.backoff.reset();
                 self.log.mark_registered(&records);
                 // The holders flood a version that only names them. A round for each would add to the load of a failover.

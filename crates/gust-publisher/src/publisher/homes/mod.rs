@@ -60,6 +60,8 @@ pub(super) struct Homes {
     /// See [`crate::PublisherConfig::uses_wide_storage`].
     uses_wide_storage: bool,
     redundancy: Redundancy,
+    /// The roster's size as of earlier runs and the network file, until a quorum has confirmed the order.
+    min_relay_count: usize,
     backlog: CopyBacklog,
     links: Vec<Home>,
     dialer: Dialer,
@@ -85,6 +87,7 @@ impl Homes {
             key,
             uses_wide_storage,
             redundancy: Redundancy::default(),
+            min_relay_count: 0,
             backlog: CopyBacklog::default(),
             links: Vec::new(),
             dialer: Dialer::new(rng),
@@ -152,6 +155,15 @@ impl Homes {
     /// Returns the redundancy as of the last walk.
     pub fn redundancy(&self) -> Redundancy {
         self.redundancy
+    }
+
+    pub fn set_min_relay_count(&mut self, relay_count: usize) {
+        self.min_relay_count = relay_count;
+    }
+
+    /// Returns whether the order lacks expected relays, which colluders may have omitted in a partition.
+    pub fn is_order_short(&self) -> bool {
+        self.order.len() < self.min_relay_count
     }
 
     pub fn set_backlog(&mut self, backlog: CopyBacklog) {
@@ -325,7 +337,7 @@ impl Homes {
     ) -> bool {
         let outbox = &mut output.outbox;
         self.order = order.iter().map(|relay| relay.id()).collect();
-        self.redundancy = Redundancy::new(order, self.uses_wide_storage);
+        self.redundancy = Redundancy::new(order, self.min_relay_count, self.uses_wide_storage);
         let is_expired =
             |home: &&Home| !home.is_accepted() && home.measure_silence(now) >= REQUEST_TIMEOUT;
         while let Some(connection) = (self.links.iter().find(is_expired))

@@ -47,6 +47,8 @@ pub(super) struct HolderCheck {
     stored_progress: BTreeMap<BroadcastId, Progress>,
     /// The relays that those name. No other relay's receipt has counted.
     holders: BTreeMap<BroadcastId, BTreeSet<RelayId>>,
+    /// Those of them that received the last segments.
+    last_holders: BTreeMap<BroadcastId, BTreeSet<RelayId>>,
     /// The broadcasts whose end, or one of whose segments, only the holders can confirm.
     doubtful_broadcasts: BTreeSet<BroadcastId>,
     /// Their holders that have yet to answer.
@@ -136,6 +138,7 @@ impl HolderCheck {
                 ..=state.high_water_sequence,
             stored_progress: BTreeMap::new(),
             holders: BTreeMap::new(),
+            last_holders: BTreeMap::new(),
             doubtful_broadcasts: (records.clone().filter(|record| {
                 Some(record.broadcast) <= last_broadcast && is_doubtful(record, stored)
             }))
@@ -175,7 +178,8 @@ impl HolderCheck {
     }
 
     /// Finds the holders that have yet to answer for the doubtful broadcasts and `doubtful_sequences`. The homes answer
-    /// for one that `has_left`. None is asked for a broadcast that is older at `unix_ms` than any record or copy lasts.
+    /// for one that `has_left`, unless three last holders are silent: beyond a partition they could have saved video that
+    /// no home has repaired. None is asked for a broadcast that is older at `unix_ms` than any record or copy lasts.
     pub fn update_awaited_holders(
         &mut self,
         doubtful_sequences: impl Iterator<Item = u64>,
@@ -187,13 +191,23 @@ impl HolderCheck {
             self.doubtful_broadcasts.extend(id);
         }
         let min_sequence = (unix_ms / 1000).saturating_sub(RECORD_LIFETIME.as_secs());
-        let holders = (self.doubtful_broadcasts.iter())
-            .filter(|id| id.compute_sequences(&self.stored_progress[id]).end > min_sequence)
-            .flat_map(|id| &self.holders[id]);
-        let has_answered = |relay| self.answers.values().any(|answer| answer.relay == relay);
-        self.awaited_holders = (BTreeSet::from_iter(holders.copied()).into_iter())
-            .filter(|&relay| !has_answered(relay) && !has_left(relay))
-            .collect();
+        let is_silent =
+            |relay: &RelayId| self.answers.values().all(|answer| answer.relay != *relay);
+        let mut awaited = BTreeSet::new();
+        for id in &self.doubtful_broadcasts {
+            if id.compute_sequences(&self.stored_progress[id]).end > min_sequence {
+                let silent_count = self.last_holders[id]
+                    .iter()
+                    .copied()
+                    .filter(is_silent)
+                    .count();
+                let holders = self.holders[id].iter().copied().filter(is_silent);
+                awaited.extend(
+                    holders.filter(|&relay| silent_count >= SAVED_DOMAIN_COUNT || !has_left(relay)),
+                );
+            }
+        }
+        self.awaited_holders = Vec::from_iter(awaited);
     }
 
     /// Returns whether any three holders include an honest one that has answered, if a fifth of `relay_count` relays lie.
@@ -352,7 +366,11 @@ impl HolderCheck {
             }
         }
         let lacks_holder = !self.awaited_holders.is_empty();
-        if lacks_holder && (has_loss || !self.has_honest_witness(homes.count_known_relays())) {
+        if lacks_holder
+            && (has_loss
+                || homes.is_order_short()
+                || !self.has_honest_witness(homes.count_known_relays()))
+        {
             self.query_count = self.query_count.min(QUORUM_QUERY_COUNT);
             return false;
         }
@@ -369,6 +387,7 @@ impl HolderCheck {
             *progress = progress.merge(&record.progress);
             let holders = self.holders.entry(record.broadcast).or_default();
             holders.extend(record.holders.iter().chain(&record.former_holders));
+            (self.last_holders.entry(record.broadcast).or_default()).extend(&record.holders);
         }
     }
 
