@@ -17,6 +17,7 @@ use super::output::Output;
 use super::show_log::{ShowLog, UPDATE_INTERVAL};
 use super::spool::Findings;
 use crate::clock::BroadcastClock;
+use crate::discovery::REQUEST_TIMEOUT;
 use crate::{
     AbandonReason, PublisherConfig, PublisherEvent, PublisherState, PublisherWarning, StoredState,
 };
@@ -246,9 +247,12 @@ impl Registration {
             self.exit_deadline = Some(now + EXIT_TIMEOUT);
             self.next_round_at = now;
         }
-        let is_retry_pending = self.round.is_none() && now < self.next_round_at;
+        // Relays that have just started refuse at once, and only for a moment.
+        let is_retry_late = self.round.is_none()
+            && now < self.next_round_at
+            && Some(self.next_round_at + REQUEST_TIMEOUT) >= self.exit_deadline;
         let is_registered = self.log.is_registered(now) || self.clock.is_none();
-        let is_finished = is_registered || is_retry_pending || Some(now) >= self.exit_deadline;
+        let is_finished = is_registered || is_retry_late || Some(now) >= self.exit_deadline;
         if is_finished && !self.log.list_unregistered().is_empty() {
             self.emit_warning(output);
         }
@@ -288,7 +292,12 @@ impl Registration {
     }
 
     fn record_failure(&mut self, now: Instant, error: QuorumError) {
-        self.next_round_at = now + MIN_RETRY_DELAY + self.backoff.draw_delay(&mut self.rng);
+        let delay = self
+            .exit_deadline
+            .is_none()
+            .then(|| self.backoff.draw_delay(&mut self.rng));
+        self.next_round_at = now + MIN_RETRY_DELAY + delay.unwrap_or_default();
+
         self.failure = Some(error);
     }
 
