@@ -20,7 +20,7 @@ CORES_PER_SCRIPT = 4
 DEFAULT_EXPECTED_SECONDS = 60
 ISOLATION_COMMAND = [
     *("timeout", "--signal=KILL", "15m"),
-    str(SCRIPT_DIRECTORY.parent / "scripts/run-isolated"),
+    *(str(SCRIPT_DIRECTORY.parent / "scripts/run-isolated"), "--loopback-only"),
 ]
 
 
