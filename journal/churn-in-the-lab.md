@@ -95,3 +95,13 @@ It sent neither segment to any other relay in the remaining 35 s or more, althou
 still held them. This is open. The next step is to find why it offers such a segment to none of the homes that lack it.
 
 `quarter-lost.toml`, seed 201: viewers are live throughout, and all 1,000 audited segments fetch, with a p99 of 1.4 s.
+
+## Seeds 205 and 207, traced
+
+Seed 205 was a publisher whose [lookups colluders had taken over](bug-lookups-captured-by-colluders.md), and seed 207 a fetch that [tried only 16 seeds](bug-fetch-tries-only-16-seeds.md).
+With both fixes, the spool's new rules and the [checks of the publisher's duty](checking-the-publishers-duty.md), all 600 fetches of the two seeds succeed (simulated). **Both seeds still fail,** each for another reason, and neither was traced:
+
+| Seed | Live | Violation |
+|---|---|---|
+| 205 | 99.999% | P4: 67 segments of channel 17, from 566 s on, had no spread block 120 s after their save. Those listed had five or six plain copies |
+| 207 | 99.968% | P5b: one viewer, whose link named two colluders and whose only sources colluded, was not live for 66 s |
