@@ -15,6 +15,8 @@ def run_rewind() -> tuple[bool, str]:
     with create_network(list_domains(10, 5), bootstrap_count=10) as network:
         network.start_network()
         for relay in network.find_homes()[IS_CONTROL:]:
+            # It would otherwise hand the show to other relays, which would serve it.
+            relay.set_option("withhold_blocked", "true")
             relay.set_option("block", f'["{network.channel}"]')
             relay.process.send_signal(signal.SIGHUP)
         time.sleep(3)

@@ -21,16 +21,16 @@ describeSuite("replay", () => {
     const { cluster } = fixture;
     await cluster.generateIdentity();
     const clip = await cluster.encodeClip({ seconds: 2 * SHOW_SECONDS });
-    // The second publisher waits for the end of the first.
-    const first = cluster.spawnProcess(
-      "gust publish --network network.toml --identity identity.key --state-directory first --synthetic",
-    );
-    await first.waitForLog(/Live from/);
+    // The publisher waits for the relays, and keeps its input meanwhile.
+    const signalRelays = (signal: string) =>
+      cluster.relays.forEach(({ pid }) => process.kill(pid, signal));
+    signalRelays("SIGSTOP");
     const { link, publisher, rtmpUrl } = await cluster.spawnPublisher();
     cluster.startEncoder(clip, rtmpUrl);
     await publisher.waitForLog(/encoder connected/);
     await sleep(2000);
-    await first.stop("SIGINT");
+    assert.doesNotMatch(publisher.log, /Live from/);
+    signalRelays("SIGCONT");
     await publisher.waitForLog(/Live from/);
     await publisher.waitForDisconnects();
     await publisher.stop("SIGINT");
