@@ -7,8 +7,8 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use crate::harness::{
-    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_duration, assert_success, generate_bytes,
-    run_fetch, run_verify, wait_until,
+    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_duration, assert_failure, assert_success,
+    generate_bytes, run_fetch, run_verify, wait_until,
 };
 use crate::storage::{destroy_relay, read_metric};
 
@@ -48,14 +48,26 @@ fn destroy_copies(cluster: &Cluster, holder_count: usize) {
 /// Returns the rewinding viewer once it has written `expected`.
 #[track_caller]
 fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: &[u8]) -> Process {
+    assert_history_with_quorum(cluster, sequences, expected, true)
+}
+
+/// Unless a read quorum runs, `gust verify` must accept the recording and leave its keys unconfirmed.
+#[track_caller]
+fn assert_history_with_quorum(
+    cluster: &Cluster,
+    sequences: &RangeInclusive<u64>,
+    expected: &[u8],
+    has_quorum: bool,
+) -> Process {
     let started_at = Instant::now();
     assert_success(run_fetch(cluster, &cluster.channel, sequences, &[]));
     let fetch_duration = started_at.elapsed();
-    assert_success(run_verify(
-        cluster,
-        &cluster.channel,
-        &["--network", "network.toml"],
-    ));
+    let verify = run_verify(cluster, &cluster.channel, &["--network", "network.toml"]);
+    if has_quorum {
+        assert_success(verify);
+    } else {
+        assert_failure(verify, 4, "unconfirmed: its keys may be revoked");
+    }
     assert!(
         fs::read(cluster.path("payload")).unwrap() == expected,
         "the fetch differs"
@@ -169,7 +181,7 @@ fn eight_shards_suffice_after_every_holder_crashed() {
     survivors
         .iter()
         .for_each(|&index| cluster.wait_until_ready(index));
-    let viewer = assert_history(&cluster, &get_sequences(&publisher), &payload);
+    let viewer = assert_history_with_quorum(&cluster, &get_sequences(&publisher), &payload, false);
     assert_end(viewer, 4, &payload);
 }
 
