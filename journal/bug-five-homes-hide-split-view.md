@@ -15,5 +15,7 @@
   rose from 1.04 to 1.12 times its bound on average.
 - **Remains:** The sixth witness holds only checkpoints, and only in memory, so a fork that spans no current one still needs an
   honest home. A viewer with only malicious relays (0.03%) reaches no honest node.
+- **Attempt at the remainder:** Offering chain ends and old checkpoints to the sixth witness too passes both expected failures. It did not land:
+  in `step_down_in_quality_waits_for_a_keyframe` one viewer then had 123 messages in 10 s, against a bound of 86. That was not traced.
 - **Tests:** `homes_that_drop_every_offer_do_not_hide_a_fork`, `known_issue_homes_that_drop_every_offer_hide_a_brief_fork` and
   `known_issue_homes_that_drop_every_offer_hide_an_old_fork`, whose checkpoints are found at an age of 20 s and missed at 40 s.

@@ -2,6 +2,6 @@
 
 - **Found by:** A model tester, on real processes.
 - **Symptom:** A viewer that the honest relays refused played a revoked key after they had restarted or ten other channels had revoked, and always missed a conflict proof. A refusal also named unlisted channels.
-- **Cause:** A refusal carried the ten floors that the process had accepted last. Busy relays timed out like silent ones.
-- **Fix:** A refusal carries [the client's own channel's records](records-in-refusals.md), from the record set. No timeout ends the wait while more relays are busy than have answered.
-- **Test:** `refusals::` in `gust-relay`, and `key_gate::busy_relays_do_not_time_out_while_they_outnumber_the_answers`.
+- **Cause:** A refusal carried the ten floors that the process had accepted last.
+- **Fix:** A refusal carries [the client's own channel's records](records-in-refusals.md), from the record set.
+- **Test:** `refusals::` in `gust-relay`, and `key_gate::busy_relays_delay_an_exported_key_for_a_limited_time_and_still_revoke_it`.

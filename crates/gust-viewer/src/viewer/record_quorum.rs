@@ -81,10 +81,8 @@ impl RecordQuorum {
                 && !(self.has_refusal && introduction.is_some());
         }
         let independent_count = introduction.map_or(usize::MAX, Introduction::count_answers);
-        // Only silence times out: these relays run, and may hold a revocation or get it back.
-        let declined_count =
-            pool.count_busy_relays() + pool.count_links(|link| link.has_lost_state);
-        is_overdue && declined_count <= self.answered.len()
+        // A busy relay times out, since its refusals carry the records. One that lost its state may get them back.
+        is_overdue && pool.count_links(|link| link.has_lost_state) <= self.answered.len()
             || self.silent.len()
                 <= TOLERATED_SILENT_COUNT.max(self.answered.len().min(independent_count))
     }

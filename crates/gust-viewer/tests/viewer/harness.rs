@@ -391,6 +391,7 @@ impl Harness {
                 self.send_packet(index, 0, packet)
             }
             Packet::Handshake(_) if relay.is_busy => {
+                self.viewer.handle_refusal_records(now, &relay.records);
                 let reason = CloseReason::Busy {
                     retry_after: std::time::Duration::from_secs(2),
                 };

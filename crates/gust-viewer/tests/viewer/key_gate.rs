@@ -7,7 +7,7 @@ use gust_log::{
     ChannelAttribute, ChannelProfile, ControlRecord, IdentityFreshness, LogWriter, PartDraft,
     Payload, restrict_key,
 };
-use gust_viewer::{StartAt, ViewerEvent, ViewerState};
+use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
 use gust_wire::{LiveMessage, Message, ReferralReason, SessionMessage};
 
 use crate::handover::sign_proofs_with_identity;
@@ -28,7 +28,10 @@ pub fn publish_with_identity(harness: &mut Harness) {
 
 /// Returns five relays, of which those at `indices` are paused and hold a revocation with `floor`.
 fn pause_honest_relays(indices: Range<usize>, floor: u64) -> Harness {
-    let mut harness = Harness::new(5, |_| {});
+    pause_relays_of(Harness::new(5, |_| {}), indices, floor)
+}
+
+fn pause_relays_of(mut harness: Harness, indices: Range<usize>, floor: u64) -> Harness {
     for relay in &mut harness.relays[indices] {
         relay.is_paused = true;
         relay.records.push(create_revocation(floor));
@@ -79,8 +82,11 @@ fn an_exported_key_cannot_borrow_the_identity_proof_of_its_broadcast() {
 
 #[test]
 fn a_raid_waits_until_its_key_may_play() {
-    for floor in [1, 2] {
-        let mut harness = pause_honest_relays(1..5, floor);
+    // A file awaits its video first, so only the others depend on the gate.
+    let playbacks = [Playback::Lossless, Playback::Paced, Playback::Reported];
+    for (playback, floor) in playbacks.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let harness = Harness::new(5, |config| config.playback = playback);
+        let mut harness = pause_relays_of(harness, 1..5, floor);
         let target = derive_key("identity", 1).public_key().into();
         harness.watch_for(3000);
         harness.send_from(0, create_notice(BASE + 23, target));
@@ -88,7 +94,7 @@ fn a_raid_waits_until_its_key_may_play() {
         assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
         resume_relays(&mut harness);
         let raid_ms = harness.find_event(&ViewerEvent::Raid { target });
-        assert_eq!(raid_ms.is_some(), floor == 1);
+        assert_eq!(raid_ms.is_some(), floor == 1, "{playback:?}");
     }
 }
 
@@ -123,14 +129,20 @@ fn relays_that_lost_their_state_confirm_no_key_until_they_have_it_back() {
 }
 
 #[test]
-fn busy_relays_do_not_time_out_while_they_outnumber_the_answers() {
-    for (busy_count, should_play) in [(1, true), (2, true), (3, false)] {
-        let mut harness = Harness::new(5, |_| {});
-        for relay in &mut harness.relays[5 - busy_count..] {
-            relay.is_busy = true;
+fn busy_relays_delay_an_exported_key_for_a_limited_time_and_still_revoke_it() {
+    for (busy_count, delay_ms) in [(1, 0..2000), (2, 0..2000), (3, 10_000..12_000)] {
+        for floor in [1, 2] {
+            let mut harness = Harness::new(5, |_| {});
+            for relay in &mut harness.relays[5 - busy_count..] {
+                relay.is_busy = true;
+                relay.records.push(create_revocation(floor));
+            }
+            harness.watch_for(25_000);
+            let play_ms = harness.list_plays().first().map(|play| play.0 - JOIN_MS);
+            let expected = (floor == 1).then_some(true);
+            let is_in_time = play_ms.map(|play_ms| delay_ms.contains(&play_ms));
+            assert_eq!(is_in_time, expected, "{busy_count} busy: {play_ms:?}");
         }
-        harness.watch_for(if should_play { 2000 } else { 25_000 });
-        assert_eq!(!harness.list_plays().is_empty(), should_play);
     }
 }
 
