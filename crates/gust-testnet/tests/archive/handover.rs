@@ -47,7 +47,7 @@ fn wait_for_handover(network: &mut TestNetwork, index: usize) -> Handover {
     get_handover(network)
 }
 
-fn leave_network(network: &mut TestNetwork, index: usize) -> Handover {
+pub fn leave_network(network: &mut TestNetwork, index: usize) -> Handover {
     depart_relay(network, index);
     wait_for_handover(network, index)
 }

@@ -6,6 +6,7 @@ mod fixture;
 mod full_relays;
 mod handover;
 mod indexes;
+mod known_issues;
 mod late_end;
 mod limited_relays;
 mod recording;

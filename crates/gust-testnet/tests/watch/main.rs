@@ -5,6 +5,7 @@ mod coalescing;
 mod exit_codes;
 mod fixture;
 mod interrupted_shows;
+mod known_issues;
 mod outages;
 mod rewinds;
 mod unseen_video;
