@@ -808,3 +808,38 @@ A model that wrote none of them read each change, and asked whether it checks th
 | The input age of video comes from its timestamps, not from 200 ms for each part | Stricter. With 50 ms parts the old bound could not fail |
 | The input age test of bytes feeds for 30 s, not 24 | Looser, and accepted: the return to live has 19 s, not 13. The manual allows 20 s, and a test in virtual time bounds it. The 5 s of `live` stand |
 | The test of input above the signing rate uses a pipe of 1 MiB | Accepted, with a cost. Through a small pipe, a starved writer's backlog can look fresh. That is the documented limit on delay before the source's write, and no test shows it now |
+
+## Since 0.6.0
+
+A model that wrote none of them read every change since `d71aad3f` to an existing test, harness, checker, oracle or script, from the diff. It asked whether the old test was wrong, and whether the new one is as strict, hides a fault, adds a race or can assert nothing. It reverted no fix to see a test fail, and ran no browser test or script.
+
+| Change | Verdict |
+|---|---|
+| `an_uplink_that_narrows_…` leaves required copies out of its 1.3 copies | **Rejected: it hid a regression.** Its 3 s end just before the copies delay the stream. Run on for 40 s in virtual time, the slowest part takes over 6 s, and 461 ms at `d71aad3f`. Two copies of 830 ms start before the uplink looks saturated, and failovers then keep it full. Deferring copies for 1 s after each saturation changed nothing. Still open, as `known_issue_required_copies_delay_live_parts_on_a_narrow_uplink` |
+| The same for `a_failover_past_two_withholding_homes_…` | Looser, since required copies no longer wait for a budget. Neither test bounded the total, so a repeated upload passed. They now allow 1.7 and 1.6 copies in all, and measure 1.59 and 1.51 |
+| `hls_gateway_receives_a_revocation_while_it_drains`, a new test | Rejected: it passed without a check if the revocation took over 8 s. It now repeats only such a run, and fails after five |
+| The minority's show is unconfirmed until the next run, in place of an expected failure of the fetch | Accepted for the reader, who cannot see that show. But no fetch was left in the test. It now fetches the show after the next run |
+| `durability.rs` returns the publisher's result instead of asserting success | Two tests had lost that assertion. They now require success, and the exact `NotSpread` |
+| The model's seeds of a false gap reason became an ordinary test | It forbade one class, where the expected failure counted every violation. It now forbids all |
+| The oracle excuses a fork of encoders that have met only by a limit of the quorum | Stricter, except that it excused encoders which nothing separated. Repaired. The model draws no pair that meets before its partition, so only `fencing.rs` tests those |
+| A full relay's 503 may come for any of 1,000 browsers | Rejected: nothing bounded those admitted. They are now at most eight, and six a second |
+| Publishers in a minority, or without enough relays, return `NotSpread` or `NotRegistered` and exit 4. Unspread files stay | Accepted. The old tests required a false confirmation or a deletion. Nearly all name the exact error. `audit/shows` accepts any 4, as it does any 1, so it cannot see a needless one |
+| A show on disks that take 8 s ends with `NotRegistered` | Accepted, with a cost: the answer is cautious, and the rewind must still be whole |
+| A pinned rewind, and one over an undecided fork, exit 4. The audit allows 4 after a thief's `broken_link` gap | Accepted. The bytes are the same. The audit does not require that 4 |
+| The oracle accepts a signed end before a final `revoked` gap | Accepted. The end must be signed and adjacent, and the gap is judged by itself |
+| A standby that reaches a minority waits for the partition to heal | Accepted. The old test required the takeover that forks. The bound on the start stands |
+| An exported key does not play on one of three relays. Seven viewer tests of the identity key now publish with it | Accepted. The old tests required a wrong answer, or relied on one. The identity key on one relay has its own test |
+| A vouch for a standby displaces only the shared sequences | Accepted. The old result remains for an exported key's tail |
+| Two tests of blocking holders set `withhold_blocked` | Accepted. The assertions stand, and the default has its own test |
+| The same `--record` works after a kill | Accepted. The killed file must be unchanged, and a finished one is still refused |
+| The test of a power loss also erases synced files. A restored backup may abandon nothing | Stricter |
+| Scripted publisher tests that count links or uploads keep five copies, and the others use wide storage | As strict as before. The former do not test the default |
+| The address cap is checked by which messages reach the node | As strict |
+| The lab and the model check copies, spreading, deletion and registration, cap each accepted limit, and tolerate no lost fetch. The audit excuses a loss only after the publisher's exit | Stricter. The checker's fixture allows 120 s for copies, and `copies.rs` restores 30 s |
+| The lab's fetches get the seed list. Its refusals carry the records of the client's channel | Accepted. `gust fetch` has the same seeds, and the checker promises more fetches for it. The lab does not model the six browsers a second |
+| Expected failures accept only their own class or property. Two became tests | Stricter |
+| `absent-fifth-fails-fetches.py` redraws if a show loses ten of its 20 registrars | Accepted. That is 0.011% of the shows, under the 0.1% that may fail, and exit 4 is right there |
+| Each real-time test has its own namespaces, and 32 run at once, not 46 | Accepted. No test is dropped, and that load was never a stated workload |
+| Browser tests wait for a pause, a registration or published media. One queues its input behind stopped relays, not behind a primary | Accepted. These are preconditions, and a standby now discards that input |
+| Unit tests of the recent revocations, the count of unspread segments and expired blocks are deleted | So is their code. `durability.rs` and `refusals.rs` test what replaced it |
+| New messages, names and signatures; `--from` parses to `KeyframeBefore`; the memory store keeps its retention clock; an encrypted SRT seed | As strict |

@@ -87,11 +87,7 @@ fn assert_no_violation(seeds: &[u64], known_classes: &[Class]) {
 fn gap_has_no_false_reason_if_a_partition_hides_the_records_of_a_revocation() {
     for seed in [801_744, 804_748, 806_258, 900_375] {
         let report = run_seeds(seed..seed + 1, None);
-        let seeds = report.list_seeds_by_class();
-        assert!(
-            !seeds.contains_key(&Class::ViewerDeniesSavedVideo),
-            "{report}"
-        );
+        assert!(report.is_passed(), "{report}");
     }
 }
 

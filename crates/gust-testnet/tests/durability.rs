@@ -175,6 +175,7 @@ fn show_outlasts_three_withholding_homes_and_two_crashes_right_after_the_exit() 
         let mut setup = Setup::start(15, seed);
         (setup.network).start_attack(&setup.order[..3], &[Behaviour::WithholdLater]);
         let exit = setup.run_show();
+        assert_eq!(exit.result, Ok(()));
         for &index in &setup.order[3..HOME_COUNT] {
             setup.network.kill_process(index);
         }
@@ -436,10 +437,15 @@ fn segments_that_lack_copies_need_shards_once_the_network_has_24_relays() {
     setup.network.run_for_seconds(10);
     setup.network.add_relay();
     setup.network.run_for_seconds(90);
-    setup.wait_for_exit(publisher);
+    let exit = setup.wait_for_exit(publisher);
     let saved_sequences = setup.network.get_client(publisher).list_saved_sequences();
     let unspread_counts = setup.list_unspread_counts(publisher);
     assert_eq!(unspread_counts, [saved_sequences.len()]);
+    let expected = PublishError::NotSpread {
+        kept_count: saved_sequences.len(),
+        dropped_count: 0,
+    };
+    assert_eq!(exit.result, Err(expected));
 }
 
 #[test]

@@ -259,7 +259,8 @@ fn check_forks(log: &ChannelLog, verdict: &mut Verdict) {
                 first.machine.host, second.machine.host
             );
             let limit = match have_met(log, *pair, signed_ms) {
-                false => is_separated.then_some(Limit::ForkAcrossPartition),
+                _ if !is_separated => None,
+                false => Some(Limit::ForkAcrossPartition),
                 true => log.history.relays.find_quorum_limit(&times),
             };
             verdict.add_violation(Class::HonestFork, limit, description);

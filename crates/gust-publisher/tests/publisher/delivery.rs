@@ -18,10 +18,16 @@ fn start_on_narrow_uplink() -> Encoder {
     encoder
 }
 
-/// Like [`measure_stream`], without the uploads that give a segment its five required copies. Asserts that there is no other.
-pub fn measure_live_delivery(encoder: &mut Encoder, seconds: u64) -> (u64, f64) {
+/// Like [`measure_stream`], without the uploads that give a segment its five required copies. Asserts that there is no other,
+/// and that the total is below `max_copy_count`.
+pub fn measure_live_delivery(
+    encoder: &mut Encoder,
+    seconds: u64,
+    max_copy_count: f64,
+) -> (u64, f64) {
     let first_index = encoder.network.sent_messages.len();
     let (latency_ms, copy_count) = measure_stream(encoder, seconds);
+    assert!(copy_count < max_copy_count, "{copy_count} copies in total");
     let mut upload_bytes = 0;
     for message in &encoder.network.sent_messages[first_index..] {
         if let gust_wire::Message::Archive(gust_wire::ArchiveMessage::Store { part, .. }) = message
@@ -107,7 +113,7 @@ fn a_failover_past_two_withholding_homes_costs_under_600_ms() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour([0], Behaviour::Silent);
     encoder.network.set_behaviour([1, 2], Behaviour::Withhold);
-    let (latency_ms, copy_count) = measure_live_delivery(&mut encoder, 10);
+    let (latency_ms, copy_count) = measure_live_delivery(&mut encoder, 10, 1.7);
     assert!(
         latency_ms < 600 && copy_count < 1.5,
         "{latency_ms} ms, {copy_count} copies"

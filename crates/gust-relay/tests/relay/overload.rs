@@ -133,14 +133,17 @@ async fn refusal_over_the_connection_cap_says_when_to_retry() {
             Some(CloseReason::Busy { retry_after })
         );
     }
-    // A few browsers a second are admitted for their records only.
-    assert!((0..1000).any(|_| {
+    // Eight browsers, and six a second, are admitted for their records only.
+    let started_at = std::time::Instant::now();
+    let admitted_count = (0..1000).position(|_| {
         let mut stream = TcpStream::connect(server.websocket_address).unwrap();
         stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
         let mut status = [0; 12];
         stream.read_exact(&mut status).unwrap();
         &status == b"HTTP/1.1 503"
-    }));
+    });
+    let max_count = 8 + (6.0 * started_at.elapsed().as_secs_f64()).ceil() as usize;
+    assert!(admitted_count.unwrap() <= max_count, "{admitted_count:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,8 @@
 
 use gust_log::BroadcastState::Ended;
 use gust_publisher::{PublisherEvent, PublisherWarning};
-use gust_testnet::{Behaviour, NetworkConfig, RelayDisk, Spool};
+use gust_testnet::{Behaviour, NetworkConfig, RelayDisk, Spool, run_fetch};
+use gust_viewer::fetch::Bound;
 
 use crate::publishing::{copy_spool, get_last_sequence, start_with_identity};
 use crate::takeover::{finish_publisher, list_abandoned};
@@ -127,4 +128,11 @@ fn show_that_a_minority_has_saved_is_unconfirmed_until_the_next_run() {
     )));
     let stored = copy_spool(&network, third).load_state();
     assert!(stored.segments.is_empty() && stored.state.unsettled_broadcasts.is_empty());
+
+    let [first, last] = [&parts[0], &parts[parts.len() - 1]]
+        .map(|part| Bound::Sequence(part.header.position.sequence));
+    let config = network.configure_viewer();
+    let outcome = network.run_task(run_fetch(config, get_channel(), first, Some(last)));
+    assert_eq!(outcome.exit_code, 0, "{:?}", outcome.messages);
+    assert!(outcome.list_parts() == parts);
 }

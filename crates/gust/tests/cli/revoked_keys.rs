@@ -33,8 +33,9 @@ async fn offline_verify_applies_a_revocation_that_was_stored_on_any_network() {
     assert_failure(run_verify().unwrap(), 3, "is revoked");
 }
 
-#[test]
-fn hls_gateway_receives_a_revocation_while_it_drains() {
+/// Revokes a key after the end of its show, and returns whether an HLS gateway reported that. Returns `None` if it
+/// did not and the revocation took over 8 s, since the gateway exits 10 s after the end.
+fn revoke_during_drain() -> Option<bool> {
     let cluster = Cluster::start(3, 3);
     let mut gateway = cluster.spawn_viewer("gateway", &["--hls"]);
     let mut publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
@@ -51,9 +52,14 @@ fn hls_gateway_receives_a_revocation_while_it_drains() {
         "network.toml",
     ];
     assert_success(cluster.run(&revoke));
-    // The gateway exits 10 s after the end, which a starved machine can reach first.
     let is_in_time = started_at.elapsed() < Duration::from_secs(8);
     publisher.wait_for_exit();
     assert_eq!(gateway.wait_for_exit(), Some(0));
-    assert!(!is_in_time || !gateway.read_events("revocation").is_empty());
+    let has_revocation = !gateway.read_events("revocation").is_empty();
+    (has_revocation || is_in_time).then_some(has_revocation)
+}
+
+#[test]
+fn hls_gateway_receives_a_revocation_while_it_drains() {
+    assert_eq!((0..5).find_map(|_| revoke_during_drain()), Some(true));
 }
