@@ -191,3 +191,48 @@ fn rewind_names_a_revoked_show_that_nothing_follows() {
     assert_parts(&outcome, &channel.list_parts(&[first]));
     assert_eq!(list_losses(&outcome), ["revoked"]);
 }
+
+#[test]
+fn file_that_is_stopped_while_it_is_cut_off_from_a_show_is_unconfirmed() {
+    for has_played in [true, false] {
+        for has_relays in [false, true] {
+            let mut channel = Channel::start(0);
+            let viewer = start_stopped_viewer(&mut channel, Playback::Lossless, StartAt::Live, 35);
+            let publisher = has_played.then(|| channel.start_show());
+            channel.run_for_seconds(8);
+            let zone = match has_relays {
+                true => partition_minority(&mut channel),
+                false => channel.partition_hosts(0..0),
+            };
+            channel.set_zone(viewer, zone);
+            publisher.unwrap_or_else(|| channel.start_show());
+            assert!(!channel.wait_for_task(viewer), "{has_played} {has_relays}");
+        }
+    }
+}
+
+#[test]
+fn rewind_that_is_stopped_before_any_relay_answers_is_unconfirmed() {
+    let mut channel = Channel::start(0);
+    let publisher = channel.start_show();
+    channel.finish_show(publisher, 5);
+    let zone = channel.partition_hosts(0..0);
+    let start = StartAt::Behind(60 * SECOND);
+    let viewer = start_stopped_viewer(&mut channel, Playback::Lossless, start, 2);
+    channel.set_zone(viewer, zone);
+    assert!(!channel.wait_for_task(viewer));
+}
+
+#[test]
+fn file_that_is_stopped_while_it_waits_for_a_show_is_confirmed() {
+    for has_earlier_show in [false, true] {
+        let mut channel = Channel::start(0);
+        if has_earlier_show {
+            let publisher = channel.start_show();
+            channel.finish_show(publisher, 5);
+            channel.run_for_seconds(10);
+        }
+        let viewer = start_stopped_viewer(&mut channel, Playback::Lossless, StartAt::Live, 30);
+        assert!(channel.wait_for_task(viewer), "{has_earlier_show}");
+    }
+}

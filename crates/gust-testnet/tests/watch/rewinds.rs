@@ -2,9 +2,11 @@
 
 use gust_publisher::{Credentials, SignedSegment};
 use gust_testnet::Spool;
+use gust_viewer::fetch::FetchConfig;
 use gust_viewer::{Playback, StartAt, Viewer, ViewerEvent, ViewerState};
 
 use crate::fixture::{Channel, RELAY_COUNT, SECOND, assert_parts, list_losses, list_play_times};
+use crate::unseen_video::wait_for_first_part;
 
 const TEN_MINUTES_AGO: StartAt = StartAt::Behind(std::time::Duration::from_secs(600));
 
@@ -156,6 +158,55 @@ fn rewind_plays_nothing_of_a_branch_that_outlasts_the_vouched_one() {
     assert_parts(&outcome, &channel.list_parts(&[winner]));
     assert_eq!(list_losses(&outcome), [""; 0]);
     assert_eq!(outcome.exit_code, Some(0));
+}
+
+#[test]
+fn rewind_plays_the_primary_again_after_a_vouched_standby() {
+    for is_cut_short in [false, true] {
+        let mut channel = Channel::start(0);
+        let start = StartAt::Sequence(channel.get_sequence());
+        let credentials = Credentials::Session(channel.export_key());
+        channel.run_for_seconds(2);
+        let zone = channel.partition_hosts((0..RELAY_COUNT).filter(|index| index % 2 == 1));
+        let primary = channel.start_show();
+        wait_for_first_part(&mut channel, primary);
+        channel.run_for_seconds(5);
+        let standby = channel.start_show_with(credentials, Spool::default());
+        channel.set_zone(standby, zone);
+        wait_for_first_part(&mut channel, standby);
+        channel.run_for_seconds(6);
+        channel.revoke_key(standby);
+        channel.heal_partitions();
+        channel.run_for_seconds(20);
+        channel.finish_show(primary, 5);
+        let journal = channel.get_client(standby).get_spool().load_state().journal;
+        let mut segments = journal.segments().to_vec();
+        assert!(!segments.last().unwrap().has_last_part);
+        segments.retain(|segment| is_cut_short || segment.has_last_part);
+        let key = gust_log::SessionKey::derive_explicit_voucher(&channel.identity);
+        let statements = SignedSegment::sign_statements(&key, &segments);
+        let sequences = statements.last().unwrap().sequences();
+        let vouched = segments[0].last.position.sequence..=*sequences.end();
+        let config = FetchConfig::new(&channel.configure_viewer(), channel.id, sequences);
+        channel.run_task(async move {
+            let driver = gust_net::client::exchange_statements(config, statements, |_| false).await;
+            assert!(driver.unwrap().node().is_saved());
+        });
+        channel.run_for_seconds(10);
+        let viewer = channel.start_viewer(Playback::Lossless, start);
+        let outcome = channel.wait_for_exit(viewer, 10 * SECOND, 0);
+        let mut expected = channel.list_parts(&[primary]);
+        expected.retain(|part| !vouched.contains(&part.header.position.sequence));
+        let standby_parts = channel.list_parts(&[standby]).into_iter();
+        expected
+            .extend(standby_parts.filter(|part| vouched.contains(&part.header.position.sequence)));
+        expected.sort_by_key(|part| part.header.position);
+        assert_parts(&outcome, &expected);
+        assert_eq!(
+            list_losses(&outcome),
+            ["broken_link"][..usize::from(is_cut_short)]
+        );
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::ops::Deref;
 
 use gust_log::{
-    ConflictProof, Continuity, IDENTITY_SERIAL, MAX_PARTS_PER_SEGMENT, RelayId, SignedHeader,
-    StatementSet, VerifiedHeader, VerifiedPart,
+    ConflictProof, Continuity, IDENTITY_SERIAL, MAX_PARTS_PER_SEGMENT, PartHeader, RelayId,
+    SignedHeader, Statement, StatementSet, VerifiedHeader, VerifiedPart,
 };
 use gust_wire::SegmentId;
 
@@ -113,11 +113,19 @@ pub(super) fn is_splice(
     statements: &StatementSet,
 ) -> bool {
     let is_resumed = || {
-        next.broadcast != previous.broadcast
-            && next.position.part == 0
-            && !next.delegation.may_sign_freshness()
-            && (statements.find_vouch(previous.link(), 0))
-                .is_some_and(|vouch| vouch.precedence() == (IDENTITY_SERIAL, true))
+        may_resume_after(previous, next)
+            && (statements.find_vouch(previous.link(), 0)).is_some_and(is_explicit_vouch)
     };
     is_link_broken(previous, next) && !is_resumed()
+}
+
+/// Returns whether `next` needs no link to `previous`, given that an explicit vouch names that.
+pub(crate) fn may_resume_after(previous: &PartHeader, next: &SignedHeader) -> bool {
+    next.broadcast != previous.broadcast
+        && next.position.part == 0
+        && !next.delegation.may_sign_freshness()
+}
+
+pub(crate) fn is_explicit_vouch(statement: &Statement) -> bool {
+    statement.is_vouch() && statement.precedence() == (IDENTITY_SERIAL, true)
 }

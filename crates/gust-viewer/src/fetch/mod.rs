@@ -29,6 +29,7 @@ mod verdict;
 mod window;
 
 pub use branches::is_link_broken;
+pub(crate) use branches::{is_explicit_vouch, may_resume_after};
 pub use exchange::StatementExchange;
 pub use node::Fetcher;
 pub use range::RangeFetcher;

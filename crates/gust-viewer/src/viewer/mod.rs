@@ -236,7 +236,7 @@ impl Viewer {
     /// Ends the output before a signed end, as at a signal, and releases no further part.
     pub fn stop_output(&mut self, now: Now) {
         self.events.is_paused = true;
-        self.update_session(now, |session, _| session.stop_output());
+        self.update_session(now, Session::stop_output);
     }
 
     /// After [`Self::stop_output`], returns whether the output lacks no saved video, or `None` while relays are asked.

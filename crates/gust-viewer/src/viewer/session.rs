@@ -164,8 +164,8 @@ impl Session {
         &self.liveness
     }
 
-    pub fn stop_output(&mut self) {
-        (self.cursor).stop_output(&self.timeline, self.authenticator.control());
+    pub fn stop_output(&mut self, context: &mut Context) {
+        (self.cursor).stop_output(context, &self.timeline, self.authenticator.control());
         self.request_maintenance();
     }
 
@@ -418,6 +418,7 @@ impl Session {
             part,
             relay,
             voucher_serial,
+            is_vouched_end,
             ..
         } = saved;
         let header = part.to_verified_header();
@@ -451,6 +452,9 @@ impl Session {
             timeline.skip_to(header.next_position(), GapReason::BrokenLink);
         } else {
             timeline.release_part(context.now, part, relay, voucher_serial, context.events);
+            if is_vouched_end {
+                timeline.record_vouched_end(header.next_position());
+            }
         }
     }
 

@@ -11,6 +11,7 @@ use gust_wire::{Contact, Input, Instant, Now};
 use super::catalog::Catalog;
 use crate::fetch::{
     FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingReason, RangeFetcher,
+    is_explicit_vouch,
 };
 use crate::viewer::events::EventQueue;
 use crate::viewer::link::Link;
@@ -31,6 +32,8 @@ pub struct SavedPart {
     pub voucher_serial: Option<u64>,
     /// Only the holder of the identity key can have produced it, so only a retirement withdraws it.
     pub is_from_identity: bool,
+    /// An explicit vouch names it as the last part of its sequence.
+    pub is_vouched_end: bool,
 }
 
 /// Positions from the first missing one on that the archive does not supply, for one reason.
@@ -55,7 +58,7 @@ impl Hole {
 
     /// Ends the hole at the first held part, and lets what the live feed has shown override older statements.
     pub fn limit_by(mut self, catalog: &Catalog, timeline: &Timeline) -> Self {
-        use MissingReason::{BeyondHead, NeverPublished, Pending, Revoked, Unclosed};
+        use MissingReason::{BeyondHead, NeverPublished, Pending, Revoked, Superseded, Unclosed};
         let held = (timeline.window.iter_from(self.start)).find(|slot| slot.delivery.is_some());
         self.end = held.map_or(self.end, |slot| self.end.min(slot.position));
         self.end =
@@ -69,6 +72,10 @@ impl Hole {
         }
         match catalog.find_published(self.start) {
             Some(first) if first > self.start => self.end = self.end.min(first),
+            // The rest of that sequence belongs to a broadcast that the vouch has displaced.
+            Some(_) if self.start.part > 0 && timeline.is_vouched_end(self.start) => {
+                self.reason = Superseded
+            }
             Some(_) if matches!(self.reason, NeverPublished | BeyondHead | Unclosed) => {
                 self.reason = Pending
             }
@@ -293,7 +300,10 @@ impl Archive {
         self.supplied_at = now;
         self.queued = Some((segment.last_header().position, segment.defect.is_none()));
         let is_from_identity = segment.is_from_identity();
+        let vouched_end = (segment.is_sealed && segment.statements.iter().any(is_explicit_vouch))
+            .then(|| segment.last_header().position);
         (self.parts).extend(segment.parts.into_iter().map(|part| SavedPart {
+            is_vouched_end: Some(part.header.position) == vouched_end,
             part,
             relay: segment.relay,
             voucher_serial: segment.voucher_serial,

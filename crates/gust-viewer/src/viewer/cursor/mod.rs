@@ -293,7 +293,12 @@ impl Cursor {
     }
 
     /// Ends the output at the playback position, and starts to find out whether it is complete up to there.
-    pub fn stop_output(&mut self, timeline: &Timeline, control: &ChannelControl) {
+    pub fn stop_output(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+        control: &ChannelControl,
+    ) {
         let is_at_hole = (self.wait.as_ref())
             .is_some_and(|wait| wait.is_blocking() && wait.hole.reason.is_failure());
         let is_behind = timeline.next_position().is_some_and(|next| {
@@ -303,8 +308,23 @@ impl Cursor {
         let is_file = timeline.playback() == Playback::Lossless;
         if is_at_hole || is_file && (is_behind || control.is_compromised()) {
             self.ending.record_uncertain_gap();
+        } else if is_file && !is_running(timeline, context.now) {
+            self.record_silence(context, timeline);
         }
         self.is_stopped = true;
+    }
+
+    /// Adds the time since a stopped file's position to the pauses. A viewer that is cut off sees no header either.
+    fn record_silence(&mut self, context: &mut Context, timeline: &Timeline) {
+        let (now, next) = (context.now, timeline.next_position());
+        let first = next.unwrap_or_else(|| self.create_entry().estimate_start(now, timeline));
+        let sequences = first.sequence + MAX_STOP_LAG_SEQUENCES..context.estimate_unix_ms() / 1000;
+        if next.is_none() && timeline.is_rewinding()
+            || !sequences.is_empty() && context.pool.is_isolated(now.instant)
+        {
+            self.ending.record_uncertain_gap();
+        }
+        self.pauses.add_pause(context, sequences);
     }
 
     /// Returns whether the stopped output lacks no saved video, once its pauses are checked.

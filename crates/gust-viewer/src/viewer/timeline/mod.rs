@@ -282,6 +282,15 @@ impl Timeline {
         self.playhead.record_broadcast_end();
     }
 
+    /// Records that an explicit vouch names the part before `position` as the last of its sequence.
+    pub fn record_vouched_end(&mut self, position: Position) {
+        self.playhead.vouched_end = Some(position);
+    }
+
+    pub fn is_vouched_end(&self, position: Position) -> bool {
+        self.playhead.vouched_end == Some(position)
+    }
+
     /// Records that the viewer was stopped or cut off until `sequence`.
     pub fn record_interruption(&mut self, sequence: u64) {
         self.playhead.record_interruption(sequence);
@@ -329,8 +338,9 @@ impl Timeline {
         let lag_ms = self.clock.get_time_ms(now, &header) - header.capture_time_ms as i64;
         let is_buffer_stale =
             !self.is_rewinding() && self.display.is_buffer_stale(now.instant, &header, lag_ms);
-        let is_discontinuous =
-            (self.last_header()).is_some_and(|last| last.next_position() != header.position);
+        let is_discontinuous = (self.last_header()).is_some_and(|last| {
+            last.next_position() != header.position || last.broadcast != header.broadcast
+        });
         if is_buffer_stale || !gaps.is_empty() || is_discontinuous || header.is_broadcast_start() {
             // A paced player would otherwise keep its old delay across the discontinuity.
             if self.playback == Playback::Paced && self.last_header().is_some() {
@@ -721,7 +731,7 @@ impl Timeline {
     }
 
     /// Returns whether `header` follows the last released part but belongs to another chain.
-    pub fn is_link_broken(&self, header: &PartHeader) -> bool {
+    pub fn is_link_broken(&self, header: &SignedHeader) -> bool {
         self.playhead.is_link_broken(header)
     }
 

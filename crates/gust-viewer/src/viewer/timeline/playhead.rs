@@ -3,6 +3,7 @@
 use gust_log::{Continuity, Link, PartHeader, Position, SignedHeader, VerifiedHeader};
 
 use super::get_broadcast_start;
+use crate::fetch::may_resume_after;
 use crate::viewer::events::EventQueue;
 use crate::{Gap, GapReason, ViewerEvent};
 
@@ -25,6 +26,8 @@ pub struct Playhead {
     end: Option<(Position, u64)>,
     /// A position at which records or the archive show that the broadcast of `last` has stopped.
     broadcast_end: Option<Position>,
+    /// The position after the newest released segment that an explicit vouch names.
+    pub vouched_end: Option<Position>,
     /// The viewer was stopped or cut off until this sequence, so it does not know all that lies before it.
     interrupted_sequence: u64,
     /// A revoked key was playing or offered, and no other key has been live since.
@@ -56,6 +59,7 @@ impl Playhead {
             last_serial: None,
             end: None,
             broadcast_end: None,
+            vouched_end: None,
             interrupted_sequence: 0,
             has_revoked_key: false,
             has_unknown_gap: false,
@@ -311,24 +315,26 @@ impl Playhead {
     }
 
     /// Returns whether `header` follows the last released part but belongs to another chain.
-    pub fn is_link_broken(&self, header: &PartHeader) -> bool {
+    pub fn is_link_broken(&self, header: &SignedHeader) -> bool {
         self.last.as_ref().is_some_and(|last| {
             last.check_continuity(header) == Continuity::Broken && !self.is_unlinked_show(header)
         })
     }
 
     /// Returns whether `header` would follow a part of another chain with no gap between them.
-    pub fn is_splice(&self, header: &PartHeader) -> bool {
+    pub fn is_splice(&self, header: &SignedHeader) -> bool {
         self.uncovered == Some(header.position)
             && (self.last_link)
                 .is_some_and(|link| header.previous != Some(link) && !self.is_unlinked_show(header))
     }
 
-    /// Returns whether `header` starts a broadcast after the end of the playing one, and claims no rival of it.
-    fn is_unlinked_show(&self, header: &PartHeader) -> bool {
+    /// Returns whether `header` starts a broadcast after the end of the playing one, and claims no rival of it, or
+    /// resumes the streamer's own after a vouched one.
+    fn is_unlinked_show(&self, header: &SignedHeader) -> bool {
         (self.last.as_ref()).is_some_and(|last| {
             (last.flags.is_end || self.broadcast_end == Some(header.position))
                 && starts_without_link(header, last.position)
+                || self.vouched_end == Some(header.position) && may_resume_after(last, header)
         })
     }
 }
