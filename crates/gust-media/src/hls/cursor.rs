@@ -1,4 +1,4 @@
-//! Detects the segments that leave a live playlist before its player requests them.
+//! Detects the segments that a player skips.
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -7,6 +7,7 @@ use gust_log::{ChannelId, Position};
 use gust_viewer::{Gap, GapReason};
 
 use super::Variant;
+use super::playlist::Playlist;
 
 /// Follows the segment requests of the most advanced player. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -18,14 +19,28 @@ struct CursorState {
     requested: Option<(usize, u64)>,
     /// Where that segment starts.
     requested_start: Option<(ChannelId, Position)>,
-    /// The start of the next segment, once that has left the playlist.
+    /// The start of the next segment, once that has left the playlist. Before any request, that of a fixed start.
     unlisted_position: Option<Position>,
+    /// The first segment is due before any request, so a player that starts later has skipped it.
+    has_fixed_start: bool,
     gaps: Vec<Gap>,
 }
 
 impl PlayerCursor {
-    /// Records a request for segment `number` of the variant at `index`, which starts at `start`.
-    pub fn record_request(&self, index: usize, number: u64, start: (ChannelId, Position)) {
+    pub fn with_fixed_start() -> Self {
+        Self(Arc::new(Mutex::new(CursorState {
+            has_fixed_start: true,
+            ..CursorState::default()
+        })))
+    }
+
+    /// Records a request for segment `number` of the variant at `index`, which has `playlist`. It starts at `start`.
+    pub fn record_request(
+        &self,
+        (index, playlist): (usize, &Playlist),
+        number: u64,
+        start: (ChannelId, Position),
+    ) {
         let (channel, position) = start;
         let mut state = self.lock_state();
         let previous = state.requested.filter(|requested| requested.0 == index);
@@ -39,8 +54,13 @@ impl PlayerCursor {
             return;
         }
         (state.requested, state.requested_start) = (Some((index, number)), Some(start));
-        if let Some(first) = state.unlisted_position.take()
-            && previous.map_or(first < position, |(_, previous)| previous + 1 < number)
+        let listed_position = previous
+            .and_then(|(_, previous)| playlist.find_position_after(previous))
+            .filter(|&first| first != position);
+        if let Some(first) = state.unlisted_position.take().or(listed_position)
+            && previous.map_or(number > 0 && first < position, |(_, previous)| {
+                previous + 1 < number
+            })
         {
             let end = match first < position {
                 true => position,
@@ -53,9 +73,11 @@ impl PlayerCursor {
     /// Records whether the player's next segment is still listed. Call it after adding a part to `variants`.
     pub fn observe_variants(&self, variants: &[Variant]) {
         let mut state = self.lock_state();
-        if let (Some((index, number)), None) = (state.requested, state.unlisted_position) {
-            state.unlisted_position = variants[index].playlist.find_unlisted_position(number);
-        }
+        state.unlisted_position = state.unlisted_position.or_else(|| match state.requested {
+            Some((index, number)) => variants[index].playlist.find_unlisted_position(number),
+            None if state.has_fixed_start => variants.first()?.playlist.find_first_position(),
+            None => None,
+        });
     }
 
     /// Returns the variant index and the number of the latest requested segment.

@@ -98,6 +98,14 @@ impl HlsGateway {
         }
     }
 
+    /// Creates a gateway that waits for no player, and reports the video before the first request as skipped.
+    pub fn with_fixed_start() -> Self {
+        Self {
+            cursor: PlayerCursor::with_fixed_start(),
+            ..Self::default()
+        }
+    }
+
     /// Returns whether a rewind must wait for its players to request more segments.
     pub fn is_full(&self) -> bool {
         self.is_awaiting_players(Playlist::is_full)
@@ -130,8 +138,7 @@ impl HlsGateway {
         self.is_ended && !self.is_replaying() && !self.is_full()
     }
 
-    /// Returns the ranges that a player has skipped because they had left the playlist, or that it
-    /// misses after a withdrawal.
+    /// Returns the ranges that a player has skipped, or that it misses after a withdrawal.
     pub fn take_gaps(&mut self) -> Vec<Gap> {
         self.cursor.take_gaps()
     }
@@ -451,7 +458,7 @@ async fn serve_file(
                 let first = first.filter(|_| !has_player(&variants));
                 let (start, data) = playlist.get_segment(number)?;
                 if let Some(start) = start {
-                    cursor.record_request(index, number, start);
+                    cursor.record_request((index, playlist), number, start);
                     cursor.record_gap(first.unwrap_or(start.1)..start.1, GapReason::Late);
                 }
                 build_response("video/mp4", data)

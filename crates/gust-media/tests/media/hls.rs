@@ -607,6 +607,37 @@ async fn a_rewind_lists_three_segments_until_the_first_request_and_names_what_th
     }
 }
 
+#[tokio::test]
+async fn a_jump_over_listed_segments_or_past_a_fixed_start_is_a_gap() {
+    let plays = sign_clip(1, &encode_clip("-t 7"));
+    let keyframes = plays
+        .iter()
+        .filter(|play| play.part.header.flags.is_keyframe);
+    let starts = Vec::from_iter(keyframes.map(|play| play.part.header.position.sequence));
+    for (gateway, numbers, expected) in [
+        (HlsGateway::for_rewind(), [0, 1, 4], vec![(2, 4)]),
+        (HlsGateway::with_fixed_start(), [3, 4, 5], vec![(0, 3)]),
+        (HlsGateway::with_fixed_start(), [0, 1, 2], vec![]),
+        (HlsGateway::default(), [3, 4, 5], vec![]),
+    ] {
+        let (mut gateway, address) = serve_gateway(gateway).await;
+        for play in &plays {
+            gateway.push_play(play).unwrap();
+        }
+        for number in numbers {
+            fetch_segment(address, number).await.unwrap();
+        }
+        let find_number = |sequence| starts.partition_point(|&start| start <= sequence) - 1;
+        let ranges = (gateway.take_gaps().into_iter()).map(|gap| {
+            (
+                find_number(gap.first.sequence),
+                find_number(gap.last.sequence + 1),
+            )
+        });
+        assert_eq!(Vec::from_iter(ranges), expected);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audio_variant_has_no_video_after_a_raid_to_a_channel_without_renditions() {
     let (mut gateway, address) = start_gateway().await;

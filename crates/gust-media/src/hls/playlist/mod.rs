@@ -163,8 +163,12 @@ impl Playlist {
 
     /// Returns where the first listed keyframe of a rewind is.
     pub fn find_rewind_start(&self) -> Option<Position> {
-        let info = self.find_first_keyframe().filter(|_| self.is_rewind)?;
-        Some(info.links.first()?.position)
+        self.find_first_position().filter(|_| self.is_rewind)
+    }
+
+    /// Returns where the first listed keyframe is.
+    pub fn find_first_position(&self) -> Option<Position> {
+        Some(self.find_first_keyframe()?.links.first()?.position)
     }
 
     fn find_first_keyframe(&self) -> Option<&SegmentInfo> {

@@ -39,12 +39,8 @@ impl HlsOutput {
     pub async fn start(
         address: &str,
         has_secret_path: bool,
-        is_rewind: bool,
+        gateway: HlsGateway,
     ) -> anyhow::Result<Self> {
-        let gateway = match is_rewind {
-            true => HlsGateway::for_rewind(),
-            false => HlsGateway::default(),
-        };
         let (mut router, mut prefix) = (gateway.build_router(), String::new());
         // Any web page can scan the loopback ports.
         if has_secret_path {

@@ -12,6 +12,7 @@ use anyhow::Context;
 use clap::Args;
 use futures_util::future::OptionFuture;
 use gust_log::MAX_SEQUENCE;
+use gust_media::hls::HlsGateway;
 use gust_net::client::{RevocationCache, Watcher};
 use gust_viewer::{DEFAULT_GAP_TIMEOUT, Playback, RenditionChoice, StartAt, ViewerEvent};
 use tokio::time::{Instant, sleep_until};
@@ -88,7 +89,11 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             HlsOutput::start(
                 address,
                 !args.hls_fixed_path,
-                (args.from.is_some() || args.lossless) && args.output.is_none(),
+                match (args.from.is_some(), args.output.is_some()) {
+                    (has_start, false) if has_start || args.lossless => HlsGateway::for_rewind(),
+                    (true, _) => HlsGateway::with_fixed_start(),
+                    (false, _) => HlsGateway::default(),
+                },
             )
             .await?,
         ),
