@@ -8,9 +8,10 @@ use gust_log::{
     ChannelAttribute, ChannelControl, ChannelProfile, ControlRecord, NetworkId, SecretKey,
     SessionKey, SessionRecord, delegate_key, restrict_key,
 };
-use gust_net::client::{query_network_time, query_records};
+use gust_net::client::{query_network_time, query_records, query_shows};
 use gust_net::files::generate_secret_key;
 use gust_publisher::{Credentials, PublishError};
+use gust_viewer::ViewerConfig;
 
 use crate::credentials::CredentialOptions;
 use crate::exit::UsageError;
@@ -50,6 +51,14 @@ pub async fn run_profile(args: ProfileArgs) -> anyhow::Result<()> {
             None => control.apply_profile(record)?,
         };
     }
+    let mut current_profile = control.profile();
+    // The stored title may be an earlier show's, which viewers no longer see.
+    if args.title.is_none() {
+        let listing = query_shows(&ViewerConfig::new(&network), channel).await?;
+        if let Some(show) = listing.shows.iter().find(|show| !show.is_revoked()) {
+            current_profile = control.get_show_profile(show.id(), show.title().unwrap_or_default());
+        }
+    }
     let unix_ms = query_network_time(&network, channel).await?;
     let mut sequence = unix_ms.unwrap_or_else(get_unix_ms) / 1000;
     // One key signs one version a second.
@@ -70,7 +79,7 @@ pub async fn run_profile(args: ProfileArgs) -> anyhow::Result<()> {
         key.delegation.covers_sequence(sequence),
         PublishError::KeyExpired
     );
-    let attribute = ChannelAttribute::sign(&key, sequence, &create_profile(&control.profile())?);
+    let attribute = ChannelAttribute::sign(&key, sequence, &create_profile(&current_profile)?);
     ensure!(
         (control.profile_record()).is_none_or(|current| current.version() < attribute.version()),
         "a newer key has set the profile; use that key or --identity"

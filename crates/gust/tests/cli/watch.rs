@@ -152,6 +152,47 @@ fn name_and_title_reach_viewers_as_text_and_the_next_run_replaces_them() {
 }
 
 #[test]
+fn change_of_name_keeps_the_title_of_a_show_with_an_older_key() {
+    let cluster = Cluster::start(3, 3);
+    let identity = ["--identity", "identity.key"];
+    assert_success(
+        cluster.run(
+            &[
+                &["key", "delegate", "--output", "session.key"],
+                &identity[..],
+            ]
+            .concat(),
+        ),
+    );
+    let delegated_seconds = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    wait_until("a later serial", TIMEOUT, || {
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() > delegated_seconds
+    });
+    let mut rehearsal =
+        cluster.spawn_publisher("rehearsal", &["--synthetic", "--title", "Private"]);
+    rehearsal.wait_for_events("saved", 2);
+    send_signal(rehearsal.child.id(), Signal::TERM);
+    assert_eq!(rehearsal.wait_for_exit(), Some(0));
+    let arguments = [
+        "publish",
+        "--session-key",
+        "session.key",
+        "--synthetic",
+        "--title",
+        "Public",
+    ];
+    let show = cluster.spawn_client("show", &arguments);
+    show.wait_for_events("saved", 2);
+    wait_until("the show's title", TIMEOUT, || {
+        query_status(&cluster)["title"] == "Public"
+    });
+    let arguments = ["profile", "--network", "network.toml", "--name", "Ada"];
+    assert_success(cluster.run(&[&arguments[..], &identity].concat()));
+    let status = query_status(&cluster);
+    assert_eq!([&status["name"], &status["title"]], ["Ada", "Public"]);
+}
+
+#[test]
 fn unreachable_relay_is_one_clear_error() {
     let cluster = Cluster::start(3, 3);
     cluster.kill_relay(0);
