@@ -91,6 +91,15 @@ fn gap_has_no_false_reason_if_a_partition_hides_the_records_of_a_revocation() {
     }
 }
 
+/// In the first seed the broadcast has no record yet. In the second, no relay in reach knows a holder's address.
+#[test]
+fn rewind_waits_for_video_that_no_holder_has_denied() {
+    for seed in [900_194, 7_000_229] {
+        let report = run_seeds(seed..seed + 1, None);
+        assert!(report.list_seeds_by_class().is_empty(), "{report}");
+    }
+}
+
 #[test]
 #[ignore = "any change of timing can hide it in these seeds"]
 #[should_panic(expected = "known issue")]

@@ -7,7 +7,7 @@ use futures_util::future::{Either, select};
 use gust_net::client::Watcher;
 use gust_publisher::Credentials;
 use gust_testnet::{Client, Spool, Streamer, Task};
-use gust_viewer::{GapReason, Playback, StartAt};
+use gust_viewer::{GapReason, Playback, StallReason, StartAt, ViewerEvent};
 use gust_wire::{ArchiveMessage, Message};
 
 use crate::fixture::{Channel, RELAY_COUNT, SECOND, assert_parts, list_losses};
@@ -234,5 +234,31 @@ fn file_that_is_stopped_while_it_waits_for_a_show_is_confirmed() {
         }
         let viewer = start_stopped_viewer(&mut channel, Playback::Lossless, StartAt::Live, 30);
         assert!(channel.wait_for_task(viewer), "{has_earlier_show}");
+    }
+}
+
+#[test]
+fn rewind_of_an_exported_key_exits_4_if_one_relay_of_three_runs() {
+    // The relay supplies a recent show from its memory, and an older one from its archive.
+    for age_seconds in [0, 60] {
+        let mut channel = Channel::start_with_relays(0, 3);
+        let credentials = Credentials::Session(channel.export_key());
+        let publisher = channel.start_show_with(credentials, Spool::default());
+        channel.finish_show(publisher, 8);
+        let start = StartAt::Sequence(channel.list_parts(&[publisher])[0].header.position.sequence);
+        channel.run_for_seconds(age_seconds);
+        channel.cut_power(0);
+        channel.cut_power(1);
+        let viewer = channel.start_viewer_with(start, |config| {
+            config.playback = Playback::Lossless;
+            config.gap_timeout = 15 * SECOND;
+        });
+        let outcome = channel.wait_for_exit(viewer, 90 * SECOND, 4);
+        assert_eq!(outcome.list_parts(), []);
+        assert_eq!(list_losses(&outcome), ["unknown"]);
+        let mut events = outcome.events.iter();
+        assert!(
+            events.any(|(_, event)| matches!(event, ViewerEvent::Stall(StallReason::Unconfirmed)))
+        );
     }
 }

@@ -46,16 +46,20 @@ impl DerefMut for Channel {
 
 impl Channel {
     pub fn start(seed: u64) -> Self {
+        Self::start_with_relays(seed, RELAY_COUNT)
+    }
+
+    pub fn start_with_relays(seed: u64, relay_count: usize) -> Self {
         let config = NetworkConfig {
             seed,
-            relay_count: RELAY_COUNT,
-            domain_count: RELAY_COUNT,
-            bootstrap_count: 10,
+            relay_count,
+            domain_count: relay_count,
+            bootstrap_count: relay_count.min(10),
             ..NetworkConfig::default()
         };
         let mut network = TestNetwork::start_with(config, |_| {});
         network.wait_until(30 * SECOND, |network| {
-            (0..RELAY_COUNT).all(|index| network.get_relay(index).stats().has_all_broadcast_records)
+            (0..relay_count).all(|index| network.get_relay(index).stats().has_all_broadcast_records)
         });
         let (identity, id) = create_channel(0);
         Self {

@@ -160,6 +160,11 @@ impl RangeFetcher {
         silent.map(|(relay, _)| relay.clone()).collect()
     }
 
+    /// Returns whether no relay has told how to reach any named holder of the next segment.
+    pub(crate) fn lacks_holder_entries(&self) -> bool {
+        self.search.lacks_holder_entries()
+    }
+
     /// Returns whether a valid segment after `sequence` has been retrieved.
     pub fn has_playable_after(&self, sequence: u64) -> bool {
         self.window.has_valid_after(&self.search, sequence)

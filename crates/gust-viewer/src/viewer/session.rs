@@ -403,6 +403,10 @@ impl Session {
                 if self.cursor.pass_pause(context, timeline, control) {
                     continue;
                 }
+            } else if timeline.holds_next_part()
+                && self.cursor.skip_withheld(context, timeline, gate)
+            {
+                continue;
             }
             let position = timeline.next_position();
             match self.cursor.poll_part(context, timeline, control, gate) {

@@ -537,6 +537,12 @@ impl Search {
         count_domains(claimants.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
     }
 
+    /// Returns whether records name holders, and no roster at hand has any of them.
+    pub fn lacks_holder_entries(&self) -> bool {
+        !self.named_ids.is_empty()
+            && (self.named_ids.iter()).all(|&id| self.find_entry(id).is_none())
+    }
+
     fn find_entry(&self, id: RelayId) -> Option<&Advertisement> {
         (self.order.iter().chain(&self.named_relays)).find(|relay| relay.id() == id)
     }

@@ -65,7 +65,7 @@ impl Hole {
             (catalog.find_raid_after(self.start)).map_or(self.end, |raid| self.end.min(raid));
         // The record of the playing broadcast may not have reached the viewer's relays.
         if matches!(self.reason, NeverPublished | BeyondHead)
-            && !timeline.is_rewinding()
+            && (!timeline.is_rewinding() || timeline.last_header().is_some())
             && catalog.follows_unrecorded(self.start)
         {
             self.reason = Unclosed;
@@ -246,10 +246,7 @@ impl Archive {
         };
         match self.parts.front() {
             // The session has moved its position back.
-            Some(first) if first.part.header.position > missing => {
-                self.parts.clear();
-                self.queued = None;
-            }
+            Some(first) if first.part.header.position > missing => self.discard_parts(),
             Some(_) => return None,
             None => {}
         }
@@ -309,6 +306,11 @@ impl Archive {
             voucher_serial: segment.voucher_serial,
             is_from_identity,
         }));
+    }
+
+    pub fn discard_parts(&mut self) {
+        self.parts.clear();
+        self.queued = None;
     }
 
     pub fn peek_part(&self) -> Option<&SavedPart> {

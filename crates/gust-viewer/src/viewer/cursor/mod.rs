@@ -57,6 +57,8 @@ pub(super) struct Cursor {
     /// When the first relay answered the subscription.
     answered_at: Option<Instant>,
     revoked_at: Option<Instant>,
+    /// The position at which a rewind has video whose key is not allowed, and since when it has had such video.
+    withheld: Option<(Position, Instant)>,
     /// The application has ended the output, and awaits [`Self::get_confirmation`].
     is_stopped: bool,
 }
@@ -74,6 +76,7 @@ impl Cursor {
             has_lead_in: start == StartAt::Live,
             answered_at: None,
             revoked_at: None,
+            withheld: None,
             is_stopped: false,
         }
     }
@@ -614,6 +617,9 @@ impl Cursor {
             if needs_quorum {
                 archive.request_quorum(now, Instant::default(), context.pool);
             }
+            if !timeline.holds_next_part() && self.skip_withheld(context, timeline, gate) {
+                self.source.get_archive_mut()?.discard_parts();
+            }
             return None;
         }
         if !timeline.is_due(now.instant, &saved.part.header) {
@@ -635,6 +641,33 @@ impl Cursor {
         archive.set_renditions(renditions);
         self.wait.take_if(|_| is_next);
         Some(saved)
+    }
+
+    /// Waits for `gate` to allow the key of a rewind's next segment. Returns whether the gap timeout has skipped that.
+    pub fn skip_withheld(
+        &mut self,
+        context: &mut Context,
+        timeline: &mut Timeline,
+        gate: &KeyGate,
+    ) -> bool {
+        let is_withheld = timeline.is_rewinding() && gate.is_overdue();
+        let Some(next) = timeline.next_position().filter(|_| is_withheld) else {
+            return false;
+        };
+        let now = context.now.instant;
+        self.withheld.take_if(|(position, _)| *position != next);
+        let (position, since) = self.withheld.get_or_insert((next, now));
+        if now - *since < context.pool.config.gap_timeout {
+            return false;
+        }
+        *position = Position::new(next.sequence + 1, 0);
+        self.ending.record_uncertain_gap();
+        timeline.skip_hole(*position, GapReason::Unknown, context.events);
+        timeline.window.discard_before(*position);
+        if let Some(end) = self.catalog.find_signed_end(*position) {
+            timeline.pass_end(end.serial, context.events);
+        }
+        true
     }
 
     /// Applies the table to `hole`, and returns whether the session has passed it.
@@ -703,6 +736,7 @@ impl Cursor {
                     catalog: &self.catalog,
                     unix_seconds: context.estimate_unix_ms() / 1000,
                     has_silent_holder: fetcher.is_busy(now)
+                        || fetcher.lacks_holder_entries()
                         || !fetcher.list_silent_relays().is_empty(),
                     is_rewinding: timeline.is_rewinding(),
                     is_file: timeline.playback() == Playback::Lossless,
@@ -755,6 +789,9 @@ impl Cursor {
 
     /// Returns why the archive does not supply the next segment in time.
     pub fn find_stall_reason(&self, now: Instant, timeline: &Timeline) -> Option<StallReason> {
+        if (self.withheld).is_some_and(|(position, _)| Some(position) == timeline.next_position()) {
+            return Some(StallReason::Unconfirmed);
+        }
         let fetcher = self.source.get_archive()?.fetcher();
         let hole = (self.wait.as_ref().map(|wait| wait.hole))
             .filter(|hole| Some(hole.start) == timeline.next_position());
