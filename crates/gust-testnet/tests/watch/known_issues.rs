@@ -1,4 +1,4 @@
-//! Expected failures. Only the last assertion of each says "known issue".
+//! A primary that returns after a takeover. Only the last assertion of an expected failure says "known issue".
 
 use gust_log::{Part, SessionKey};
 use gust_net::client::exchange_statements;
@@ -35,8 +35,7 @@ fn assert_fetchable(channel: &mut Channel, parts: &[Part]) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_rewind_misses_video_of_a_returned_primary_after_a_vouch_for_its_standby() {
+fn rewind_has_the_video_of_a_returned_primary_after_a_vouch_for_its_standby() {
     let mut channel = Channel::start(0);
     let start = StartAt::Sequence(channel.get_sequence());
     let standby_key = Credentials::Session(channel.export_key());
@@ -75,7 +74,7 @@ fn known_issue_rewind_misses_video_of_a_returned_primary_after_a_vouch_for_its_s
     assert!(parts.starts_with(&channel.list_parts(&[primary])[..10]));
     assert!(
         parts.ends_with(&expected),
-        "known issue: exit code {:?}\n{}",
+        "exit code {:?}\n{}",
         outcome.exit_code,
         describe_events(&outcome)
     );
