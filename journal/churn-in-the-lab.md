@@ -105,3 +105,6 @@ With both fixes, the spool's new rules and the [checks of the publisher's duty](
 |---|---|---|
 | 205 | 99.999% | P4: 67 segments of channel 17, from 566 s on, had no spread block 120 s after their save. Those listed had five or six plain copies |
 | 207 | 99.968% | P5b: one viewer, whose link named two colluders and whose only sources colluded, was not live for 66 s |
+
+On the unseen seeds 301 and 302, viewers are live throughout and every fetch succeeds. Each fails P4 as seed 205 does, with 12 segments that were not spread after 120 s.
+No file was deleted early. The cause is open: the next step is `--seed 301 --trace streamer:3`, from 620 s on.
