@@ -24,6 +24,7 @@ Only the last was built.
 
 - A waiting encoder sends a signed notice through its homes. A relay cannot invent one, so it cannot impose a quorum on a streamer without a standby.
 - A live encoder renews each second at the first 20 relays. Any 11 answers let it release headers for 3 s from the request. A relay cannot refuse, only stay silent.
+- Who those 20 are comes from their own answers: see [bug-stale-registrars.md](bug-stale-registrars.md).
 - A starting encoder first asks whether a quorum is free of other leases, so that an attempt in a minority leaves nothing behind. It then signs its first sequence,
   and starts if 11 relays have stored that before the sequence is over. A relay holds a lease for 5 s: 3 s of use, 1 s for that segment, and 1 s for clock error.
 - The quorums share a relay, so either the renewal prevents the takeover, or a later renewal returns it. The encoder then yields as it does to a record.

@@ -10,12 +10,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    BroadcastId, CLOCK_TOLERANCE_SECONDS, Delegated, EncoderNotice, REGISTRAR_COUNT, Rejection,
-    SessionKey,
+    BroadcastId, CLOCK_TOLERANCE_SECONDS, Delegated, EncoderNotice, Rejection, SessionKey,
 };
 use gust_wire::{
     BroadcastMessage, CloseReason, ConnectionId, IngestMessage, Input, Instant, LeaseAction,
-    LeaseRequest, Message, Now, Outbox,
+    LeaseRequest, Message, Now, Outbox, SessionMessage,
 };
 
 use super::lease_quorum::{LeaseQuorum, USABLE_LEASE_DURATION};
@@ -143,7 +142,7 @@ impl Fencing {
 
     /// Also discards the lease, whose time the monotonic clock may not have counted.
     pub fn close_connections(&mut self, outbox: &mut Outbox) {
-        self.quorum.set_registrars(std::iter::empty(), outbox);
+        self.quorum.close_links(outbox);
         (self.start_action, self.exempt_until) = (None, Instant::default());
     }
 }
@@ -210,11 +209,15 @@ impl Publisher {
         let is_active = self.select_lease_action().is_some();
         // In an outage, more dials would only delay those of the homes.
         let has_home = self.homes.iter_responsive(instant).next().is_some();
-        // The first answers to a lookup may all come from colluders.
-        let count = REGISTRAR_COUNT * usize::from(is_active && self.discovery.is_confirmed());
         let (fencing, outbox) = (&mut self.fencing, &mut self.output.outbox);
-        let registrars = self.discovery.directory.iter_undisputed().take(count);
-        fencing.quorum.set_registrars(registrars, outbox);
+        // The first answers to a lookup may all come from colluders.
+        if is_active && self.discovery.is_confirmed() {
+            let looked_up = self.discovery.directory.iter_undisputed();
+            let homes = self.homes.iter_responsive(instant).map(|home| &home.relay);
+            (fencing.quorum).update_registrars(instant, looked_up, homes, outbox);
+        } else {
+            fencing.quorum.close_links(outbox);
+        }
         fencing.quorum.maintain_links(instant, has_home, outbox);
         if !is_active || fencing.quorum.is_reachable(instant) {
             fencing.warning_at = Some(instant + WARNING_DELAY);
@@ -262,6 +265,18 @@ impl Publisher {
             } => quorum.fail_link(now, connection, retry_after, outbox),
             Input::Closed { .. } | Input::Overflowed { .. } => {
                 quorum.fail_link(now, connection, Duration::ZERO, outbox)
+            }
+            Input::Message {
+                message:
+                    Message::Session(SessionMessage::Relays {
+                        relays,
+                        is_synchronized,
+                        ..
+                    }),
+                ..
+            } => {
+                let authorities = self.discovery.directory.authorities();
+                quorum.handle_view(connection, relays, is_synchronized, authorities)?;
             }
             Input::Message {
                 message: Message::Broadcast(BroadcastMessage::Records { records, .. }),

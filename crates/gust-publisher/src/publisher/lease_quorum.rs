@@ -1,12 +1,18 @@
 //! The links to the channel's registrars, on which an encoder that knows of another renews its lease or takes over.
+//!
+//! The roster changes faster than lookups follow it, so each relay also sends its view: the registrars by its own roster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{Advertisement, SessionKey, compute_quorum_size};
+use gust_log::{
+    Advertisement, PublicKey, REGISTRAR_COUNT, Rejection, RelayId, SessionKey, compute_quorum_size,
+};
 use gust_wire::{
     BroadcastMessage, Capabilities, ConnectionId, Contact, ENCODER_LEASE_DURATION, IngestMessage,
-    Instant, LeaseAction, LeaseRequest, Message, MessageType, Outbox, RecordRequest, RetryBudget,
+    Instant, LeaseAction, LeaseRequest, Message, MessageType, Outbox, RecordRequest, RelayQuery,
+    RetryBudget, SessionMessage, merge_relays,
 };
 
 use crate::discovery::REQUEST_TIMEOUT;
@@ -21,13 +27,21 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(250);
 /// A relay is dialled again after one to two times this, or while there is a quorum after `SPARE_REDIAL_DELAY`.
 const REDIAL_DELAY: Duration = Duration::from_millis(500);
 const SPARE_REDIAL_DELAY: Duration = Duration::from_secs(10);
+/// An election waits this long for a dial.
+const VOTE_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Dials a second. The burst reaches a quorum at once.
 const DIAL_RATE: u64 = 10;
 const DIAL_BURST: u64 = 14;
 
 #[derive(Debug)]
 pub(super) struct LeaseQuorum {
+    /// The members, and the relays that only vote on who they are.
     registrars: Vec<Registrar>,
+    /// The relays among which quorums are counted.
+    member_ids: Vec<RelayId>,
+    has_elected: bool,
+    /// The newest verified entry of each relay in `registrars` or in a view.
+    advertisements: Vec<Advertisement>,
     dial_budget: RetryBudget,
     rng: Rng,
 }
@@ -35,6 +49,8 @@ pub(super) struct LeaseQuorum {
 #[derive(Debug)]
 struct Registrar {
     relay: Advertisement,
+    /// The registrars that it last listed, sorted by ID.
+    view: Option<Vec<RelayId>>,
     link: Option<Link>,
     retry_at: Instant,
     /// When the latest renewal that it has answered was sent.
@@ -56,6 +72,17 @@ struct Link {
     /// The parts of the answer that have arrived, or were not requested.
     is_leased: Option<bool>,
     has_records: bool,
+    view_requested_at: Option<Instant>,
+    is_view_pending: bool,
+    vote: Vote,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Vote {
+    Awaited,
+    /// The relay is not synchronized, and may know only part of the roster.
+    Abstained,
+    Cast,
 }
 
 impl Link {
@@ -68,6 +95,9 @@ impl LeaseQuorum {
     pub fn new(rng: Rng) -> Self {
         Self {
             registrars: Vec::new(),
+            member_ids: Vec::new(),
+            has_elected: false,
+            advertisements: Vec::new(),
             dial_budget: RetryBudget::new(DIAL_RATE, DIAL_BURST),
             rng,
         }
@@ -94,10 +124,10 @@ impl LeaseQuorum {
 
     /// Returns the round trip to a quorum, if one knows of no other encoder's lease.
     pub fn measure_unleased(&self, now: Instant) -> Option<Duration> {
-        let unleased = (self.registrars.iter()).filter(|entry| is_current(entry.unleased_at, now));
+        let unleased = self.iter_counted(|registrar| is_current(registrar.unleased_at, now));
         let mut round_trips = Vec::from_iter(unleased.map(|registrar| registrar.round_trip));
         round_trips.sort_unstable();
-        let index = compute_quorum_size(self.registrars.len()) - 1;
+        let index = compute_quorum_size(self.member_ids.len()) - 1;
         round_trips.get(index).copied()
     }
 
@@ -109,22 +139,80 @@ impl LeaseQuorum {
         })
     }
 
-    /// Counts quorums among `relays` from now on, and closes the links to all others.
-    pub fn set_registrars<'a>(
+    /// Closes all links, and forgets the registrars.
+    pub fn close_links(&mut self, outbox: &mut Outbox) {
+        (self.member_ids, self.has_elected, self.advertisements) = Default::default();
+        self.set_relays(Vec::new(), outbox);
+    }
+
+    /// Counts quorums among the relays that most views list, and until there are such views among `looked_up`.
+    /// Those always vote, and so do `homes` while there is no quorum, since most registrars may have left.
+    pub fn update_registrars<'a>(
         &mut self,
-        relays: impl Iterator<Item = &'a Advertisement>,
+        now: Instant,
+        looked_up: impl Iterator<Item = &'a Advertisement>,
+        homes: impl Iterator<Item = &'a Advertisement>,
         outbox: &mut Outbox,
     ) {
+        let mut voters = Vec::from_iter(looked_up.take(REGISTRAR_COUNT));
+        if let Some(view) = self.elect_view(now) {
+            (self.member_ids, self.has_elected) = (view.to_vec(), true);
+        } else if !self.has_elected {
+            self.member_ids = voters.iter().map(|relay| relay.id()).collect();
+        }
+        if !self.is_reachable(now) {
+            voters.extend(homes);
+        }
+        for &voter in &voters {
+            match (self.advertisements.iter_mut()).find(|relay| relay.id() == voter.id()) {
+                Some(relay) if voter.replaces(relay) => *relay = voter.clone(),
+                Some(_) => {}
+                None => self.advertisements.push(voter.clone()),
+            }
+        }
+        let is_linked =
+            |id| self.member_ids.contains(&id) || voters.iter().any(|relay| relay.id() == id);
+        let views = Vec::from_iter(self.registrars.iter().flat_map(|entry| &entry.view));
+        (self.advertisements).retain(|relay| {
+            is_linked(relay.id()) || views.iter().any(|view| view.contains(&relay.id()))
+        });
+        let linked = (self.advertisements.iter()).filter(|relay| is_linked(relay.id()));
+        self.set_relays(linked.cloned().collect(), outbox);
+    }
+
+    /// Returns the view that most voters in reach have, unless they are so few that all may be colluders.
+    fn elect_view(&self, now: Instant) -> Option<&[RelayId]> {
+        let (mut views, mut awaited_count) = (Vec::new(), 0);
+        for registrar in &self.registrars {
+            match (&registrar.link, &registrar.view) {
+                (Some(link), Some(view)) if link.vote == Vote::Cast => views.push(&view[..]),
+                (Some(link), _) if link.vote == Vote::Abstained => {}
+                // Otherwise the nearest relays would decide.
+                (Some(link), _) if link.is_connected || now - link.sent_at < VOTE_DIAL_TIMEOUT => {
+                    awaited_count += 1
+                }
+                _ => awaited_count += usize::from(registrar.retry_at == Instant::default()),
+            }
+        }
+        views.iter().copied().find(|view| {
+            let vote_count = views.iter().filter(|&other| other == view).count();
+            2 * vote_count > views.len() + awaited_count && 5 * vote_count > self.member_ids.len()
+        })
+    }
+
+    /// Closes the links to all but `relays`.
+    fn set_relays(&mut self, relays: Vec<Advertisement>, outbox: &mut Outbox) {
         let mut previous = std::mem::take(&mut self.registrars);
         for relay in relays {
             let index = (previous.iter()).position(|other| other.relay.id() == relay.id());
             self.registrars.push(match index {
                 Some(index) => Registrar {
-                    relay: relay.clone(),
+                    relay,
                     ..previous.swap_remove(index)
                 },
                 None => Registrar {
-                    relay: relay.clone(),
+                    relay,
+                    view: None,
                     link: None,
                     retry_at: Instant::default(),
                     renewed_at: None,
@@ -164,6 +252,9 @@ impl LeaseQuorum {
                     action: None,
                     is_leased: Some(false),
                     has_records: true,
+                    view_requested_at: None,
+                    is_view_pending: false,
+                    vote: Vote::Awaited,
                 });
             }
         }
@@ -185,6 +276,15 @@ impl LeaseQuorum {
         } else {
             QUERY_INTERVAL
         };
+        let view_interval = if has_lapsed {
+            RENEWAL_INTERVAL
+        } else {
+            USABLE_LEASE_DURATION
+        };
+        let view_request = SessionMessage::GetRelays {
+            query: RelayQuery::Registrars(request.channel),
+            count: REGISTRAR_COUNT as u16,
+        };
         let action = Some(request.action.clone());
         let message = Message::from(IngestMessage::Lease(request));
         for registrar in &mut self.registrars {
@@ -193,6 +293,11 @@ impl LeaseQuorum {
             }) else {
                 continue;
             };
+            // The view is requested first, because it decides whether the answer counts.
+            if (link.view_requested_at).is_none_or(|instant| now - instant >= view_interval) {
+                (link.view_requested_at, link.is_view_pending) = (Some(now), true);
+                outbox.send_control(link.connection, view_request.clone());
+            }
             // The answer of a relay without leases still shows on which side of a partition it is.
             let has_leases =
                 Capabilities::from_relay(&registrar.relay).contains(MessageType::from(&message));
@@ -223,6 +328,33 @@ impl LeaseQuorum {
             let proof = key.sign_publisher_proof(registrar.relay.id());
             outbox.send_control(connection, IngestMessage::Authenticate(proof));
         }
+    }
+
+    /// Verifies and records the view `relays`, if it was requested.
+    pub fn handle_view(
+        &mut self,
+        connection: ConnectionId,
+        mut relays: Vec<Advertisement>,
+        is_synchronized: bool,
+        authorities: &[PublicKey],
+    ) -> Result<(), Rejection> {
+        let Some(registrar) = self.find_registrar(connection) else {
+            return Ok(());
+        };
+        let Some(link) = registrar.link.as_mut().filter(|link| link.is_view_pending) else {
+            return Ok(());
+        };
+        relays.truncate(REGISTRAR_COUNT);
+        // While a network changes its authority, honest relays know one that the client does not.
+        relays.retain(|relay| authorities.contains(&relay.certificate.authority));
+        let view = BTreeSet::from_iter(relays.iter().map(|relay| relay.id()));
+        link.is_view_pending = false;
+        link.vote = match is_synchronized && !view.is_empty() {
+            true => Vote::Cast,
+            false => Vote::Abstained,
+        };
+        registrar.view = (!view.is_empty()).then(|| Vec::from_iter(view));
+        merge_relays(&mut self.advertisements, relays, authorities).map(|_| ())
     }
 
     /// Records one part of an answer: `Leases` with its `is_leased`, or with `None` the records.
@@ -281,8 +413,24 @@ impl LeaseQuorum {
     }
 
     fn has_quorum(&self, predicate: impl Fn(&Registrar) -> bool) -> bool {
-        let count = (self.registrars.iter().filter(|entry| predicate(entry))).count();
-        count >= compute_quorum_size(self.registrars.len())
+        self.iter_counted(predicate).count() >= compute_quorum_size(self.member_ids.len())
+    }
+
+    /// Returns the members that satisfy `predicate`, if a quorum of their own view does too. A majority of an earlier
+    /// roster is thus no quorum, and a false view does no more than silence.
+    fn iter_counted(
+        &self,
+        predicate: impl Fn(&Registrar) -> bool,
+    ) -> impl Iterator<Item = &Registrar> {
+        let matching = Vec::from_iter(self.registrars.iter().filter(|entry| predicate(entry)));
+        let ids = BTreeSet::from_iter(matching.iter().map(|entry| entry.relay.id()));
+        matching.into_iter().filter(move |entry| {
+            self.member_ids.contains(&entry.relay.id())
+                && entry.view.as_ref().is_none_or(|view| {
+                    view.iter().filter(|id| ids.contains(id)).count()
+                        >= compute_quorum_size(view.len())
+                })
+        })
     }
 }
 

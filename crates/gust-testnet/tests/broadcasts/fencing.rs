@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use fastrand::Rng;
-use gust_log::BroadcastId;
+use gust_log::{BroadcastId, ControlRecord, RelayLease};
 use gust_publisher::{PublisherEvent, PublisherWarning};
 use gust_testnet::{Client, Host, HostState, Spool, Streamer};
-use gust_wire::{IngestMessage, Input};
+use gust_wire::{IngestMessage, Input, SessionMessage};
 
 use crate::publishing::{copy_spool, start_with_identity};
 use crate::restarts::{is_live, revoke_used_keys, start_seeded_network};
@@ -49,11 +49,36 @@ impl Encoders {
             }
         });
         for _ in 0..encoder_count {
-            let client = start_with_identity(&mut encoders.network, Spool::default());
-            encoders.clients.push(client);
-            encoders.network.run_for_seconds(5);
+            encoders.add_encoder();
         }
         encoders
+    }
+
+    fn add_encoder(&mut self) {
+        let client = start_with_identity(&mut self.network, Spool::default());
+        self.clients.push(client);
+        self.network.run_for_seconds(5);
+    }
+
+    /// Returns once every running relay has had 5 s to learn of `count` new ones.
+    fn add_relays(&mut self, count: usize) {
+        (0..count).for_each(|_| _ = self.network.add_relay());
+        self.network.run_for_seconds(5);
+    }
+
+    /// Announces the departure of the relay at `index`, and stops it a second later.
+    fn remove_relay(&mut self, index: usize) {
+        let network = &mut self.network;
+        let key = &network.get_relay_host(index).settings.key;
+        let lease = RelayLease::sign_departure(key, network.now().unix_ms);
+        let probe = network.connect_probe(index);
+        let record = ControlRecord::Lease(lease);
+        network.send_message(probe, gust_wire::ControlMessage::Submit(record));
+        network.run_for_seconds(1);
+        match index % 2 {
+            0 => network.kill_process(index),
+            _ => network.cut_power(index),
+        }
     }
 
     fn find_fork(&self) -> Option<u64> {
@@ -144,6 +169,11 @@ fn falsify_leases(network: &mut TestNetwork, relays: &[usize], is_leased: bool) 
 /// Runs eight random faults, and returns the number of broadcasts. A fifth of the relays are absent or lie, and no
 /// liar spans a partition.
 fn run_faults(seed: u64) -> usize {
+    run_faults_with(seed, false)
+}
+
+/// With `has_roster_changes`, relays also join and leave at the start and after the heals that follow a fault.
+fn run_faults_with(seed: u64, has_roster_changes: bool) -> usize {
     let mut rng = Rng::with_seed(seed);
     let relay_count = rng.choice([3, 6, 9, 12, 24]).unwrap();
     let mut encoders = Encoders::start(seed, relay_count, rng.usize(2..=3));
@@ -156,7 +186,17 @@ fn run_faults(seed: u64) -> usize {
         kind => falsify_leases(&mut encoders.network, faulty, kind == 2),
     }
     let mut zones = vec![Zone::MAIN; encoders.clients.len()];
+    // The first two remain as bootstrap relays.
+    let mut removable = Vec::from_iter(honest.iter().copied().filter(|&relay| relay > 1));
+    let mut is_healed = true;
     for _ in 0..8 {
+        if has_roster_changes && is_healed {
+            let added_count = rng.usize(1..=3);
+            encoders.add_relays(added_count);
+            (removable.drain(..removable.len().min(rng.usize(..=added_count))))
+                .for_each(|relay| encoders.remove_relay(relay));
+        }
+        let relay_count = encoders.network.count_relays();
         let (network, clients) = (&mut encoders.network, encoders.clients.clone());
         let live_index = clients.iter().position(|&client| is_live(network, client));
         let index = (live_index.filter(|_| rng.u8(..4) > 0)).unwrap_or(rng.usize(..clients.len()));
@@ -190,7 +230,8 @@ fn run_faults(seed: u64) -> usize {
         if matches!(action, 7 | 8) {
             encoders.restart_encoder(index, zones[index]);
         }
-        if rng.u8(..3) == 0 {
+        is_healed = rng.u8(..3) == 0;
+        if is_healed {
             encoders.network.heal_partitions();
         }
     }
@@ -217,6 +258,15 @@ fn run_faults(seed: u64) -> usize {
 
 #[test]
 fn no_mix_of_takeovers_heals_and_revocations_forks_the_channel_or_stops_it() {
+    run_seeds(false);
+}
+
+#[test]
+fn no_mix_of_faults_and_roster_changes_forks_the_channel_or_stops_it() {
+    run_seeds(true);
+}
+
+fn run_seeds(has_roster_changes: bool) {
     let seed_count =
         std::env::var("FENCING_SEEDS").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
     let thread_count = if seed_count > DEFAULT_SEED_COUNT {
@@ -227,7 +277,10 @@ fn no_mix_of_takeovers_heals_and_revocations_forks_the_channel_or_stops_it() {
     let results: Vec<_> = std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..thread_count).map(|first_seed| {
             let seeds = (first_seed..seed_count).step_by(thread_count as usize);
-            let run_seed = |seed| std::panic::catch_unwind(|| run_faults(seed)).map_err(|_| seed);
+            let run_seed = |seed| {
+                std::panic::catch_unwind(|| run_faults_with(seed, has_roster_changes))
+                    .map_err(|_| seed)
+            };
             scope.spawn(move || Vec::from_iter(seeds.map(run_seed)))
         }));
         (threads
@@ -340,4 +393,118 @@ fn a_relay_cannot_invent_a_takeover() {
     let broadcast = encoders.get_newest_release().1;
     encoders.network.run_for_seconds(20);
     assert!(encoders.is_streaming() && encoders.get_newest_release().1 == broadcast);
+}
+
+/// The primary's lookups have filled its storage order with answers from before any change of the roster.
+fn start_long_show(seed: u64, relay_count: usize, encoder_count: usize) -> Encoders {
+    let mut encoders = Encoders::start(seed, relay_count, encoder_count);
+    encoders.network.run_for_seconds(300);
+    encoders
+}
+
+#[test]
+fn a_majority_of_an_earlier_roster_is_no_quorum_after_relays_have_joined() {
+    for (seed, (old_count, added_count)) in (0..12).zip([(5, 3), (5, 9), (9, 4)].repeat(4)) {
+        // In half of the runs the primary already holds a lease when the relays join.
+        let mut encoders = start_long_show(seed, old_count, 1 + seed as usize % 2);
+        encoders.add_relays(added_count);
+        if let Some(&standby) = encoders.clients.get(1) {
+            encoders.network.kill_process(standby);
+        }
+        encoders.add_encoder();
+        assert!(encoders.is_streaming(), "seed {seed}");
+        let minority = (0..old_count / 2 + 1).map(Host::from);
+        (encoders.network).partition_hosts(minority.chain([encoders.clients[0].into()]));
+        if seed >= 6 {
+            // One relay of the minority also hides the relays that have joined.
+            let ids =
+                Vec::from_iter((0..old_count).map(|index| encoders.network.get_contact(index).id));
+            encoders.network.set_message_filter(0, move |_, message| {
+                if let Message::Session(SessionMessage::Relays { relays, .. }) = message {
+                    relays.retain(|relay| ids.contains(&Some(relay.id())));
+                }
+                Some(Duration::ZERO)
+            });
+        }
+        encoders.reset_cut_connections();
+        encoders.network.run_for_seconds(40);
+        let standby = *encoders.clients.last().unwrap();
+        assert!(is_live(&encoders.network, standby), "seed {seed}");
+        assert_eq!(encoders.find_fork(), None, "seed {seed}");
+        assert!(encoders.has_quorum_warning(0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_paired_primary_streams_while_relays_are_replaced_and_its_standby_then_takes_over() {
+    for (seed, (old_count, replaced_count)) in (0..6).zip([(5, 3), (9, 6), (22, 16)].repeat(2)) {
+        let mut encoders = start_long_show(seed, old_count, 2);
+        encoders.add_relays(replaced_count);
+        for index in 0..replaced_count {
+            encoders.remove_relay(index);
+            encoders.network.run_for_seconds(5);
+        }
+        for _ in 0..20 {
+            assert!(encoders.is_streaming(), "seed {seed}");
+            encoders.network.run_for_seconds(1);
+        }
+        assert!(!encoders.has_quorum_warning(0), "seed {seed}");
+        encoders.network.kill_process(encoders.clients[0]);
+        let delay = encoders.measure_takeover();
+        println!("seed {seed}: takeover after {delay:.1?}");
+        assert!(delay < 15 * SECOND, "seed {seed}");
+        assert_eq!(encoders.find_fork(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_primary_streams_when_a_standby_starts_after_most_relays_were_replaced() {
+    for (seed, (old_count, replaced_count)) in (0..6).zip([(5, 3), (5, 4), (9, 6)].repeat(2)) {
+        let mut encoders = start_long_show(seed, old_count, 1);
+        encoders.add_relays(replaced_count);
+        // Relay 0 stays, since the standby needs a bootstrap relay.
+        (1..=replaced_count).for_each(|index| encoders.remove_relay(index));
+        encoders.network.run_for_seconds(15);
+        encoders.add_encoder();
+        encoders.network.run_for_seconds(5);
+        for _ in 0..20 {
+            assert!(encoders.is_streaming(), "seed {seed}");
+            encoders.network.run_for_seconds(1);
+        }
+        assert!(*encoders.lease_request_count.borrow() > 0);
+        assert!(
+            !is_live(&encoders.network, encoders.clients[1]),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_fifth_that_lists_only_itself_gives_a_cut_off_primary_no_quorum() {
+    let mut encoders = Encoders::start(0, 20, 2);
+    let liars = encoders.network.get_storage_order(0, get_channel())[..4].to_vec();
+    let ids = Vec::from_iter(
+        liars
+            .iter()
+            .map(|&index| encoders.network.get_contact(index).id),
+    );
+    for &liar in &liars {
+        let ids = ids.clone();
+        encoders
+            .network
+            .set_message_filter(liar, move |_, message| {
+                if let Message::Session(SessionMessage::Relays { relays, .. }) = message {
+                    relays.retain(|relay| ids.contains(&Some(relay.id())));
+                }
+                Some(Duration::ZERO)
+            });
+    }
+    encoders.network.run_for_seconds(10);
+    assert!(encoders.is_streaming());
+    let hosts = liars.into_iter().map(Host::from);
+    (encoders.network).partition_hosts(hosts.chain([encoders.clients[0].into()]));
+    encoders.reset_cut_connections();
+    encoders.network.run_for_seconds(60);
+    assert!(is_live(&encoders.network, encoders.clients[1]));
+    assert_eq!(encoders.find_fork(), None);
 }
