@@ -479,3 +479,75 @@ async fn a_transcode_of_a_file_with_240_pictures_a_second_has_all_of_them() {
         12 * 240
     );
 }
+
+/// Requires every picture of `stream` from `input`, which is another valid packetization of it.
+async fn assert_known_loss_is_fixed(input: &[u8], stream: &[u8]) {
+    let expected = decode_frames(stream).video;
+    assert!(decode_frames(input).video == expected);
+    let (chunks, warnings) = repackage_input(input).await.unwrap();
+    assert!(!warnings.contains("was lost"), "known issue: {warnings}");
+    assert!(decode_chunks(&chunks).video == expected);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_stuffing_inside_a_picture_truncates_it() {
+    let stream = convert_to_mpegts(&encode_clip(""), "-an");
+    let mut payloads = list_payloads(&stream);
+    let is_first_of_several = |&index: &usize| {
+        let (pid, is_start, payload) = &payloads[index];
+        *pid == VIDEO_PID && *is_start && !payloads[index + 1].1 && payload.len() > 100
+    };
+    let index = (payloads.len() / 2..).find(is_first_of_several).unwrap();
+    // Only a picture's last packet has stuffing, but for this one.
+    let rest = payloads[index].2.split_off(100);
+    payloads.insert(index + 1, (VIDEO_PID, false, rest));
+    let mut input = encode_packets(payloads);
+    for packet in input.chunks_mut(PACKET_SIZE) {
+        // The eight bytes of a first packet's adaptation field were a clock reference.
+        if packet[1] & 0x40 != 0 && packet[3] & 0x20 != 0 && packet[4] == 7 {
+            packet[5] = 0x10;
+        }
+    }
+    assert_known_loss_is_fixed(&input, &stream).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_restarted_continuity_counters_count_as_a_loss() {
+    let stream = convert_to_mpegts(&encode_clip(""), "-an");
+    let is_picture_start = |packet: &[u8]| get_pid(packet) == VIDEO_PID && packet[1] & 0x40 != 0;
+    let mut input = stream.clone();
+    let mut picture_count = 0;
+    for packet in input.chunks_mut(PACKET_SIZE) {
+        picture_count += usize::from(is_picture_start(packet));
+        if picture_count > 45 && get_pid(packet) == VIDEO_PID {
+            packet[3] = packet[3] & 0xf0 | packet[3].wrapping_add(5) & 0x0f;
+        }
+    }
+    assert_known_loss_is_fixed(&input, &stream).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_pes_packet_that_starts_inside_a_picture_loses_video() {
+    let stream = convert_to_mpegts(&encode_clip(""), "-an");
+    let mut pes_packets = Vec::<Vec<u8>>::new();
+    for (_, is_start, payload) in list_payloads(&stream)
+        .into_iter()
+        .filter(|it| it.0 == VIDEO_PID)
+    {
+        pes_packets.extend(is_start.then(Vec::new));
+        pes_packets.last_mut().unwrap().extend(payload);
+    }
+    let previous = &mut pes_packets[44];
+    let moved = previous.split_off(previous.len() - 8);
+    let header_size = 9 + usize::from(pes_packets[45][8]);
+    pes_packets[45].splice(header_size..header_size, moved);
+    let video = pes_packets.iter().flat_map(|packet| {
+        (packet.chunks(184).enumerate())
+            .map(|(index, payload)| (VIDEO_PID, index == 0, payload.to_vec()))
+    });
+    let input = encode_packets(list_payloads(&stream).into_iter().take(3).chain(video));
+    assert_known_loss_is_fixed(&input, &stream).await;
+}

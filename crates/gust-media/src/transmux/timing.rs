@@ -451,6 +451,34 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_a_picture_that_is_held_through_a_still_shifts_the_video() {
+        let (mut timeline, now) = (Timeline::default(), Instant::now());
+        timeline.map_timestamp(TrackKind::Video, 0, now);
+        for time_ms in (0..=8000).step_by(20) {
+            timeline.map_timestamp(TrackKind::Audio, time_ms, now);
+        }
+        assert_eq!(timeline.map_timestamp(TrackKind::Video, 40, now), 40);
+        let time_ms = timeline.map_timestamp(TrackKind::Video, 8000, now);
+        assert_eq!(time_ms, 8000, "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn known_issue_a_track_that_returns_after_a_stream_without_it_is_out_of_sync() {
+        let (mut timeline, now) = (Timeline::default(), Instant::now());
+        let (both, mut times) = ([TrackKind::Video, TrackKind::Audio], [0; 2]);
+        for kinds in [&both[..], &both[1..], &both[..]] {
+            for time_ms in (0..8000).step_by(20) {
+                for &kind in kinds {
+                    times[kind as usize] = timeline.map_timestamp(kind, time_ms, now);
+                }
+            }
+        }
+        assert!(times[0].abs_diff(times[1]) < 100, "known issue: {times:?}");
+    }
+
+    #[test]
     fn timeline_does_not_drift_in_sixty_days() {
         let (mut timeline, now) = (Timeline::default(), Instant::now());
         for time_ms in (0..60 * 86_400_000_u64).step_by(2_000) {
