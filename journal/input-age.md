@@ -46,9 +46,11 @@ The three tests in `crates/gust/tests/cli/input_age.rs` (real processes) fail on
 | Require an idle socket between messages | Only RTMP has message boundaries to look at |
 | **Forget only if timestamps predict the arrivals at least twice as well as sizes do** | Chosen. Behind a backlog a frame arrives when the link has carried its bytes, so a keyframe comes late. It needs no protocol's help |
 
-The comparison is of squared errors of the intervals over 4.5 s. A steady delay under 1.5 s also shrinks by 0.1%, for drift. In 35 simulated links of 0.99 to 1.1 times the bitrate, with up to 200 ms of jitter, no age is understated by over 600 ms. On real processes the tester's case has no stale picture.
+The comparison is of squared errors of the intervals over 4.5 s. A steady delay under 1.5 s also shrinks by 0.1%, for drift. In 70 simulated links of 0.99 to 1.1 times the bitrate, with up to 200 ms of jitter, no frame counts as paced. On real processes the tester's case has no stale picture.
 
-Cost: a source whose frames all have one size, such as audio alone at a constant rate, cannot show that it is not queued. If it pauses for over 5 s without a step in its timestamps, it stays stalled until it reconnects. The warning says so.
+The first version compared chunks, by the sizes of their frames, and a second model tester broke it both ways. ffmpeg's MPEG-TS joins audio frames, so chunks came in bursts and a paused source stayed stalled, in 5 of 5 runs. Null packets made a backlog arrive at the pace of its timestamps, and 668 of 858 live pictures were stale. It now compares the pictures of one track, by the bytes that the link has carried.
+
+Cost: a source whose frames all have one size, such as audio alone or padded MPEG-TS at a constant rate, cannot show that it is not queued. If it pauses for over 5 s without a step in its timestamps, it stays stalled until it reconnects. The warning says so.
 
 SRT and WHIP frames now keep the time at which they were queued, and an RTMP connection that of its admission. Before, the second connection of a blocked publisher was dated when the first had drained: 833 live pictures were 6 to 29 s old.
 

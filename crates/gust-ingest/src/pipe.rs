@@ -7,6 +7,7 @@ use futures_util::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::mpsc;
 
+use crate::arrival::Delivery;
 use crate::container::ContainerDemuxer;
 use crate::event::{ConnectionError, EVENT_QUEUE_CAPACITY, IngestEvent, MediaConfig};
 use crate::pipeline::Pipeline;
@@ -31,6 +32,7 @@ pub fn spawn_repackager(
         read_buffer: vec![0; READ_BUFFER_SIZE],
         demuxer: ContainerDemuxer::default(),
         stop_timeout,
+        byte_count: 0,
     };
     let pipeline = Pipeline::new(config, events.clone());
     tokio::spawn(pipeline.forward_stream(Box::new(source), async move {
@@ -47,6 +49,7 @@ struct PipeSource<R> {
     read_buffer: Vec<u8>,
     demuxer: ContainerDemuxer,
     stop_timeout: Duration,
+    byte_count: u64,
 }
 
 impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
@@ -62,9 +65,10 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
                         std::mem::take(&mut self.demuxer).finish(inputs)?;
                         return Ok(StreamState::Ended);
                     }
-                    Ok(length) => self
-                        .demuxer
-                        .push_bytes(&self.read_buffer[..length], inputs)?,
+                    Ok(length) => {
+                        self.byte_count += length as u64;
+                        (self.demuxer).push_bytes(&self.read_buffer[..length], inputs)?
+                    }
                     Err(error) if error.kind() == ErrorKind::WouldBlock => {
                         tokio::time::sleep(RETRY_INTERVAL).await
                     }
@@ -73,6 +77,13 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
             }
             Ok(StreamState::Open)
         })
+    }
+
+    fn take_delivery(&mut self) -> Delivery {
+        Delivery {
+            arrived_at: None,
+            byte_count: Some(self.byte_count),
+        }
     }
 
     fn get_stop_timeout(&self) -> Duration {

@@ -128,9 +128,9 @@ impl Pipeline {
     ) -> Result<usize, ConnectionError> {
         let mut byte_count = 0;
         for input in inputs {
-            let (now, size) = (Instant::now(), input.measure_size());
-            byte_count += size;
-            (self.arrivals).record_input(now, source.take_arrival_time(), size);
+            let now = Instant::now();
+            byte_count += input.measure_size();
+            (self.arrivals).record_input(now, &input, source.take_delivery());
             match input {
                 Input::Frame(frame) => self.transmuxer.push_frame(frame, now)?,
                 Input::Warning(warning) => self.transmuxer.add_warning(warning),

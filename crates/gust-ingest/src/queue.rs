@@ -8,6 +8,7 @@ use std::time::Instant;
 use futures_util::future::BoxFuture;
 use tokio::sync::{Notify, mpsc};
 
+use crate::arrival::Delivery;
 use crate::event::ConnectionError;
 use crate::source::{FrameSource, Input, StreamState};
 
@@ -18,17 +19,18 @@ const MAX_READ_COUNT: usize = 64;
 
 /// Dropping it ends the stream.
 pub struct FrameSender {
-    inputs: mpsc::UnboundedSender<Result<(Input, Instant), ConnectionError>>,
+    inputs: mpsc::UnboundedSender<Result<(Input, Delivery), ConnectionError>>,
     shared: Arc<Shared>,
     /// By track kind and ID: the tracks whose last frame was dropped.
     lossy_tracks: Vec<(usize, u8)>,
+    link_byte_count: Option<u64>,
 }
 
 pub struct QueuedSource {
-    inputs: mpsc::UnboundedReceiver<Result<(Input, Instant), ConnectionError>>,
+    inputs: mpsc::UnboundedReceiver<Result<(Input, Delivery), ConnectionError>>,
     shared: Arc<Shared>,
     /// Those of the inputs that have been read.
-    arrival_times: VecDeque<Instant>,
+    deliveries: VecDeque<Delivery>,
 }
 
 struct Shared {
@@ -50,16 +52,22 @@ pub fn create_queue(waker: Arc<Notify>) -> (FrameSender, QueuedSource) {
             inputs: sender,
             shared: shared.clone(),
             lossy_tracks: Vec::new(),
+            link_byte_count: None,
         },
         QueuedSource {
             inputs: receiver,
             shared,
-            arrival_times: VecDeque::new(),
+            deliveries: VecDeque::new(),
         },
     )
 }
 
 impl FrameSender {
+    /// Counts `size` bytes of a container, which may be padding.
+    pub fn add_link_bytes(&mut self, size: usize) {
+        *self.link_byte_count.get_or_insert(0) += size as u64;
+    }
+
     pub fn send_input(&mut self, mut input: Input) {
         let size = input.measure_size();
         let is_full = self.shared.queued_size.load(Ordering::Relaxed) + size > MAX_QUEUED_SIZE;
@@ -74,7 +82,11 @@ impl FrameSender {
         }
         if !is_full {
             self.shared.queued_size.fetch_add(size, Ordering::Relaxed);
-            let _ = self.inputs.send(Ok((input, Instant::now())));
+            let delivery = Delivery {
+                arrived_at: Some(Instant::now()),
+                byte_count: self.link_byte_count,
+            };
+            let _ = self.inputs.send(Ok((input, delivery)));
         }
     }
 
@@ -106,8 +118,8 @@ impl FrameSource for QueuedSource {
                 return Ok(StreamState::Ended);
             }
             for result in results {
-                let (input, arrived_at) = result?;
-                self.arrival_times.push_back(arrived_at);
+                let (input, delivery) = result?;
+                self.deliveries.push_back(delivery);
                 self.shared
                     .queued_size
                     .fetch_sub(input.measure_size(), Ordering::Relaxed);
@@ -117,8 +129,8 @@ impl FrameSource for QueuedSource {
         })
     }
 
-    fn take_arrival_time(&mut self) -> Option<Instant> {
-        self.arrival_times.pop_front()
+    fn take_delivery(&mut self) -> Delivery {
+        self.deliveries.pop_front().unwrap_or_default()
     }
 
     fn request_keyframe(&mut self) {

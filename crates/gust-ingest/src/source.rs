@@ -2,27 +2,27 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use gust_media::transmux::{Frame, Tag, TransmuxError, TransmuxWarning, parse_tag};
 use subtle::ConstantTimeEq;
 use tokio::sync::mpsc;
 
+use crate::arrival::Delivery;
 use crate::event::{ConnectionError, IngestEvent};
 
 /// The stream of one authenticated encoder.
-pub trait FrameSource: Send {
+pub(crate) trait FrameSource: Send {
     /// Waits for data, and appends what it completes to `inputs`, also before an error. Cancel-safe.
     fn read_frames<'a>(
         &'a mut self,
         inputs: &'a mut Vec<Input>,
     ) -> BoxFuture<'a, Result<StreamState, ConnectionError>>;
 
-    /// Returns when the oldest input that was read, and not yet asked about, arrived in this process. `None` if
-    /// the source leaves its data in a socket or pipe until it is read.
-    fn take_arrival_time(&mut self) -> Option<Instant> {
-        None
+    /// Returns what is known about the oldest input that was read, and not yet asked about.
+    fn take_delivery(&mut self) -> Delivery {
+        Delivery::default()
     }
 
     /// Asks the encoder for a keyframe, if the protocol can.
@@ -80,7 +80,7 @@ pub fn is_stream_key(presented: &[u8], stream_key: &str) -> bool {
 
 /// A listener's connection to the server.
 #[derive(Clone)]
-pub struct Admission {
+pub(crate) struct Admission {
     pub stream_key: Arc<str>,
     /// Takes the encoders that have presented the stream key. It closes when the server stops.
     pub encoders: mpsc::Sender<(SocketAddr, Box<dyn FrameSource>)>,

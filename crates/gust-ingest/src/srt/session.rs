@@ -228,6 +228,7 @@ impl Session {
         let mut inputs = Vec::new();
         while let Some((_, payload)) = self.connection.next_data(now + RELEASE_HORIZON) {
             self.last_payload_size = payload.len();
+            self.frames.add_link_bytes(payload.len());
             if let Err(error) = self.demuxer.push_bytes(&payload, &mut inputs) {
                 self.end_stream(Err(ConnectionError::from_protocol(error)));
                 break;

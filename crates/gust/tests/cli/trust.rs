@@ -121,7 +121,12 @@ fn a_new_authority_key_voids_the_leaked_one_and_keeps_every_revocation() {
     assert_success(run(
         "network init --unlisted drop --replace network.toml --directory new",
     ));
-    for name in ["network.toml", "authority.key", "authority.ledger"] {
+    for name in [
+        "network.toml",
+        "authority.key",
+        "authority.ledger",
+        "authority.compared",
+    ] {
         fs::rename(directory.join("new").join(name), directory.join(name)).unwrap();
     }
     assert_success(run(

@@ -119,7 +119,7 @@ impl ChunkDating {
         let frame = Arrival {
             instant: read_input_clock() - arrival.instant.elapsed(),
             media_time: chunk.media_time,
-            byte_count: Some(arrival.byte_count),
+            is_paced: arrival.is_paced,
         };
         if self.is_file {
             self.clock = MediaClock::default();

@@ -104,7 +104,8 @@ impl ByteStreamClock {
             let frame = Arrival {
                 instant: now,
                 media_time,
-                byte_count: None,
+                // An empty pipe has no backlog of its own.
+                is_paced: true,
             };
             self.timestamp = Some(Timestamp {
                 media_time,

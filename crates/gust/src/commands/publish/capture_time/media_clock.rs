@@ -12,10 +12,10 @@ const MAX_DELAY_CHANGE: Duration = Duration::from_millis(40);
 const WINDOW_COUNT: usize = 3;
 /// A source's clock may be slow by one part in this many, as when it states 30 pictures a second for 29.97.
 const DRIFT_DIVISOR: u32 = 1000;
-/// A source is live if it sends this much media without getting a quarter of it ahead of real time.
-const PACE_PERIOD: Duration = Duration::from_secs(1);
-/// Bounds the memory of a window in which a file arrives at once.
-const MAX_WINDOW_FRAME_COUNT: usize = 1024;
+/// A source keeps to real time if it gets ahead by no more than one part in this many of a window.
+const PACE_TOLERANCE_DIVISOR: u32 = 15;
+/// A live source may start with this much buffered media.
+const MAX_START_LEAD: Duration = Duration::from_secs(12);
 
 /// A frame is as old as its delay exceeds that of the promptest frame.
 #[derive(Debug, Default)]
@@ -31,14 +31,14 @@ pub struct MediaClock {
 pub struct Arrival {
     pub instant: Instant,
     pub media_time: Duration,
-    /// The size of the input up to the frame's end. `None` if no link lies between the source and its reader.
-    pub byte_count: Option<u64>,
+    /// The frames up to this one show that no link has queued them.
+    pub is_paced: bool,
 }
 
 #[derive(Debug)]
 struct Window {
     promptest: Arrival,
-    frames: Vec<Arrival>,
+    started_at: Instant,
 }
 
 impl Arrival {
@@ -61,7 +61,7 @@ impl MediaClock {
             reference: Some(Arrival {
                 instant,
                 media_time,
-                byte_count: None,
+                is_paced: false,
             }),
             windows: VecDeque::new(),
         }
@@ -73,17 +73,14 @@ impl MediaClock {
             self.windows.clear();
         }
         match self.windows.back_mut() {
-            Some(window) if frame.instant - window.frames[0].instant < DELAY_WINDOW => {
+            Some(window) if frame.instant - window.started_at < DELAY_WINDOW => {
                 window.promptest = frame.select_promptest(Some(window.promptest));
-                if window.frames.len() < MAX_WINDOW_FRAME_COUNT {
-                    window.frames.push(frame);
-                }
             }
             _ => {
-                self.move_reference();
+                self.move_reference(frame.is_paced);
                 self.windows.push_back(Window {
                     promptest: frame,
-                    frames: vec![frame],
+                    started_at: frame.instant,
                 });
             }
         }
@@ -94,7 +91,7 @@ impl MediaClock {
 
     /// Forgets a delay that is no backlog, at the end of a window: clock drift, or a pause of the source that its
     /// timestamps do not show.
-    fn move_reference(&mut self) {
+    fn move_reference(&mut self, is_paced: bool) {
         let (Some(window), Some(reference)) =
             (self.windows.get(WINDOW_COUNT - 1), &mut self.reference)
         else {
@@ -105,9 +102,8 @@ impl MediaClock {
             promptest.measure_excess_delay(window.promptest) < MAX_DELAY_CHANGE
                 && window.promptest.measure_excess_delay(promptest) < MAX_DELAY_CHANGE
         });
-        let frames = self.windows.iter().flat_map(|window| &window.frames);
         let delay = promptest.measure_excess_delay(*reference);
-        if is_steady && is_paced_by_timestamps(&Vec::from_iter(frames)) {
+        if is_steady && is_paced {
             *reference = promptest;
         } else if is_steady && delay < DELAY_WINDOW {
             // Drift starts from no delay, so a backlog that matters is never reduced by this.
@@ -117,42 +113,29 @@ impl MediaClock {
     }
 }
 
-/// Returns whether the timestamps of `frames` predict their arrivals clearly better than their sizes do. Behind a
-/// backlog, a frame arrives when the link has carried its bytes.
-fn is_paced_by_timestamps(frames: &[&Arrival]) -> bool {
-    let (first, last) = (frames[0], frames[frames.len() - 1]);
-    let count_bytes = |start: &Arrival, end: &Arrival| {
-        Some(end.byte_count?.saturating_sub(start.byte_count?) as f64)
-    };
-    let Some(byte_count) = count_bytes(first, last) else {
-        return true;
-    };
-    let seconds_per_byte = (last.instant - first.instant).as_secs_f64() / byte_count.max(1.0);
-    let (mut timestamp_error, mut size_error) = (0.0, 0.0);
-    for &[previous, frame] in frames.array_windows() {
-        let seconds = (frame.instant - previous.instant).as_secs_f64();
-        let media_seconds = frame.media_time.as_secs_f64() - previous.media_time.as_secs_f64();
-        let size = count_bytes(previous, frame).unwrap_or_default();
-        timestamp_error += (seconds - media_seconds).powi(2);
-        size_error += (seconds - size * seconds_per_byte).powi(2);
-    }
-    2.0 * timestamp_error < size_error
-}
-
-/// Tells a live source from a file that is sent as fast as it is taken.
+/// Tells a live source from a file that is sent as fast as it is produced or taken.
 #[derive(Debug, Default)]
 pub struct PaceDetector {
+    first: Option<Arrival>,
     start: Option<Arrival>,
-    is_live: bool,
+    has_kept_pace: bool,
 }
 
 impl PaceDetector {
-    /// Returns whether the source has ever kept to real time, although the publisher was not blocking it.
+    /// Returns whether the source has kept to real time once, although the publisher was not blocking it, and is
+    /// not far ahead of real time.
     pub fn record_frame(&mut self, frame: Arrival, is_blocking: bool) -> bool {
-        self.start
-            .take_if(|start| is_blocking || start.measure_excess_delay(frame) > PACE_PERIOD / 4);
-        let start = self.start.get_or_insert(frame);
-        self.is_live |= frame.media_time >= start.media_time + PACE_PERIOD;
-        self.is_live
+        self.start.take_if(|start| {
+            is_blocking
+                || start.measure_excess_delay(frame) > DELAY_WINDOW / PACE_TOLERANCE_DIVISOR
+                || frame.measure_excess_delay(*start) > DELAY_WINDOW / 2
+        });
+        let (first, start) = (
+            self.first.get_or_insert(frame),
+            self.start.get_or_insert(frame),
+        );
+        self.has_kept_pace |= frame.media_time >= start.media_time + DELAY_WINDOW;
+        let max_lead = MAX_START_LEAD + (frame.instant - first.instant) / DRIFT_DIVISOR;
+        self.has_kept_pace && first.measure_excess_delay(frame) <= max_lead
     }
 }

@@ -4,12 +4,11 @@ fn to_instant(millis: u64) -> Instant {
     Instant::from_micros((1_000_000 + millis) * 1000)
 }
 
-/// Returns a frame of 2 Mbit/s with a keyframe of a tenth of those bytes in each second.
 fn create_frame(instant: Instant, media_ms: u64) -> Arrival {
     Arrival {
         instant,
         media_time: Duration::from_millis(media_ms),
-        byte_count: Some(media_ms * 225 + media_ms / 1000 * 25_000),
+        is_paced: true,
     }
 }
 
@@ -354,62 +353,29 @@ fn the_time_of_an_flv_stream_continues_after_its_timestamps_wrap() {
     }
 }
 
-/// Sends 200 s of frames through a link of `rate_factor` times their bitrate, in packets with up to `jitter_ms` of
-/// delay. The link is down from 10 s to 20 s. Returns the true and the estimated age of each frame in milliseconds.
-fn replay_link(rate_factor: f64, jitter_ms: u64, keyframe_size: u64, seed: u64) -> Vec<(u64, u64)> {
-    let (mut clock, mut rng) = (MediaClock::default(), fastrand::Rng::with_seed(seed));
-    let bytes_per_ms = (keyframe_size + 24 * 9000) as f64 / 1000.0 * rate_factor;
-    let (mut byte_count, mut sent_ms, mut read_ms) = (0, 0.0_f64, 0);
-    let read_frame = |media_ms: u64| {
-        let size = if media_ms.is_multiple_of(1000) {
-            keyframe_size
-        } else {
-            rng.u64(8800..=9200)
-        };
-        byte_count += size;
-        sent_ms = sent_ms.max(media_ms as f64) + size as f64 / bytes_per_ms;
-        if (10_000.0..20_000.0).contains(&sent_ms) {
-            sent_ms = 20_000.0;
-        }
-        read_ms = read_ms.max(sent_ms as u64 + rng.u64(..=jitter_ms));
-        let frame = Arrival {
-            byte_count: Some(byte_count),
-            ..create_frame(to_instant(read_ms), media_ms)
-        };
-        let age = frame.instant - clock.record_frame(frame, false);
-        (read_ms - media_ms, age.as_millis() as u64)
-    };
-    (0..200_000).step_by(40).map(read_frame).collect()
-}
-
 #[test]
 fn a_backlog_behind_a_link_without_spare_capacity_never_looks_live() {
-    let mut seed = 0;
-    for rate_factor in [0.99, 0.998, 1.0, 1.005, 1.02, 1.03, 1.1] {
-        for (jitter_ms, keyframe_size) in [
-            (0, 9000),
-            (5, 12_000),
-            (30, 9000),
-            (30, 60_000),
-            (200, 60_000),
-        ] {
-            seed += 1;
-            for (age_ms, estimated_ms) in replay_link(rate_factor, jitter_ms, keyframe_size, seed) {
-                assert!(
-                    estimated_ms + 600 >= age_ms,
-                    "seed {seed}: {estimated_ms} for {age_ms} ms"
-                );
-            }
+    for rate_permille in [990, 998, 1000, 1005, 1020, 1030] {
+        let mut clock = MediaClock::with_reference(to_instant(0), Duration::ZERO);
+        for media_ms in (0..200_000).step_by(40) {
+            let frame = Arrival {
+                is_paced: false,
+                ..create_frame(
+                    to_instant(10_000 + media_ms * 1000 / rate_permille),
+                    media_ms,
+                )
+            };
+            assert_eq!(clock.record_frame(frame, false), to_instant(media_ms));
         }
     }
 }
 
 #[test]
-fn a_slow_clock_ages_no_frame_even_if_all_have_one_size() {
+fn a_slow_clock_ages_no_frame_even_if_none_is_paced() {
     let mut clock = MediaClock::default();
     for media_ms in (0..36_000_000).step_by(50) {
         let frame = Arrival {
-            byte_count: Some(media_ms),
+            is_paced: false,
             ..create_frame(to_instant(media_ms + media_ms / 1100), media_ms)
         };
         assert!(frame.instant - clock.record_frame(frame, false) < Duration::from_millis(10));
@@ -431,5 +397,25 @@ fn only_a_source_that_keeps_to_real_time_by_itself_is_live() {
             [false, expected],
             "speed {speed}"
         );
+    }
+}
+
+#[test]
+fn a_file_that_stalls_or_is_slightly_faster_than_real_time_is_never_live() {
+    let arrivals: [fn(u64) -> u64; 4] = [
+        |media_ms| 4000 * u64::from(media_ms >= 2000),
+        |media_ms| media_ms * 4 / 5,
+        |media_ms| media_ms * 10 / 11,
+        |media_ms| media_ms.saturating_sub(20_000),
+    ];
+    for (index, compute_arrival_ms) in arrivals.into_iter().enumerate() {
+        let mut detector = PaceDetector::default();
+        for media_ms in (0..30_000).step_by(50) {
+            let frame = create_frame(to_instant(compute_arrival_ms(media_ms)), media_ms);
+            assert!(
+                !detector.record_frame(frame, false),
+                "source {index} at {media_ms} ms"
+            );
+        }
     }
 }
