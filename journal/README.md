@@ -19,6 +19,9 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Bounding the cost of fork comparison](fork-comparison-cost.md)
 - [Naming liars](naming-liars.md)
 - [A protocol that can change](protocol-evolution.md)
+- [One gate for every key](key-gate.md)
+- [Link renewal](link-renewal.md)
+- [Records in refusals](records-in-refusals.md)
 
 ## What was published
 
@@ -80,6 +83,10 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [A standby publishes its input after the primary's end marker: unchanged](standby-after-clean-end.md)
 - [A publisher exits only once its video is spread](spreading-before-exit.md)
 - [Backup copies while a new push home is unproven](backup-copies.md)
+- [When a spool file may go](spool-removal.md)
+- [Whose answers close a killed show](recovery-waits-for-holders.md)
+- [Fencing encoders with a quorum lease](encoder-fencing.md)
+- [What a panic does](panics.md)
 
 ## Storage
 
@@ -89,6 +96,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Wide storage](wide-storage.md)
 - [Fetch latency with faulty homes](fetch-latency.md)
 - [Fetch throughput](fetch-throughput.md)
+- [One clock for retention, repair and the handover](one-retention-clock.md)
 
 ## Cost of a relay
 
@@ -136,6 +144,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [The browser suite under load](browser-tests-under-load.md)
 - [Testing the tutorial](tutorial-test.md)
 - [Finding the races in the command-line tests](flaky-command-tests.md)
+- [Checking the publisher's duty](checking-the-publishers-duty.md)
 
 ## Measurements
 
