@@ -128,7 +128,7 @@ pub enum TransmuxWarning {
     )]
     SparseAudio,
     #[error(
-        "the encoder sent nothing while one track paused, so viewers stalled; in ffmpeg, add -max_interleave_delta 500000"
+        "the encoder sent nothing while one track paused, so viewers stalled; in ffmpeg, add -max_interleave_delta 500000, and with libx264 -tune zerolatency"
     )]
     WithheldTrack,
 }

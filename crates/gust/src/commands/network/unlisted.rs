@@ -104,13 +104,13 @@ fn select_unlisted(
     for record in records.values() {
         if let Some((action, description)) = find_missing_action(record, records, ledger) {
             eprintln!("Not in the ledger: {description}");
-            // An outdated snapshot must not override a later decision.
+            // An outdated snapshot must not override a later decision, nor a thief's serial a future one.
             let serial = match record {
                 ControlRecord::Denial(denial) => Some(denial.serial),
                 ControlRecord::Advertisement(relay) => relay.certificate.serial(),
                 _ => None,
             };
-            actions.push((serial.unwrap_or_else(get_unix_ms), action));
+            actions.push((serial.unwrap_or(u64::MAX).min(get_unix_ms()), action));
         }
     }
     ensure!(
