@@ -48,7 +48,7 @@ The three tests in `crates/gust/tests/cli/input_age.rs` (real processes) fail on
 
 The comparison is of squared errors of the intervals over 4.5 s. A steady delay under 1.5 s also shrinks by 0.1%, for drift. In 70 simulated links of 0.99 to 1.1 times the bitrate, with up to 200 ms of jitter, no frame counts as paced. On real processes the tester's case has no stale picture.
 
-The first version compared chunks, by the sizes of their frames, and a second model tester broke it both ways. ffmpeg's MPEG-TS joins audio frames, so chunks came in bursts and a paused source stayed stalled, in 5 of 5 runs. Null packets made a backlog arrive at the pace of its timestamps, and 668 of 858 live pictures were stale. It now compares the pictures of one track, by the bytes that the link has carried.
+The first version compared chunks, by the sizes of their frames, and a second model tester broke it both ways. ffmpeg's MPEG-TS joins audio frames, so chunks came in bursts and a paused source stayed stalled, in 5 of 5 runs. Null packets made a backlog arrive at the pace of its timestamps, and 668 of 858 live pictures were stale. Comparing the pictures of one track, by the bytes on the link, fixed the padding, but SRT needed 10 s to recover and a pipe never did: ffmpeg's jitter exceeded the effect of ordinary sizes. The test is now a regression of each picture's added delay on the delay that its size would add, which averages jitter out. The slope, 1 behind a backlog, must be four standard errors below 0.75.
 
 Cost: a source whose frames all have one size, such as audio alone or padded MPEG-TS at a constant rate, cannot show that it is not queued. If it pauses for over 5 s without a step in its timestamps, it stays stalled until it reconnects. The warning says so.
 

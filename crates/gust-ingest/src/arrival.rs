@@ -12,6 +12,12 @@ const MAX_ENTRY_COUNT: usize = 8192;
 /// The frames of this period show whether they were queued, but no more than 4.5 s of 240 pictures with audio.
 const PACE_PERIOD: Duration = Duration::from_millis(4500);
 const MAX_PACE_ENTRY_COUNT: usize = 1400;
+/// Fewer frames, or sizes that would shift them by less, prove nothing.
+const MIN_PACE_FRAME_COUNT: usize = 8;
+const MIN_SIZE_DELAY_SECONDS: f64 = 0.01;
+/// The slope must be this many standard errors below that limit.
+const MAX_PACED_SLOPE: f64 = 0.75;
+const STANDARD_ERROR_COUNT: f64 = 4.0;
 
 /// The arrival of a chunk's oldest frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,8 +26,8 @@ pub struct Arrival {
     pub instant: Instant,
     /// For how long before that the connection was not read at all, if this is its first chunk.
     pub unread_duration: Duration,
-    /// The timestamps of the frames up to it predict their arrivals clearly better than their sizes do. Behind a
-    /// backlog, a frame arrives when the link has carried its bytes.
+    /// The frames up to it have clearly arrived whatever their size. Behind a backlog, a frame arrives when the
+    /// link has carried its bytes.
     pub is_paced: bool,
 }
 
@@ -98,8 +104,9 @@ impl ArrivalLog {
     }
 }
 
-/// Compares the squared errors of both predictions for the intervals of one track of `entries`, which are newest
-/// first. Video is preferred, since multiplexers join audio frames.
+/// Regresses the delay `y` that each frame of one track has added on the delay `x` that its size would add behind a
+/// backlog. The slope is 1 with a backlog, and near 0 on a fast link. `entries` are newest first. Video is
+/// preferred, since multiplexers join audio frames.
 fn is_paced_by_timestamps<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) -> bool {
     let tracks = entries.clone().filter_map(|entry| Some(entry.frame?.0));
     let track = tracks.min_by_key(|&(kind, track_id)| (kind != TrackKind::Video, track_id));
@@ -118,17 +125,22 @@ fn is_paced_by_timestamps<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) 
         return false;
     };
     let (total_seconds, total_size) = measure_step(newest, oldest);
-    let (mut timestamp_error, mut size_error) = (0.0, 0.0);
+    let (mut sum_xx, mut sum_xy, mut sum_yy) = (0.0, 0.0, 0.0);
     for &[(newer, newer_ms), (older, older_ms)] in frames.array_windows() {
         let (seconds, size) = measure_step(newer, older);
         let media_seconds = f64::from(newer_ms.wrapping_sub(older_ms) as i32) / 1000.0;
-        // The clock was reset.
+        // A longer step is a reset of the clock.
         if media_seconds.abs() < 1.0 {
-            timestamp_error += (seconds - media_seconds).powi(2);
-            size_error += (seconds - size * total_seconds / total_size.max(1.0)).powi(2);
+            let x = size * total_seconds / total_size.max(1.0) - media_seconds;
+            let y = seconds - media_seconds;
+            (sum_xx, sum_xy, sum_yy) = (sum_xx + x * x, sum_xy + x * y, sum_yy + y * y);
         }
     }
-    2.0 * timestamp_error < size_error
+    let slope = sum_xy / sum_xx;
+    let variance = (sum_yy - slope * sum_xy).max(0.0) / (frames.len() - 1) as f64;
+    frames.len() >= MIN_PACE_FRAME_COUNT
+        && sum_xx >= MIN_SIZE_DELAY_SECONDS.powi(2)
+        && slope + STANDARD_ERROR_COUNT * (variance / sum_xx).sqrt() < MAX_PACED_SLOPE
 }
 
 #[cfg(test)]

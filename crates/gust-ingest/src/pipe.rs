@@ -1,6 +1,8 @@
 //! Repackages the FLV or MPEG-TS of a pipe or file.
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
+use std::iter::repeat_n;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -15,6 +17,8 @@ use crate::source::{FrameSource, Input, StreamState};
 
 /// The capacity of a pipe.
 const READ_BUFFER_SIZE: usize = 64 << 10;
+/// A transport packet. The size of a whole read follows its delay, and so looks like that of a backlog.
+const POSITION_RESOLUTION: usize = 188;
 /// Another process may have made the pipe non-blocking.
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -33,6 +37,7 @@ pub fn spawn_repackager(
         demuxer: ContainerDemuxer::default(),
         stop_timeout,
         byte_count: 0,
+        positions: VecDeque::new(),
     };
     let pipeline = Pipeline::new(config, events.clone());
     tokio::spawn(pipeline.forward_stream(Box::new(source), async move {
@@ -50,6 +55,8 @@ struct PipeSource<R> {
     demuxer: ContainerDemuxer,
     stop_timeout: Duration,
     byte_count: u64,
+    /// The `byte_count` at the end of each input that was read.
+    positions: VecDeque<u64>,
 }
 
 impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
@@ -66,8 +73,13 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
                         return Ok(StreamState::Ended);
                     }
                     Ok(length) => {
-                        self.byte_count += length as u64;
-                        (self.demuxer).push_bytes(&self.read_buffer[..length], inputs)?
+                        for slice in self.read_buffer[..length].chunks(POSITION_RESOLUTION) {
+                            let initial_count = inputs.len();
+                            self.byte_count += slice.len() as u64;
+                            self.demuxer.push_bytes(slice, inputs)?;
+                            (self.positions)
+                                .extend(repeat_n(self.byte_count, inputs.len() - initial_count));
+                        }
                     }
                     Err(error) if error.kind() == ErrorKind::WouldBlock => {
                         tokio::time::sleep(RETRY_INTERVAL).await
@@ -82,7 +94,7 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
     fn take_delivery(&mut self) -> Delivery {
         Delivery {
             arrived_at: None,
-            byte_count: Some(self.byte_count),
+            byte_count: self.positions.pop_front().or(Some(self.byte_count)),
         }
     }
 

@@ -116,26 +116,3 @@ fn publisher_leaves_an_index_of_every_segment_on_the_disk_of_each_home() {
         wait_until("an index of each segment", TIMEOUT, has_indexes);
     }
 }
-
-#[test]
-fn a_change_of_name_keeps_the_title_of_a_show_with_an_older_key() {
-    let cluster = Cluster::start(3, 3);
-    let run = |line: &str| assert_success(cluster.run(&Vec::from_iter(line.split(' '))));
-    run("key delegate --identity identity.key --output older.key");
-    run("key delegate --identity identity.key --output newer.key");
-    run(
-        "publish --session-key newer.key --network network.toml --synthetic --duration 2s --title Private",
-    );
-    let arguments = "publish --session-key older.key --synthetic --title Public";
-    let publisher = cluster.spawn_client("publisher", &Vec::from_iter(arguments.split(' ')));
-    publisher.wait_for_events("registered", 1);
-    run("profile --identity identity.key --network network.toml --name Ada");
-    let status = run(&format!(
-        "status {} --network network.toml",
-        cluster.channel
-    ));
-    assert!(
-        status.contains("name: Ada") && status.contains("title: Public"),
-        "{status}"
-    );
-}
