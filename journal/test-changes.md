@@ -815,7 +815,7 @@ A model that wrote none of them read every change since `d71aad3f` to an existin
 
 | Change | Verdict |
 |---|---|
-| `an_uplink_that_narrows_…` leaves required copies out of its 1.3 copies | **Rejected: it hid a regression.** Its 3 s end just before the copies delay the stream. Run on for 40 s in virtual time, the slowest part takes over 6 s, and 461 ms at `d71aad3f`. Two copies of 830 ms start before the uplink looks saturated, and failovers then keep it full. Deferring copies for 1 s after each saturation changed nothing. Still open, as `known_issue_required_copies_delay_live_parts_on_a_narrow_uplink` |
+| `an_uplink_that_narrows_…` leaves required copies out of its 1.3 copies | **Rejected: it hid a regression.** Its 3 s end just before the copies delay the stream. Run on for 40 s in virtual time, the slowest part takes over 6 s, and 461 ms at `d71aad3f`. Two copies of 830 ms start before the uplink looks saturated, and failovers then keep it full. Deferring copies for 1 s after each saturation changed nothing. The simulator, with real relays and uplinks of 1.3 and 2 times the stream, shows no change after crashes or withholding, and on the wider one a median of 410 to 549 ms, not 190 to 209, after a pause of 5 s (three seeds). Still open, as `known_issue_required_copies_delay_live_parts_on_a_narrow_uplink` |
 | The same for `a_failover_past_two_withholding_homes_…` | Looser, since required copies no longer wait for a budget. Neither test bounded the total, so a repeated upload passed. They now allow 1.7 and 1.6 copies in all, and measure 1.59 and 1.51 |
 | `hls_gateway_receives_a_revocation_while_it_drains`, a new test | Rejected: it passed without a check if the revocation took over 8 s. It now repeats only such a run, and fails after five |
 | The minority's show is unconfirmed until the next run, in place of an expected failure of the fetch | Accepted for the reader, who cannot see that show. But no fetch was left in the test. It now fetches the show after the next run |
@@ -843,3 +843,5 @@ A model that wrote none of them read every change since `d71aad3f` to an existin
 | Browser tests wait for a pause, a registration or published media. One queues its input behind stopped relays, not behind a primary | Accepted. These are preconditions, and a standby now discards that input |
 | Unit tests of the recent revocations, the count of unspread segments and expired blocks are deleted | So is their code. `durability.rs` and `refusals.rs` test what replaced it |
 | New messages, names and signatures; `--from` parses to `KeyframeBefore`; the memory store keeps its retention clock; an encrypted SRT seed | As strict |
+| `gust verify --network` exits 4 while 21 of 30 relays are destroyed | Accepted. There is no read quorum, and the payload is still compared |
+| An exported key plays after 10 s beside three busy relays of five, where a new test had required it to wait | Accepted. Their refusals carry the records, and the test also requires that a revoked key never plays |
