@@ -845,3 +845,7 @@ A model that wrote none of them read every change since `d71aad3f` to an existin
 | New messages, names and signatures; `--from` parses to `KeyframeBefore`; the memory store keeps its retention clock; an encrypted SRT seed | As strict |
 | `gust verify --network` exits 4 while 21 of 30 relays are destroyed | Accepted. There is no read quorum, and the payload is still compared |
 | An exported key plays after 10 s beside three busy relays of five, where a new test had required it to wait | Accepted. Their refusals carry the records, and the test also requires that a revoked key never plays |
+| The test of a backlog behind a full link is split between `gust-ingest` and the clock | Accepted. The same 35 links must never count as paced, also when padded, and the age is exact. They run 60 s, not 200, and neither half starts from a healthy link |
+| The test of a new authority also moves `authority.compared` | Accepted. That is the documented upgrade step, and the assertions stand |
+| The expected failure of a rewind after a vouch for a standby became a test | The same assertions |
+| That bug's script was rerun with `--gap-timeout 5s` | Not accepted as its rerun: with the default, the rewind still waited after 20 s. A vouched segment that no relay holds delays a rewind, and no test shows that |
