@@ -246,8 +246,16 @@ impl Submitter {
             !candidate.is_former_member && candidate.refusal != Some(SubmitRefusal::NotMember)
         });
         let holders = (indices.clone()).filter(|&index| self.requests[index].has_answered());
-        self.required_bootstrap_count
-            .min(count_relays(indices.map(|index| &self.candidates[index])))
+        let listed_count = count_relays(indices.map(|index| &self.candidates[index]));
+        let mut required_count = self.required_bootstrap_count;
+        // A long list has enough colluders for a fixed count, and they gain by hiding a revocation.
+        if required_count > MIN_BOOTSTRAP_COUNT
+            && matches!(self.record, ControlRecord::Revocation(_))
+        {
+            required_count = required_count.max((listed_count / 3 + 1).min(MAX_CONTACT_COUNT));
+        }
+        required_count
+            .min(listed_count)
             .saturating_sub(count_relays(holders.map(|index| &self.candidates[index])))
     }
 

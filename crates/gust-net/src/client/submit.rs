@@ -46,6 +46,7 @@ pub enum DeliveryError {
 
 /// Submits `record`, and returns once relays in three certified domains hold it durably.
 /// Five bootstrap relays must hold it too, three after 5 s, two after 25 s, or all if there are fewer.
+/// Until 25 s, a revocation also needs more than a third of them, up to 16.
 /// `on_progress` is called whenever another relay has stored it.
 pub async fn submit_record(
     network: &Network,

@@ -240,6 +240,19 @@ fn fast_colluders_do_not_end_a_submission_before_a_slow_bootstrap_relay_answers(
 }
 
 #[test]
+fn a_fifth_of_a_long_bootstrap_list_does_not_confirm_a_revocation_while_the_others_are_silent() {
+    let mut network = TestNetwork::new(25, 25);
+    network.bootstrap_count = 25;
+    network.set_behaviour(0..20, Behaviour::Silent);
+    network.set_behaviour(20..25, Behaviour::Lure);
+    let mut submitter = run_submitter(&mut network, 12);
+    assert!(submitter.result().unwrap().is_ok() && !submitter.is_finished());
+    network.set_behaviour(5..20, Behaviour::Honest);
+    run_node(&mut network, &mut submitter, 12);
+    assert!(submitter.is_finished() && submitter.progress().relay_count > 5);
+}
+
+#[test]
 fn a_roster_entry_of_an_added_authority_does_not_fail_a_submission() {
     let mut network = TestNetwork::new(8, 8);
     network.relays[0].advertisement = create_relay(&derive_key("added", 0), 99, "new", 100).1;
