@@ -57,6 +57,7 @@ impl Publisher {
         };
         startup.discard_superseded(&mut self.segmenter, clock, &mut self.output);
         startup.replace_uninformed_homes(now.instant, &mut self.homes, &mut self.output);
+        startup.has_other_lease_expired = self.fencing.has_other_lease_expired(now.instant);
         let plan = startup.create_plan(
             now,
             &self.discovery,

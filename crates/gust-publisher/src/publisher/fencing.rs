@@ -105,6 +105,11 @@ impl Fencing {
         self.start_action = (is_near || has_plan).then(|| action.unwrap_or(LeaseAction::Query));
     }
 
+    /// See [`LeaseQuorum::has_other_lease_expired`].
+    pub fn has_other_lease_expired(&self, now: Instant) -> bool {
+        self.quorum.has_other_lease_expired(now)
+    }
+
     /// Returns the first sequence of this encoder's takeover, if a quorum has stored that in time.
     pub fn find_stored_takeover(&self, plan: &StartPlan) -> Option<u64> {
         let Some(LeaseAction::TakeOver(notice)) = &self.start_action else {

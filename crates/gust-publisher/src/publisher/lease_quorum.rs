@@ -40,6 +40,8 @@ pub(super) struct LeaseQuorum {
     /// The relays among which quorums are counted.
     member_ids: Vec<RelayId>,
     has_elected: bool,
+    /// A quorum has reported another encoder's lease since the links were opened.
+    has_seen_lease: bool,
     /// The newest verified entry of each relay in `registrars` or in a view.
     advertisements: Vec<Advertisement>,
     dial_budget: RetryBudget,
@@ -57,6 +59,8 @@ struct Registrar {
     renewed_at: Option<Instant>,
     /// When the latest request was sent, if its answer showed no other lease.
     unleased_at: Option<Instant>,
+    /// When the latest request was sent whose answer showed one.
+    leased_at: Option<Instant>,
     /// The first sequence of the latest takeover that it has stored, and when it said so.
     takeover: Option<(u64, Instant)>,
     round_trip: Duration,
@@ -97,6 +101,7 @@ impl LeaseQuorum {
             registrars: Vec::new(),
             member_ids: Vec::new(),
             has_elected: false,
+            has_seen_lease: false,
             advertisements: Vec::new(),
             dial_budget: RetryBudget::new(DIAL_RATE, DIAL_BURST),
             rng,
@@ -131,6 +136,11 @@ impl LeaseQuorum {
         round_trips.get(index).copied()
     }
 
+    /// Returns whether another encoder has held a lease, and so releases nothing without one, and that has expired.
+    pub fn has_other_lease_expired(&self, now: Instant) -> bool {
+        self.has_seen_lease && self.measure_unleased(now).is_some()
+    }
+
     /// Returns whether a quorum had stored the takeover of `sequence` by `deadline`.
     pub fn is_takeover_stored(&self, sequence: u64, deadline: Instant) -> bool {
         self.has_quorum(|registrar| {
@@ -142,6 +152,7 @@ impl LeaseQuorum {
     /// Closes all links, and forgets the registrars.
     pub fn close_links(&mut self, outbox: &mut Outbox) {
         (self.member_ids, self.has_elected, self.advertisements) = Default::default();
+        self.has_seen_lease = false;
         self.set_relays(Vec::new(), outbox);
     }
 
@@ -217,6 +228,7 @@ impl LeaseQuorum {
                     retry_at: Instant::default(),
                     renewed_at: None,
                     unleased_at: None,
+                    leased_at: None,
                     takeover: None,
                     round_trip: REQUEST_TIMEOUT,
                 },
@@ -387,6 +399,11 @@ impl LeaseQuorum {
                     .get_or_insert((notice.stated_sequence, now));
             }
             _ => {}
+        }
+        if registrar.unleased_at.is_none() {
+            registrar.leased_at = Some(link.sent_at);
+            self.has_seen_lease =
+                self.has_seen_lease || self.has_quorum(|entry| is_current(entry.leased_at, now));
         }
     }
 

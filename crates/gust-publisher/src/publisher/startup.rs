@@ -69,6 +69,8 @@ pub(super) enum Signer {
 pub(super) struct Startup {
     pub claims: Claims,
     pub answers: HeadAnswers,
+    /// The registrars show that the running encoder can release nothing.
+    pub has_other_lease_expired: bool,
     open_record: Option<OpenRecord>,
     /// Since when relays have been responsive, of which none knows the head.
     uninformed_since: Option<Instant>,
@@ -97,6 +99,7 @@ impl Startup {
         Self {
             claims: Claims::default(),
             answers: HeadAnswers::default(),
+            has_other_lease_expired: false,
             open_record: None,
             uninformed_since: None,
             started_at: now,
@@ -392,7 +395,7 @@ impl Startup {
     }
 
     /// New substitutes get nothing from an encoder beyond a partition. Only most of the homes, of those in its record, or of the
-    /// relays through which it was seen, can show that a running encoder has stopped.
+    /// relays through which it was seen, can show that a running encoder has stopped. So can the expiry of its lease.
     fn can_observe_head(
         &mut self,
         now: Instant,
@@ -408,7 +411,8 @@ impl Startup {
         let observers = informed
             .iter()
             .filter(|home| self.observers.contains(&home.relay.id()));
-        let has_majority = observers.count() > self.observers.len().min(HOME_COUNT) / 2
+        let has_majority = self.has_other_lease_expired
+            || observers.count() > self.observers.len().min(HOME_COUNT) / 2
             || (self.open_record.as_ref())
                 .is_some_and(|record| record.is_observed_by(informed.iter().copied()))
             || informed.iter().filter(|home| !home.is_substitute()).count() > home_count / 2;

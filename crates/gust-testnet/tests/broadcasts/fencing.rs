@@ -508,3 +508,49 @@ fn a_fifth_that_lists_only_itself_gives_a_cut_off_primary_no_quorum() {
     assert!(is_live(&encoders.network, encoders.clients[1]));
     assert_eq!(encoders.find_fork(), None);
 }
+
+#[test]
+fn a_standby_with_a_quorum_takes_over_while_most_homes_are_cut_off_with_the_primary() {
+    for (seed, relay_count) in (0..8).zip([7, 12].repeat(4)) {
+        let mut encoders = Encoders::start(seed, relay_count, 2);
+        encoders.network.run_for_seconds(10);
+        let primary = encoders.clients[0];
+        let order = encoders.network.get_storage_order(0, get_channel());
+        let homes = order[..3].iter().map(|&relay| Host::from(relay));
+        (encoders.network).partition_hosts(homes.chain([primary.into()]));
+        if seed >= 4 {
+            encoders.reset_cut_connections();
+        }
+        encoders.network.run_for_seconds(4);
+        if seed % 4 >= 2 {
+            encoders.network.kill_process(primary);
+        }
+        let delay = encoders.measure_takeover();
+        println!("seed {seed}: takeover after {delay:.1?}");
+        assert!(delay < 60 * SECOND, "seed {seed}");
+        encoders.network.run_for_seconds(10);
+        encoders.network.heal_partitions();
+        encoders.network.run_for_seconds(90);
+        assert!(encoders.is_streaming(), "seed {seed}");
+        assert_eq!(encoders.find_fork(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_standby_does_not_take_a_free_quorum_for_the_stop_of_a_primary_that_holds_no_lease() {
+    let mut encoders = Encoders::start(0, 7, 1);
+    for relay in 0..7 {
+        encoders.network.set_message_filter(relay, |_, message| {
+            (!matches!(message, Message::Ingest(IngestMessage::Standby(_))))
+                .then_some(Duration::ZERO)
+        });
+    }
+    encoders.add_encoder();
+    let order = encoders.network.get_storage_order(0, get_channel());
+    let homes = order[..3].iter().map(|&relay| Host::from(relay));
+    (encoders.network).partition_hosts(homes.chain([encoders.clients[0].into()]));
+    encoders.reset_cut_connections();
+    encoders.network.run_for_seconds(90);
+    assert!(encoders.is_streaming());
+    assert!(!is_live(&encoders.network, encoders.clients[1]));
+}
