@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Args;
 use gust_log::{MAX_CHANNEL_RECORD_COUNT, Show};
-use gust_net::client::query_shows;
+use gust_net::client::{ShowListing, query_shows};
 use serde_json::{Value, json};
 
 use crate::exit::UnconfirmedError;
@@ -47,14 +47,19 @@ pub async fn run_shows(args: ShowsArgs) -> anyhow::Result<()> {
             "This channel has no registered show. `gust fetch` may still find video that an earlier release published, or that was never registered"
         );
     }
+    Ok(check_listing(&listing)?)
+}
+
+/// Fails if `listing` may lack a registered show.
+pub(super) fn check_listing(listing: &ShowListing) -> Result<(), UnconfirmedError> {
     if listing.is_truncated {
         let message = format!(
             "the list may lack shows: relays keep only {MAX_CHANNEL_RECORD_COUNT} broadcasts of a channel"
         );
-        return Err(UnconfirmedError(message).into());
+        return Err(UnconfirmedError(message));
     }
     (listing.confirmation)
-        .map_err(|error| UnconfirmedError(format!("the list may lack shows: {error}")).into())
+        .map_err(|error| UnconfirmedError(format!("the list may lack shows: {error}")))
 }
 
 fn get_state(show: &Show) -> &'static str {

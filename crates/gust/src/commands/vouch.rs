@@ -7,14 +7,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use gust_log::{BroadcastState, IDENTITY_SERIAL, MergedBroadcast, SessionKey, Show, Statement};
-use gust_net::client::{exchange_statements, query_shows, read_journal, register_records};
+use gust_net::client::{
+    ShowListing, exchange_statements, query_shows, read_journal, register_records,
+};
 use gust_publisher::{Credentials, Journal, SignedSegment};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, append_statements};
 use gust_wire::{Network, SegmentId};
 
+use super::shows::check_listing;
 use super::verify::classify_error;
 use crate::credentials::CredentialOptions;
+use crate::exit::UnconfirmedError;
 use crate::options::{NetworkOption, add_streamer_peers, get_state_home, get_unix_ms};
 use crate::output_file::is_same_file;
 use crate::staged_output::StagedOutput;
@@ -91,17 +95,16 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
         Some(path) => {
             let network = args.network.find_network()?;
             let has_range = (args.from, args.to) != (0, u64::MAX);
-            let shows = match network.clone().filter(|_| !has_range) {
+            let listing = match network.clone().filter(|_| !has_range) {
                 Some(network) => {
                     let config =
                         ViewerConfig::new(&args.state_directory.add_known_peers(network).await?);
-                    query_shows(&config, key.delegation.channel).await?.shows
+                    Some(query_shows(&config, key.delegation.channel).await?)
                 }
-                None => Vec::new(),
+                None => None,
             };
-            let broadcasts = Vec::from_iter(shows.iter().flat_map(Show::broadcasts));
             (
-                vouch_for_recording(&key, path, is_selected, &broadcasts)?,
+                vouch_for_recording(&key, path, is_selected, listing.as_ref())?,
                 network,
             )
         }
@@ -210,14 +213,16 @@ fn is_taken_over(id: SegmentId, first_sequence: u64, broadcasts: &[&MergedBroadc
     })
 }
 
-/// Adds vouches to the file, and returns those for the relays, which hold `broadcasts`. `is_selected` takes a
-/// segment's sequence and key serial.
+/// Adds vouches to the file, and returns those for the relays, which hold `listing`. Fails after the write if that may
+/// lack a standby's show. `is_selected` takes a segment's sequence and key serial.
 fn vouch_for_recording(
     key: &SessionKey,
     path: &Path,
     is_selected: impl Fn(u64, u64) -> bool,
-    broadcasts: &[&MergedBroadcast],
+    listing: Option<&ShowListing>,
 ) -> anyhow::Result<Vec<Statement>> {
+    let shows = listing.iter().flat_map(|listing| &listing.shows);
+    let broadcasts = Vec::from_iter(shows.flat_map(Show::broadcasts));
     let input = lock_recording(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("cannot write {}", path.display());
     let output = StagedOutput::create_for_locked(path).with_context(describe_failure)?;
@@ -233,7 +238,7 @@ fn vouch_for_recording(
                 .filter(|id| is_selected(id.sequence, id.serial));
             let first_sequence = contents.segments.first().map_or(0, |id| id.sequence);
             let (taken, own): (Vec<&SegmentId>, Vec<_>) =
-                selected.partition(|&&id| is_taken_over(id, first_sequence, broadcasts));
+                selected.partition(|&&id| is_taken_over(id, first_sequence, &broadcasts));
             [statements, file_statements] = [own, taken].map(|ids| {
                 Statement::sign_vouches(key, &Vec::from_iter(ids.iter().map(|id| id.link())))
             });
@@ -252,6 +257,12 @@ fn vouch_for_recording(
         path.display()
     );
     output.commit().with_context(describe_failure)?;
+    if let Some(Err(UnconfirmedError(cause))) = listing.map(check_listing) {
+        let message = format!(
+            "the vouches are only in the file, since on the relays they could dispute a standby's video, and {cause}. Repeat the command when `gust shows` exits 0, or name the sequences that no standby has published with --from and --to"
+        );
+        return Err(UnconfirmedError(message).into());
+    }
     if !file_statements.is_empty() {
         eprintln!(
             "note: {} are vouched for only in this file, since another encoder has published them with a valid key. If that is a thief's, revoke it and repeat the command, or name them with --from and --to",
@@ -297,10 +308,45 @@ fn describe_statements(statements: &[Statement]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use gust_log::fixtures::{create_broadcast_record, create_session_key, derive_key};
+    use gust_log::fixtures::{
+        create_broadcast_record, create_session_key, create_stream, derive_key,
+    };
     use gust_log::{BroadcastSet, Hash, NetworkId, VerifiedBroadcastRecord};
+    use gust_viewer::fetch::RecordingWriter;
+    use gust_wire::QuorumError;
 
     use super::*;
+
+    #[test]
+    fn an_unconfirmed_or_truncated_listing_keeps_all_vouches_in_the_file() {
+        let identity = derive_key("channel", 0);
+        let [key, voucher] = [1, 2].map(|serial| create_session_key(&identity, serial, 1..=100));
+        let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+        for part in create_stream(&key, 10..=12, 0) {
+            writer.write_part(&part).unwrap();
+        }
+        let recording = writer.finish(Vec::new()).unwrap();
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("recording");
+        let run_with_listing = |confirmation, is_truncated| {
+            fs::write(&path, &recording).unwrap();
+            let listing = ShowListing {
+                shows: Vec::new(),
+                confirmation,
+                is_truncated,
+            };
+            let result = vouch_for_recording(&voucher, &path, |_, _| true, Some(&listing));
+            (result, fs::read(&path).unwrap())
+        };
+        let (result, vouched_recording) = run_with_listing(Ok(()), false);
+        assert!(!result.unwrap().is_empty() && vouched_recording.len() > recording.len());
+        for (confirmation, is_truncated) in [(Err(QuorumError::Unreachable), false), (Ok(()), true)]
+        {
+            let (result, content) = run_with_listing(confirmation, is_truncated);
+            assert!(result.unwrap_err().is::<UnconfirmedError>());
+            assert_eq!(content, vouched_recording);
+        }
+    }
 
     #[test]
     fn only_the_sequences_of_a_later_broadcast_of_another_unrevoked_key_are_taken_over() {
