@@ -17,3 +17,16 @@ The horizon says nothing about older outages. A relay that starts over a lease a
 outage, although the earlier ones do. If all holders of a segment were off alone, it is served but repaired only within two wall-clock hours.
 
 It costs one entry of about 12 bytes for each repaired segment, and one more fsync for each batch of such writes.
+
+## Outages before a restart
+
+"Wall-clock time if the network was running" was wrong: it also counted earlier outages, so [a rolling restart after one ended repair](bug-restart-after-outage-stops-repair.md).
+
+| Option | Result |
+|---|---|
+| Add each solitary downtime to the stored ages | Not built. It gives shards no clock, since they have no age |
+| Store the Unix time at each expiry | Not built. An atomic write needs an fsync a minute, and the start time with the retention clock gives the same stop time |
+| Store the Unix ranges of the outages, at each start | Chosen. Ages and the shards' repair window both omit them |
+
+Downtime is recorded as an outage first, and removed once the horizon shows a running network, so a crash in between errs towards repair.
+A relay knows only the outages after which it returned within a lease of the others.

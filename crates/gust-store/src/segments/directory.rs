@@ -56,6 +56,20 @@ impl Directory {
         self.path.join("clock")
     }
 
+    pub fn get_outage_log_path(&self) -> PathBuf {
+        self.path.with_extension("outages")
+    }
+
+    /// Replaces the outage log atomically.
+    pub fn write_outage_log(&self, content: &[u8]) -> io::Result<()> {
+        let staged_path = self.path.with_extension("outages.tmp");
+        let mut file = self.file_system.create_file(&staged_path)?;
+        file.append(content)?;
+        file.sync()?;
+        fs::rename(staged_path, self.get_outage_log_path())?;
+        (self.path.parent()).map_or(Ok(()), |parent| self.file_system.sync_path(parent))
+    }
+
     /// Returns the numbers of the segment files in ascending order.
     pub fn list_files(&self) -> io::Result<Vec<u32>> {
         let mut files = Vec::new();

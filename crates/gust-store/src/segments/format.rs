@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use gust_log::{ChannelId, Hash, Part, PartDelta, Statement};
-use gust_swarm::archive::{Location, StoredSegment, WriteOptions};
+use gust_swarm::archive::{Location, OutageLog, StoredSegment, WriteOptions};
 use gust_wire::SegmentId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -283,6 +283,26 @@ pub(super) fn decode_clock(bytes: &[u8]) -> Option<u64> {
         .try_into()
         .ok()
         .map(u64::from_le_bytes)
+}
+
+pub(super) fn encode_outage_log(log: &OutageLog) -> Vec<u8> {
+    let bounds = (log.outages.iter()).flat_map(|outage| [outage.start, outage.end]);
+    let fields = [log.started_at_seconds, log.clock_seconds];
+    encode_metadata(fields.into_iter().chain(bounds).flat_map(u64::to_le_bytes))
+}
+
+pub(super) fn decode_outage_log(bytes: &[u8]) -> Option<OutageLog> {
+    let mut pairs = (decode_metadata(bytes)?.as_chunks::<16>().0.iter()).map(|pair| {
+        let mut fields = &pair[..];
+        (fields.get_u64_le(), fields.get_u64_le())
+    });
+    let (started_at_seconds, clock_seconds) = pairs.next()?;
+    let outages = Vec::from_iter(pairs.map(|(start, end)| start..end));
+    (outages.iter().all(|outage| outage.start < outage.end)).then_some(OutageLog {
+        started_at_seconds,
+        clock_seconds,
+        outages,
+    })
 }
 
 fn encode_metadata(content: impl IntoIterator<Item = u8>) -> Vec<u8> {

@@ -25,6 +25,9 @@ pub(super) fn recover_store(
         .and_then(|bytes| format::decode_clock(&bytes));
     let mut recovered = Recovered {
         clock_seconds: clock_seconds.unwrap_or(0),
+        outage_log: fs::read(directory.get_outage_log_path())
+            .ok()
+            .and_then(|bytes| format::decode_outage_log(&bytes)),
         ..Recovered::default()
     };
     let mut summaries = VecDeque::new();

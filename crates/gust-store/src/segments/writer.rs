@@ -288,6 +288,12 @@ impl Writer {
                         cutoff_seconds,
                     } => self.expire_files(clock_seconds, cutoff_seconds),
                     DiskRequest::MarkCaughtUp => self.watermark.incomplete_through_seconds = 0,
+                    DiskRequest::WriteOutageLog(log) => {
+                        let content = format::encode_outage_log(&log);
+                        if let Err(error) = self.directory.write_outage_log(&content) {
+                            tracing::warn!(%error, "cannot write the outage log");
+                        }
+                    }
                     DiskRequest::Read { .. } | DiskRequest::ReadShard { .. } => {
                         unreachable!("reads go to the reader threads")
                     }

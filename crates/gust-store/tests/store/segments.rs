@@ -13,7 +13,7 @@ use gust_store::{
     FileSystem, OsFileSystem, SegmentStore, SegmentStoreError, StoreOptions, WritableFile,
 };
 use gust_swarm::archive::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, WriteClass, WriteOptions,
+    DiskError, DiskRequest, DiskResponse, Location, OutageLog, Recovered, WriteClass, WriteOptions,
 };
 use gust_wire::{Block, SHARD_COUNT, Shard};
 use tempfile::TempDir;
@@ -947,6 +947,20 @@ fn only_the_store_that_a_caught_up_relay_left_is_complete() {
         inject_fault(path).unwrap();
         assert_eq!(reopen_store() == Some(0), index == 0, "fault {index}");
     }
+}
+
+#[test]
+fn outage_log_survives_a_restart() {
+    let directory = TempDir::new().unwrap();
+    let log = OutageLog {
+        started_at_seconds: 900,
+        clock_seconds: 7,
+        outages: vec![100..200, 250..900],
+    };
+    let request = DiskRequest::WriteOutageLog(log.clone());
+    TestStore::open(directory.path()).store.submit(request);
+    let recovered = TestStore::open(directory.path()).recovered;
+    assert_eq!(recovered.outage_log, Some(log));
 }
 
 #[test]

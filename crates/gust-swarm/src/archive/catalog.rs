@@ -16,6 +16,7 @@ use super::disk::{
 };
 use super::disk_queue::{DiskClass, DiskQueue};
 use super::index::{Entry, Index, has_variant_capacity};
+use super::outage_log::OutageLog;
 use super::reads::{PendingRead, ReadPurpose, Reads};
 use super::scrub::Scrubber;
 use super::settings::ArchiveSettings;
@@ -60,6 +61,7 @@ pub struct Catalog {
     pending_head_count: usize,
     /// When the retention clock had the given value.
     clock_origin: (Instant, u64),
+    outage_log: OutageLog,
     /// The network was running when this relay started.
     was_off_alone: bool,
     /// A relay that has departed hands over all that it retains.
@@ -147,6 +149,7 @@ impl Catalog {
             header_digests: RecentSet::default(),
             pending_head_count: 0,
             clock_origin: (now.instant, recovered.clock_seconds),
+            outage_log: OutageLog::default(),
             was_off_alone: false,
             has_departed: false,
             next_expiry_at: now.instant + settings.expiry_interval(),
@@ -154,6 +157,10 @@ impl Catalog {
             events: VecDeque::new(),
             settings,
         };
+        if let Some(log) = recovered.outage_log {
+            catalog.outage_log = log;
+            catalog.write_outage_log();
+        }
         for StoredSegment {
             channel,
             id,
@@ -261,7 +268,7 @@ impl Catalog {
         let clock_seconds = self.read_retention_clock(now.instant);
         let network_seconds = (entry.saved_at_unix_seconds)
             .filter(|_| self.was_off_alone && !self.has_departed)
-            .map_or(0, |seconds| (now.unix_ms / 1000).saturating_sub(seconds));
+            .map_or(0, |seconds| self.measure_network_time(now, seconds));
         let own_seconds = clock_seconds.saturating_sub_signed(entry.saved_at_seconds);
         Duration::from_secs(own_seconds.max(network_seconds))
     }
@@ -269,20 +276,41 @@ impl Catalog {
     /// Takes from `control` what [`Self::measure_age`] depends on.
     pub fn update_membership(&mut self, now: Now, control: &ControlPlane) {
         self.was_off_alone |= control.has_joined_running_network(now);
+        if self.was_off_alone && self.outage_log.remove_latest_downtime() {
+            self.write_outage_log();
+        }
         self.has_departed = control.has_departed();
     }
 
+    fn write_outage_log(&mut self) {
+        let request = DiskRequest::WriteOutageLog(self.outage_log.clone());
+        self.request_disk(DiskClass::Current, request);
+    }
+
+    /// Returns the seconds for which the network has run since `unix_seconds`.
+    fn measure_network_time(&self, now: Now, unix_seconds: u64) -> u64 {
+        (self.outage_log).measure_running_time(unix_seconds..now.unix_ms / 1000)
+    }
+
     /// Returns [`Entry::saved_at_seconds`] for a segment of `sequence` that another relay has retained for
-    /// `age_seconds`. That is at most the time since `sequence`, which also stands in for an unknown age.
+    /// `age_seconds`. That is at most the time since `sequence`. An unknown age is the network's running time since then.
     pub fn compute_save_time(&self, now: Now, sequence: u64, age_seconds: Option<u64>) -> i64 {
         let max_age_seconds = (now.unix_ms / 1000).saturating_sub(sequence);
-        let age_seconds = age_seconds.unwrap_or(u64::MAX).min(max_age_seconds);
+        let age_seconds = age_seconds
+            .unwrap_or_else(|| self.measure_network_time(now, sequence))
+            .min(max_age_seconds);
         self.read_retention_clock(now.instant) as i64 - age_seconds as i64
     }
 
     /// Returns the lowest sequence within retention, by the wall clock.
     pub fn compute_retained_from(&self, now: Now) -> u64 {
         (now.unix_ms / 1000).saturating_sub(self.settings.retention.as_secs())
+    }
+
+    /// The same by the network's running time.
+    pub fn compute_repaired_from(&self, now: Now) -> u64 {
+        (self.outage_log)
+            .subtract_running_time(now.unix_ms / 1000, self.settings.retention.as_secs())
     }
 
     /// Returns whether one of `sequences` is within retention, by its number or by the save of a stored segment.
@@ -417,7 +445,7 @@ impl Catalog {
             _ => (WriteClass::Required, clock_seconds as i64),
         };
         let age_seconds = clock_seconds.saturating_sub_signed(saved_at_seconds);
-        let unix_seconds = (now.unix_ms / 1000).saturating_sub(age_seconds);
+        let unix_seconds = (self.outage_log).subtract_running_time(now.unix_ms / 1000, age_seconds);
         let options = WriteOptions {
             saved_at_seconds: (unix_seconds > sequence + CURRENT_SEGMENT_SECONDS)
                 .then_some(unix_seconds),

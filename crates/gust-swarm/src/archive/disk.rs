@@ -6,6 +6,8 @@
 use gust_log::{ChannelId, Part, Statement};
 use gust_wire::{SegmentId, Shard, ShardSummary};
 
+use super::OutageLog;
+
 /// What the archive asks of its store. Responses may come in any order.
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant documents its fields")]
@@ -38,6 +40,8 @@ pub enum DiskRequest {
     Read { token: u64, location: Location },
     /// Resets [`Recovered::incomplete_through_seconds`] to 0. It has no answer.
     MarkCaughtUp,
+    /// Replaces [`Recovered::outage_log`]. It has no answer.
+    WriteOutageLog(OutageLog),
     /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
     /// Answered by `Expired` if there were any.
     Expire {
@@ -168,6 +172,8 @@ pub struct Recovered {
     /// The Unix time through which the store may lack acknowledged segments, because it was new, restored
     /// or damaged and has not caught up since. `None` if the store cannot tell.
     pub incomplete_through_seconds: Option<u64>,
+    /// The latest [`DiskRequest::WriteOutageLog`].
+    pub outage_log: Option<OutageLog>,
 }
 
 /// Returns the approximate size of `part` in memory or on disk, with 400 bytes for its signed header.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use gust_log::{ChannelId, Part, Statement};
 use gust_wire::{SegmentId, Shard};
 
+use super::OutageLog;
 use super::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
 };
@@ -21,6 +22,7 @@ pub struct MemoryStore {
     unsynced_tokens: Vec<u64>,
     /// The retention clock at the latest expiry.
     clock_seconds: u64,
+    outage_log: Option<OutageLog>,
     used_bytes: u64,
     quota_bytes: u64,
 }
@@ -99,6 +101,7 @@ impl MemoryStore {
             first_file: 0,
             unsynced_tokens: Vec::new(),
             clock_seconds: 0,
+            outage_log: None,
             used_bytes: 0,
             quota_bytes,
         }
@@ -186,6 +189,10 @@ impl MemoryStore {
                 Some(DiskResponse::Read { token, result })
             }
             DiskRequest::MarkCaughtUp => None,
+            DiskRequest::WriteOutageLog(log) => {
+                self.outage_log = Some(log);
+                None
+            }
             DiskRequest::Expire {
                 clock_seconds,
                 cutoff_seconds,
@@ -263,6 +270,7 @@ impl MemoryStore {
                 .back()
                 .map_or(0, |record| record.clock_seconds.max(self.clock_seconds)),
             incomplete_through_seconds: None,
+            outage_log: self.outage_log.clone(),
         }
     }
 

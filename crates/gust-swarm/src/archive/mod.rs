@@ -16,6 +16,7 @@ mod inventory;
 mod listing;
 #[cfg(any(test, feature = "fixtures"))]
 mod memory_store;
+mod outage_log;
 mod placement;
 mod proxy;
 mod reads;
@@ -54,6 +55,7 @@ pub use self::environment::{ArchiveContext, ArchiveEvent};
 pub use self::handover::Handover;
 #[cfg(any(test, feature = "fixtures"))]
 pub use self::memory_store::MemoryStore;
+pub use self::outage_log::OutageLog;
 use self::placement::Placement;
 use self::reads::ReadPurpose;
 use self::repair_rate::RepairRate;
@@ -95,6 +97,8 @@ struct Protocols {
 impl Archive {
     /// Creates an archive from what its store `recovered`.
     pub fn new(settings: ArchiveSettings, mut recovered: Recovered, now: Now) -> Self {
+        recovered.outage_log =
+            OutageLog::record_start(&recovered, now.unix_ms / 1000, settings.retention.as_secs());
         let mut shard_index = ShardIndex::default();
         let shards = std::mem::take(&mut recovered.shards);
         let status = rebuild_status::RebuildStatus::new(now, recovered.incomplete_through_seconds);

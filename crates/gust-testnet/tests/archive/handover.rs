@@ -60,7 +60,7 @@ fn create_pending_handover() -> Handover {
 }
 
 /// Stops every relay, and starts it three hours later by its clock.
-fn simulate_outage(network: &mut ArchiveNetwork) {
+pub fn simulate_outage(network: &mut ArchiveNetwork) {
     // Leases lapse only in a network that has run for one.
     network.run_for_seconds(2400);
     let indices = 0..network.count_relays();
@@ -93,6 +93,22 @@ fn repair_after_an_outage_lasts_for_the_rest_of_the_retention_and_no_longer() {
     network.restart_relay(order[0]);
     network.run_for_seconds(600);
     assert_eq!(network.find_holders(SEQUENCES), order[..1]);
+}
+
+#[test]
+fn rolling_restart_after_an_outage_does_not_end_repair() {
+    let (mut network, order, _) = start_with_stream(8);
+    simulate_outage(&mut network);
+    network.run_for_seconds(2400);
+    for &index in &order {
+        network.restart_relay(index);
+        network.run_for_seconds(20);
+    }
+    for &index in &order[..2] {
+        network.crash_relay(index);
+    }
+    network.run_for_seconds(30);
+    assert_eq!(network.find_holders(SEQUENCES), order[2..2 + HOME_COUNT]);
 }
 
 #[test]

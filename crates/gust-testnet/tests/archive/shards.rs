@@ -15,6 +15,7 @@ use gust_wire::{
 };
 
 use super::fixture::ArchiveNetwork;
+use super::handover::simulate_outage;
 use super::limited_relays::remove_storage;
 use super::redundancy::request_listing;
 use super::repair::withhold_segments;
@@ -699,4 +700,21 @@ fn home_sends_no_shard_to_a_holder_without_storage() {
     );
     network.run_for_seconds(5);
     assert_eq!(count_shards(&network), SHARD_COUNT as u64 - 1);
+}
+
+#[test]
+fn shards_are_repaired_and_restored_to_plain_copies_after_an_outage() {
+    let mut network = ArchiveNetwork::start_without_supplementary_copies(30);
+    let order = network.get_order();
+    spread_stream(&mut network);
+    simulate_outage(&mut network);
+    for &index in &order[..HOME_COUNT + 6] {
+        network.wipe_disk(index);
+    }
+    network.run_for_seconds(300);
+    let holder_count = network.find_holders(SEQUENCES).len();
+    assert_eq!(
+        (count_shards(&network), holder_count >= HOME_COUNT),
+        (SHARD_COUNT as u64, true)
+    );
 }

@@ -466,7 +466,7 @@ fn is_turn(environment: &Environment, channel: ChannelId, previous_seconds: u64)
 /// Returns the last sequences that a block can have to be worth a repair.
 pub fn compute_repaired_range(environment: &Environment) -> RangeInclusive<u64> {
     let newest_sequence = (environment.now.unix_ms / 1000).saturating_sub(MIN_AGE.as_secs());
-    environment.catalog.compute_retained_from(environment.now)..=newest_sequence
+    environment.catalog.compute_repaired_from(environment.now)..=newest_sequence
 }
 
 /// Returns the blocks that are worth a repair, in random order except that the oldest is last.

@@ -21,6 +21,8 @@ use crate::archive::{DiskError, DiskRequest, Location};
 const MAX_PENDING_COUNT: usize = 256;
 /// Blocks of one key that start at one sequence: the stripes of a run, twice over.
 const MAX_BLOCKS_PER_SEQUENCE: usize = 32;
+/// The longest outage after which a relay that has not observed it still takes repaired shards.
+const MAX_UNOBSERVED_OUTAGE_SECONDS: u64 = 24 * 3600;
 
 /// Who waits for a shard from the disk.
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +104,7 @@ impl Holder {
                 >= MAX_BLOCKS_PER_SEQUENCE
             || self.writes.len() >= MAX_PENDING_COUNT
             || !environment.catalog.accepts_repair(environment.now.instant)
-            || !is_storable(environment, &shard.manifest)
+            || !is_storable(environment, &shard.manifest, is_from_relay)
             // A revocation spares vouched video, so its shards are still repaired.
             || is_revoked(environment, &shard.manifest) && !is_from_relay
         {
@@ -111,7 +113,7 @@ impl Holder {
         shard.verify(environment.control.network_id())?;
         if is_from_relay
             && sender.is_some()
-            && compute_repaired_range(environment).contains(summary.content.sequences().end())
+            && summary.content.sequences().end() <= compute_repaired_range(environment).end()
         {
             environment.repair_rate.charge_bytes(
                 environment.now.instant,
@@ -283,16 +285,24 @@ impl Holder {
 
 /// Returns whether the relay spreads the block of the unverified `manifest`.
 pub fn is_acceptable(environment: &mut Environment, manifest: &Delegated<BlockManifest>) -> bool {
-    !is_revoked(environment, manifest) && is_storable(environment, manifest)
+    !is_revoked(environment, manifest) && is_storable(environment, manifest, false)
 }
 
 fn is_revoked(environment: &Environment, manifest: &Delegated<BlockManifest>) -> bool {
     manifest.serial() < environment.control.records().floor(manifest.channel)
 }
 
-fn is_storable(environment: &mut Environment, manifest: &BlockManifest) -> bool {
+fn is_storable(
+    environment: &mut Environment,
+    manifest: &BlockManifest,
+    is_from_relay: bool,
+) -> bool {
     let latest_sequence = environment.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS;
-    let retained = environment.catalog.compute_retained_from(environment.now)..=latest_sequence;
-    retained.contains(manifest.content.sequences().end())
+    let (catalog, now) = (&environment.catalog, environment.now);
+    let first_sequence = match is_from_relay {
+        true => (catalog.compute_repaired_from(now)).saturating_sub(MAX_UNOBSERVED_OUTAGE_SECONDS),
+        false => catalog.compute_retained_from(now),
+    };
+    (first_sequence..=latest_sequence).contains(manifest.content.sequences().end())
         && environment.accepts_video(manifest.channel)
 }
