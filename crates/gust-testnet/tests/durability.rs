@@ -34,13 +34,16 @@ struct Exit {
 
 impl Setup {
     fn start(relay_count: usize, seed: u64) -> Self {
-        let config = NetworkConfig {
+        Self::start_with(NetworkConfig {
             seed,
             relay_count,
             ..NetworkConfig::default()
-        };
+        })
+    }
+
+    fn start_with(config: NetworkConfig) -> Self {
+        let (identity, channel) = create_channel(config.seed);
         let network = TestNetwork::start_with(config, |_| {});
-        let (identity, channel) = create_channel(seed);
         Self {
             order: network.get_storage_order(0, channel),
             network,
@@ -689,4 +692,28 @@ fn colluders_that_name_only_each_other_do_not_make_their_copies_suffice() {
         );
         assert_eq!(setup.count_files(publisher), saved_sequences.len());
     }
+}
+
+#[test]
+fn a_first_run_among_colluders_keeps_its_files_if_the_bootstrap_list_names_more_relays() {
+    let mut setup = Setup::start_with(NetworkConfig {
+        seed: 17,
+        relay_count: 20,
+        bootstrap_count: 20,
+        ..NetworkConfig::default()
+    });
+    let colluders = [0, 1, 2, 3];
+    (setup.network).start_attack(&colluders, &[Behaviour::Lure]);
+    let zone = setup.network.partition_hosts(colluders);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.set_zone(publisher, zone);
+    setup.network.run_for_seconds(40);
+    let result = setup.wait_for_exit(publisher).result;
+    let saved_count = (setup.network.get_client(publisher).list_saved_sequences()).len();
+    assert!(saved_count > 0);
+    assert_eq!(setup.count_files(publisher), saved_count);
+    assert!(
+        matches!(result, Err(PublishError::NotSpread { .. })),
+        "{result:?}"
+    );
 }

@@ -168,10 +168,8 @@ impl Publisher {
         state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
         let statement_key = config.credentials.to_statement_key();
         let mut network = config.network;
-        let min_relay_count = state
-            .relays
-            .len()
-            .max(network.bootstrap.len().min(HOME_COUNT));
+        let bootstrap_count = network.bootstrap.len();
+        let min_relay_count = state.relays.len().max(bootstrap_count.min(HOME_COUNT));
         let mut known_relays = state.relays.iter().cloned();
         network
             .bootstrap
@@ -224,7 +222,7 @@ impl Publisher {
             published_bytes: 0,
             is_input_delayed: false,
         };
-        publisher.homes.set_min_relay_count(min_relay_count);
+        (publisher.homes).set_min_relay_count(min_relay_count, bootstrap_count);
         publisher.handle_timeout(now);
         publisher
     }
@@ -431,7 +429,7 @@ impl Publisher {
         };
         let other_homes = [other_homes, self.spool.get_awaited_holders()].concat();
         if self.registration.has_had_quorum() {
-            self.homes.set_min_relay_count(0);
+            self.homes.set_min_relay_count(0, 0);
         }
         (self.homes).set_backlog(self.spool.describe_backlog());
         let has_enough_relays = (self.homes).maintain_links(

@@ -62,6 +62,8 @@ pub(super) struct Homes {
     redundancy: Redundancy,
     /// The roster's size as of earlier runs and the network file, until a quorum has confirmed the order.
     min_relay_count: usize,
+    /// The length of the bootstrap list until then. It may name relays that have left, so it only adds copies.
+    bootstrap_count: usize,
     backlog: CopyBacklog,
     links: Vec<Home>,
     dialer: Dialer,
@@ -88,6 +90,7 @@ impl Homes {
             uses_wide_storage,
             redundancy: Redundancy::default(),
             min_relay_count: 0,
+            bootstrap_count: 0,
             backlog: CopyBacklog::default(),
             links: Vec::new(),
             dialer: Dialer::new(rng),
@@ -157,8 +160,9 @@ impl Homes {
         self.redundancy
     }
 
-    pub fn set_min_relay_count(&mut self, relay_count: usize) {
+    pub fn set_min_relay_count(&mut self, relay_count: usize, bootstrap_count: usize) {
         self.min_relay_count = relay_count;
+        self.bootstrap_count = bootstrap_count;
     }
 
     /// Returns whether the order lacks expected relays, which colluders may have omitted in a partition.
@@ -337,7 +341,8 @@ impl Homes {
     ) -> bool {
         let outbox = &mut output.outbox;
         self.order = order.iter().map(|relay| relay.id()).collect();
-        self.redundancy = Redundancy::new(order, self.min_relay_count, self.uses_wide_storage);
+        let min_relay_count = self.min_relay_count.max(self.bootstrap_count);
+        self.redundancy = Redundancy::new(order, min_relay_count, self.uses_wide_storage);
         let is_expired =
             |home: &&Home| !home.is_accepted() && home.measure_silence(now) >= REQUEST_TIMEOUT;
         while let Some(connection) = (self.links.iter().find(is_expired))

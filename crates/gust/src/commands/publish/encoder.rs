@@ -78,7 +78,7 @@ pub fn start_encoder_source(
 
 /// Gives the chunks of consecutive connections their capture times.
 struct ChunkDating {
-    is_file: bool,
+    origin: Origin,
     clock: MediaClock,
     pace: PaceDetector,
     pauses: PauseTracker,
@@ -87,7 +87,7 @@ struct ChunkDating {
 impl ChunkDating {
     fn new(origin: Origin) -> Self {
         Self {
-            is_file: matches!(origin, Origin::Pipe(None)),
+            origin,
             clock: MediaClock::default(),
             pace: PaceDetector::default(),
             // The time before a pipe was opened counts as a pause of this reader.
@@ -121,7 +121,7 @@ impl ChunkDating {
             media_time: chunk.media_time,
             is_paced: arrival.is_paced,
         };
-        if self.is_file {
+        if matches!(self.origin, Origin::Pipe(None)) {
             self.clock = MediaClock::default();
         } else if chunk.is_discontinuity {
             // The first chunk of a connection has no earlier frame to show that it waited.
@@ -134,7 +134,9 @@ impl ChunkDating {
         Chunk {
             is_keyframe: chunk.is_keyframe,
             is_discontinuity: chunk.is_discontinuity,
-            is_live: !self.is_file && self.pace.record_frame(frame, is_blocking),
+            // The pace of a pipe does not show whether it carries a file, which must not be discarded.
+            is_live: matches!(self.origin, Origin::Listeners)
+                && self.pace.record_frame(frame, is_blocking),
             init: Some(chunk.init),
             renditions: chunk.renditions,
             ..Chunk::from_bytes(chunk.data, to_publisher_instant(captured_at))
@@ -204,5 +206,42 @@ fn describe_format(format: &StreamFormat) -> String {
     match format.resolution {
         Some((width, height)) => format!("{width}x{height}, keyframes {interval:.1} s"),
         None => "audio only".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_live_chunks(origin: Origin) -> usize {
+        let mut dating = ChunkDating::new(origin);
+        let now = std::time::Instant::now();
+        let duration = Duration::from_secs(3);
+        let chunks = (0..=30).map(|index| {
+            let media_time = duration * index / 30;
+            let instant = now - (duration - media_time);
+            let chunk = MediaChunk {
+                data: Default::default(),
+                renditions: Vec::new(),
+                init: Default::default(),
+                is_keyframe: true,
+                is_discontinuity: index == 0,
+                captured_at: instant,
+                media_time,
+            };
+            let arrival = gust_ingest::Arrival {
+                instant,
+                unread_duration: Duration::ZERO,
+                is_paced: true,
+            };
+            dating.convert_chunk(chunk, arrival, false)
+        });
+        chunks.filter(|chunk| chunk.is_live).count()
+    }
+
+    #[test]
+    fn a_pipe_in_real_time_is_not_discardable_live_input() {
+        assert!(count_live_chunks(Origin::Listeners) > 0);
+        assert_eq!(count_live_chunks(Origin::Pipe(Some(read_input_clock()))), 0);
     }
 }
