@@ -2,6 +2,11 @@
 
 The current table comes first. [Earlier runs](#earlier-runs) follow, among them 6,000 real relays.
 
+## Default parts
+
+**Questions.** No table has the default of 50 ms parts. Where does the time go then, at a tenth of the target and at the largest share that fits in 64 GB? What did the fixes to saves and keys
+cost the whole target, and what does each later change gain there? Each of these runs needs 32 idle cores, and the larger ones all of the memory, so one separate machine of that size answers them.
+
 ## The whole target
 
 Simulated: `gusthaven.toml` with `--viewer-weight 4 --seed 303 --diagnose`, at 12aff010, one run on 32 cores. It has 6,000 relays, of which 1,200 collude, 30,000 channels, 1.5 million viewers and a raid of 150,000.
