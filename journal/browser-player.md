@@ -100,6 +100,15 @@ a stream and so runs during the download. `scripts/build-web` now fails above th
 file verifier, about 100 KB of code, since every embedding would have to copy a third file. The largest remaining items that a
 player does not need are the decoders of relay-only messages and the many instances of sorting and B-trees.
 
+At 497 KB, with a verifier of 383,080 bytes, these were tried, each by itself:
+
+| Option | Verifier, bytes | Taken |
+|---|---|---|
+| Encode a frame without measuring it first, which linked every serializer twice | 378,764 | Yes |
+| `wasm-opt -Oz -ocimfs=0 --merge-similar-functions` | 379,964 | No: a further tool for 0.8% |
+| LLVM's inlining thresholds at 0 | 381,188 | No: it would slow verification |
+| `-Zinline-mir=no -Zlocation-detail=none` | 383,020 | No |
+
 ## Firefox
 
 - A picture that lasts an hour, which lets Chromium play audio under a still picture, froze Firefox for

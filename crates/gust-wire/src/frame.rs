@@ -34,13 +34,18 @@ impl From<FrameError> for Rejection {
 
 /// Encodes `message` as one frame.
 pub fn encode_frame(message: &Message) -> Vec<u8> {
-    let length = measure_frame(message);
-    let mut frame = Vec::with_capacity(length);
-    frame.extend_from_slice(&((length - FRAME_PREFIX_LENGTH) as u32).to_le_bytes());
+    // The browser sends only short frames, and measuring would double its code for serialization.
+    let mut frame = match cfg!(target_arch = "wasm32") {
+        true => Vec::new(),
+        false => Vec::with_capacity(measure_frame(message)),
+    };
+    frame.resize(FRAME_PREFIX_LENGTH, 0);
     postcard::to_extend(message, &mut frame)
         .expect("messages contain only types that postcard encodes");
+    let body_length = (frame.len() - FRAME_PREFIX_LENGTH).max(CODE_LENGTH);
+    frame.resize(FRAME_PREFIX_LENGTH + body_length, 0);
+    frame[..FRAME_PREFIX_LENGTH].copy_from_slice(&(body_length as u32).to_le_bytes());
     // Serde wrote the two variant indices, which differ between builds.
-    frame.resize(length, 0);
     frame[FRAME_PREFIX_LENGTH..][..CODE_LENGTH].copy_from_slice(&message.message_type().code());
     frame
 }
