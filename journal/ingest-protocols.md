@@ -46,6 +46,8 @@ must stuff the last transport packet, but may stuff any. Stuffing therefore ends
 in which it did, and never again once data has followed it. A picture that fills its last packet exactly, one in 184,
 still waits. A multiplexer that first stuffs inside a NAL unit late in a stream costs one damaged picture.
 
+That guess [was removed](bug-mpegts-guesses-picture-ends.md).
+
 The demultiplexer is our own because it needs the stuffing. No library was tried.
 
 ## SRT

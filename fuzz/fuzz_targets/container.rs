@@ -29,6 +29,7 @@ fn check_input(input: &[u8]) -> bool {
         match input {
             Input::Frame(frame) => drop(transmuxer.push_frame(frame, Instant::now())),
             Input::SharedClock => transmuxer.declare_shared_clock(),
+            Input::Join => drop(transmuxer.declare_join()),
             Input::Warning(_) => {}
         }
     }
@@ -40,7 +41,7 @@ fn demultiplex_input(input: &[u8], read_length: usize) -> (Vec<Input>, bool) {
     let (mut demuxer, mut inputs) = (ContainerDemuxer::default(), Vec::new());
     let result =
         (input.chunks(read_length)).try_for_each(|bytes| demuxer.push_bytes(bytes, &mut inputs));
-    let is_valid = result.and_then(|()| demuxer.finish(&mut inputs)).is_ok();
+    let is_valid = result.and_then(|()| demuxer.finish(false, &mut inputs)).is_ok();
     (inputs, is_valid)
 }
 

@@ -51,12 +51,17 @@ impl ContainerDemuxer {
         Ok(())
     }
 
-    /// Appends the last frames. One that the end of the input has cut is dropped.
-    pub fn finish(self, inputs: &mut Vec<Input>) -> Result<(), ConnectionError> {
+    /// Appends the last frames. One that the end of the input has cut is dropped, and if it `may_be_truncated` also
+    /// a picture whose end is not marked.
+    pub fn finish(
+        self,
+        may_be_truncated: bool,
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), ConnectionError> {
         match self.format {
-            Some(Format::Transport(demuxer)) => {
-                demuxer.finish(false, inputs).map_err(explain_error)
-            }
+            Some(Format::Transport(demuxer)) => demuxer
+                .finish(may_be_truncated, inputs)
+                .map_err(explain_error),
             None if !self.unread.is_empty() => Err(explain_error(DemuxError::NoPackets)),
             _ => Ok(()),
         }
@@ -92,6 +97,9 @@ fn read_flv_tags(
         };
         if unread.len() < size {
             break;
+        }
+        if offset > 0 && unread.starts_with(FLV_SIGNATURE) {
+            inputs.push(Input::Join);
         }
         offset += size as u64;
         if let Some(tag) = Tag::take_from(&mut unread.split_to(size).freeze()) {

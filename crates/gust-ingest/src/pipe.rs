@@ -69,7 +69,7 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
             while !inputs.iter().any(|input| matches!(input, Input::Frame(_))) {
                 match self.reader.read(&mut self.read_buffer).await {
                     Ok(0) => {
-                        std::mem::take(&mut self.demuxer).finish(inputs)?;
+                        std::mem::take(&mut self.demuxer).finish(false, inputs)?;
                         return Ok(StreamState::Ended);
                     }
                     Ok(length) => {
@@ -96,6 +96,11 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
             arrived_at: None,
             byte_count: self.positions.pop_front().or(Some(self.byte_count)),
         }
+    }
+
+    fn take_held_frames(&mut self, inputs: &mut Vec<Input>) {
+        // The input may be stopped before it has shown its format.
+        let _ = std::mem::take(&mut self.demuxer).finish(true, inputs);
     }
 
     fn get_stop_timeout(&self) -> Duration {

@@ -87,7 +87,8 @@ impl Pipeline {
                         .as_ref()
                         .is_some_and(|budget| budget.idle_duration.is_zero())
                 {
-                    return Ok(());
+                    source.take_held_frames(&mut inputs);
+                    return self.push_inputs(source, inputs.drain(..)).map(drop);
                 }
                 tokio::select! {
                     () = &mut stop, if budget.is_none() => {
@@ -135,6 +136,7 @@ impl Pipeline {
                 Input::Frame(frame) => self.transmuxer.push_frame(frame, now)?,
                 Input::Warning(warning) => self.transmuxer.add_warning(warning),
                 Input::SharedClock => self.transmuxer.declare_shared_clock(),
+                Input::Join => self.transmuxer.declare_join()?,
             }
         }
         Ok(byte_count)

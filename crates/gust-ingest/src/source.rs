@@ -25,6 +25,9 @@ pub(crate) trait FrameSource: Send {
         Delivery::default()
     }
 
+    /// Appends to `inputs` the complete frames that wait for more data, once the source has been stopped.
+    fn take_held_frames(&mut self, _inputs: &mut Vec<Input>) {}
+
     /// Asks the encoder for a keyframe, if the protocol can.
     fn request_keyframe(&mut self) {}
 
@@ -52,6 +55,8 @@ pub enum Input {
     Warning(TransmuxWarning),
     /// The timestamps of all tracks have one base.
     SharedClock,
+    /// Another stream follows, such as the next file of a playlist.
+    Join,
 }
 
 impl Input {

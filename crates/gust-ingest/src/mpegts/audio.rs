@@ -3,10 +3,13 @@
 use bytes::{Buf, BytesMut};
 use gust_media::transmux::{AAC_SAMPLE_RATES, Codec, Frame, TrackKind, get_opus_duration};
 
-use super::packet::convert_to_ms;
+use super::packet::{Continuity, convert_to_ms};
 use crate::source::Input;
 
 const TICKS_PER_SECOND: f64 = 90_000.0;
+/// The durations of the shortest Opus packet, and of an AAC frame at 8 kHz.
+const MIN_FRAME_TICKS: f64 = 225.0;
+const MAX_FRAME_TICKS: f64 = 11_520.0;
 const ADTS_HEADER_SIZE: usize = 7;
 /// 120 ms of eight channels at the highest rate are 61,200 bytes.
 const MAX_OPUS_PACKET_SIZE: usize = 64 << 10;
@@ -55,9 +58,22 @@ impl AudioSplitter {
         }
     }
 
-    pub fn start_packet(&mut self, presentation_ticks: Option<i64>) {
+    pub fn start_packet(&mut self, presentation_ticks: Option<i64>, continuity: Continuity) {
         // An earlier time still applies to the frame that is incomplete.
         self.apply_stated_time();
+        let gap_ticks = (presentation_ticks.zip(self.time))
+            .map(|(ticks, (base, elapsed))| ticks.wrapping_sub(base) as f64 - elapsed);
+        let is_whole = match (continuity, self.unread.is_empty()) {
+            (Continuity::Kept, _) | (Continuity::Restarted, true) => true,
+            (Continuity::Restarted, false) => {
+                gap_ticks.is_some_and(|gap| (0.0..=MAX_FRAME_TICKS).contains(&gap))
+            }
+            (Continuity::Broken, true) => gap_ticks.is_some_and(|gap| gap.abs() < MIN_FRAME_TICKS),
+            (Continuity::Broken, false) => false,
+        };
+        if !is_whole {
+            self.record_loss();
+        }
         self.stated_time = presentation_ticks.map(|ticks| (self.unread.len(), ticks));
     }
 

@@ -1,7 +1,9 @@
 //! Demultiplexes the first program of an MPEG transport stream (ISO/IEC 13818-1), without I/O.
 //!
-//! A frame is yielded with the packet that completes it. The stream may be joined at any byte.
+//! Audio is yielded with the packet that completes it, and a picture with the start of the next.
+//! The stream may be joined at any byte.
 
+mod access_unit;
 mod audio;
 mod packet;
 mod program;
@@ -11,8 +13,8 @@ mod video;
 use gust_media::transmux::{TransmuxError, TransmuxWarning};
 
 use crate::source::Input;
-use packet::{PACKET_SIZE, Packet, SYNC_BYTE};
-use program::{ProgramReader, Track};
+use packet::{Continuity, PACKET_SIZE, Packet, SYNC_BYTE};
+use program::{ASSOCIATION_PID, Format, ProgramReader, Track};
 use stream::{ElementaryStream, TickUnwrapper};
 
 /// Consecutive sync bytes that show where packets start.
@@ -37,6 +39,9 @@ pub enum DemuxError {
     /// A picture has more than this many bytes.
     #[error("a picture in the MPEG-TS stream exceeds {0} bytes")]
     OversizedPicture(usize),
+    /// The pictures cannot be timed.
+    #[error("the video in the MPEG-TS stream lacks timestamps (PTS); it needs one every 0.7 s")]
+    NoTimestamps,
     /// The program's audio or video is in no codec that is carried.
     #[error(transparent)]
     Codec(#[from] TransmuxError),
@@ -62,7 +67,7 @@ impl TransportDemuxer {
         let mut unread = std::mem::take(&mut self.unread);
         unread.extend_from_slice(bytes);
         let mut rest = &unread[..];
-        while self.synchronize(&mut rest)? {
+        while self.synchronize(&mut rest, inputs)? {
             let Some((packet, following)) = rest.split_first_chunk() else {
                 break;
             };
@@ -75,11 +80,11 @@ impl TransportDemuxer {
     }
 
     /// Reports that bytes are missing before the next ones. Continuity counters miss one loss in 16.
-    pub fn record_loss(&mut self) {
+    pub fn record_loss(&mut self, inputs: &mut Vec<Input>) {
         self.unread.clear();
-        self.streams
-            .iter_mut()
-            .for_each(ElementaryStream::record_loss);
+        for stream in &mut self.streams {
+            stream.record_loss(inputs);
+        }
     }
 
     /// Appends the last pictures. One whose end is not marked is dropped if the stream `may_be_truncated`.
@@ -95,18 +100,20 @@ impl TransportDemuxer {
             return Err(DemuxError::NoPackets);
         }
         for stream in &mut self.streams {
-            stream.finish(may_be_truncated || !self.unread.is_empty(), inputs);
+            stream.finish(may_be_truncated || !self.unread.is_empty(), inputs)?;
         }
         Ok(())
     }
 
     /// Advances `input` to a packet. Returns `false` if that takes more input.
-    fn synchronize(&mut self, input: &mut &[u8]) -> Result<bool, DemuxError> {
+    fn synchronize(
+        &mut self,
+        input: &mut &[u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<bool, DemuxError> {
         if self.is_synchronized && input.first().is_some_and(|&byte| byte != SYNC_BYTE) {
             self.is_synchronized = false;
-            self.streams
-                .iter_mut()
-                .for_each(ElementaryStream::record_loss);
+            self.record_loss(inputs);
         }
         while !self.is_synchronized {
             let Some(run) = input.get(..=(SYNC_PACKET_COUNT - 1) * PACKET_SIZE) else {
@@ -144,32 +151,77 @@ impl TransportDemuxer {
         };
         let mut warnings = Vec::<TransmuxWarning>::new();
         if let Some(tracks) = self.program.push_packet(&packet, &mut warnings)? {
-            self.replace_tracks(tracks, inputs);
+            self.replace_tracks(tracks, inputs)?;
         }
         inputs.extend(warnings.into_iter().map(Input::Warning));
-        match self
-            .streams
-            .iter_mut()
-            .find(|stream| stream.track.pid == packet.pid)
-        {
-            Some(_) if packet.is_scrambled => Err(DemuxError::Scrambled),
-            Some(stream) => stream.push_packet(&packet, &mut self.clock, inputs),
+        if packet.pid == ASSOCIATION_PID {
+            for stream in &mut self.streams {
+                stream.record_table_counter(packet.counter);
+            }
+        }
+        match (self.streams.iter()).position(|stream| stream.track.pid == packet.pid) {
+            Some(_) if packet.is_scrambled && packet.payload.is_some() => {
+                Err(DemuxError::Scrambled)
+            }
+            Some(index) => self.push_packet(index, &packet, inputs),
             None => Ok(()),
         }
     }
 
-    fn replace_tracks(&mut self, tracks: Vec<Track>, inputs: &mut Vec<Input>) {
+    /// Gives `packet` to the stream at `index`, and tells the others what it shows.
+    fn push_packet(
+        &mut self,
+        index: usize,
+        packet: &Packet,
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), DemuxError> {
+        let stream = &self.streams[index];
+        if !stream.follows_join
+            && (packet.is_discontinuous || stream.check_continuity(packet) == Continuity::Restarted)
+        {
+            self.report_join(inputs);
+        }
+        let (stream, last_ticks) = (&mut self.streams[index], self.clock.get_last_ticks());
+        stream.push_packet(packet, &mut self.clock, inputs)?;
+        if !matches!(stream.track.format, Format::Video(_))
+            && let Some(ticks) = self.clock.get_last_ticks()
+            && last_ticks != Some(ticks)
+        {
+            for stream in &mut self.streams {
+                stream.advance_clock(ticks, inputs);
+            }
+        }
+        Ok(())
+    }
+
+    fn report_join(&mut self, inputs: &mut Vec<Input>) {
+        inputs.push(Input::Join);
+        for stream in &mut self.streams {
+            stream.follows_join = true;
+        }
+    }
+
+    fn replace_tracks(
+        &mut self,
+        tracks: Vec<Track>,
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), DemuxError> {
+        let current = Vec::from_iter(self.streams.iter().map(|stream| stream.track));
+        if current.len() == tracks.len() && tracks.iter().all(|track| current.contains(track)) {
+            return Ok(());
+        }
         for mut removed in self
             .streams
             .extract_if(.., |stream| !tracks.contains(&stream.track))
         {
-            removed.finish(false, inputs);
+            removed.finish(false, inputs)?;
         }
-        for track in tracks {
-            if self.streams.iter().all(|stream| stream.track != track) {
-                inputs.push(Input::SharedClock);
-                self.streams.push(ElementaryStream::new(track));
-            }
+        let added = tracks.into_iter().filter(|track| !current.contains(track));
+        self.streams.extend(added.map(ElementaryStream::new));
+        match current.is_empty() {
+            true => inputs.push(Input::SharedClock),
+            false => self.report_join(inputs),
         }
+        Ok(())
     }
 }

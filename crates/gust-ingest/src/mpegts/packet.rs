@@ -3,26 +3,36 @@
 pub(super) const PACKET_SIZE: usize = 188;
 pub(super) const SYNC_BYTE: u8 = 0x47;
 
-/// A packet with a payload.
+/// What the continuity counter of a packet says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Continuity {
+    Kept,
+    /// It has restarted together with that of the program association table, as in the next file or segment.
+    Restarted,
+    /// It has another value than the next, for no known reason.
+    Broken,
+}
+
 pub(super) struct Packet<'a> {
     pub pid: u16,
     /// A PES packet or a section starts in the payload.
     pub is_unit_start: bool,
     pub is_scrambled: bool,
-    /// `None` at a declared discontinuity, where it may have any value.
-    pub previous_counter: Option<u8>,
+    /// The continuity counter, and the clock, may have any value.
+    pub is_discontinuous: bool,
     pub counter: u8,
     pub is_random_access: bool,
     /// The multiplexer had too few bytes to fill the packet.
     pub is_stuffed: bool,
-    pub payload: &'a [u8],
+    /// A packet without one does not advance the counter.
+    pub payload: Option<&'a [u8]>,
 }
 
 impl<'a> Packet<'a> {
-    /// Returns `None` for a packet that is damaged or has no payload.
+    /// Returns `None` for a damaged packet.
     pub fn parse(bytes: &'a [u8; PACKET_SIZE]) -> Option<Self> {
         let [_, high, low, control, ..] = *bytes;
-        if high & 0x80 != 0 || control & 0x10 == 0 {
+        if high & 0x80 != 0 {
             return None;
         }
         let (field, payload) = match control & 0x20 {
@@ -35,13 +45,13 @@ impl<'a> Packet<'a> {
             pid: read_pid([high, low]),
             is_unit_start: high & 0x40 != 0,
             is_scrambled: control & 0xc0 != 0,
-            previous_counter: (flags & 0x80 == 0).then_some(control.wrapping_sub(1) & 0x0f),
+            is_discontinuous: flags & 0x80 != 0,
             counter: control & 0x0f,
             is_random_access: flags & 0x40 != 0,
             is_stuffed: field.is_some_and(|field| {
                 flags == 0 || skip_optional_fields(field).is_some_and(|rest| !rest.is_empty())
             }),
-            payload,
+            payload: (control & 0x10 != 0).then_some(payload),
         })
     }
 }

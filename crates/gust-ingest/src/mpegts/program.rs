@@ -9,7 +9,7 @@ use gust_media::transmux::{
 use super::packet::{Packet, read_pid};
 
 const CHECKSUM: Crc<u32> = Crc::<u32>::new(&CRC_32_MPEG_2);
-const ASSOCIATION_PID: u16 = 0;
+pub(super) const ASSOCIATION_PID: u16 = 0;
 const ASSOCIATION_TABLE: u8 = 0;
 const MAP_TABLE: u8 = 2;
 const PRIVATE_DATA: u8 = 0x06;
@@ -102,10 +102,10 @@ struct SectionReader {
 
 impl SectionReader {
     fn push_packet(&mut self, packet: &Packet) -> Vec<Vec<u8>> {
-        let mut sections = Vec::new();
+        let (mut sections, payload) = (Vec::new(), packet.payload.unwrap_or_default());
         if !packet.is_unit_start {
-            self.push_bytes(packet.payload, &mut sections);
-        } else if let Some((&pointer, payload)) = packet.payload.split_first()
+            self.push_bytes(payload, &mut sections);
+        } else if let Some((&pointer, payload)) = payload.split_first()
             && let Some((end, start)) = payload.split_at_checked(pointer.into())
         {
             self.push_bytes(end, &mut sections);
@@ -247,6 +247,8 @@ fn identify_stream(
         (REGISTRATION_DESCRIPTOR, b"AV01") => Some((Video, Err("AV1 in MPEG-TS"))),
         (REGISTRATION_DESCRIPTOR, b"BSSD") => Some((Audio, Err("PCM"))),
         (0x6a | 0x7a, _) => Some((Audio, Err("AC-3"))),
+        (REGISTRATION_DESCRIPTOR, b"AC-3" | b"EAC3") => Some((Audio, Err("AC-3"))),
+        (EXTENSION_DESCRIPTOR, [0x15, ..]) => Some((Audio, Err("AC-4"))),
         (0x7b, _) => Some((Audio, Err("DTS"))),
         _ => None,
     };
@@ -257,10 +259,18 @@ fn identify_stream(
         0x01 | 0x02 => (Video, Err("MPEG-2")),
         0x10 => (Video, Err("MPEG-4 Part 2")),
         0x33 => (Video, Err("VVC (H.266)")),
+        0x21 | 0x32 => (Video, Err("JPEG 2000 or JPEG XS")),
+        0x42 | 0xd2 | 0xd4 => (Video, Err("AVS")),
+        0xd1 => (Video, Err("Dirac")),
+        0xea => (Video, Err("VC-1")),
+        0xdb => (Video, Err("H.264 with sample encryption")),
+        0xcf => (Audio, Err("with sample encryption")),
+        0x2d => (Audio, Err("MPEG-H")),
+        0x80 => (Audio, Err("PCM")),
         0x03 | 0x04 => (Audio, Err("MP2 or MP3")),
         0x11 | 0x1c => (Audio, Err("AAC without ADTS headers")),
-        0x81 | 0x87 => (Audio, Err("AC-3")),
-        0x82 | 0x83 => (Audio, Err("DTS or TrueHD")),
+        0x81 | 0x84 | 0x87 | 0xa1 => (Audio, Err("AC-3")),
+        0x82 | 0x83 | 0x85 | 0xa2 => (Audio, Err("DTS or TrueHD")),
         PRIVATE_DATA => return descriptors.iter().find_map(identify_private),
         _ => return None,
     })

@@ -1,10 +1,11 @@
 //! Reads the packetized elementary stream (PES) of one track (section 2.4.3.6).
 
 use super::DemuxError;
+use super::access_unit::PictureTimes;
 use super::audio::AudioSplitter;
-use super::packet::Packet;
+use super::packet::{Continuity, Packet};
 use super::program::{Format, Track};
-use super::video::{PictureAssembler, PictureTimes};
+use super::video::PictureAssembler;
 use crate::source::Input;
 
 const TIMESTAMP_BIT_COUNT: u32 = 33;
@@ -22,6 +23,10 @@ pub(super) struct TickUnwrapper {
 }
 
 impl TickUnwrapper {
+    pub fn get_last_ticks(&self) -> Option<i64> {
+        self.last_ticks
+    }
+
     fn unwrap_ticks(&mut self, timestamp: i64) -> i64 {
         let last_ticks = self.last_ticks.unwrap_or(timestamp);
         let shift = i64::BITS - TIMESTAMP_BIT_COUNT;
@@ -35,6 +40,10 @@ pub(super) struct ElementaryStream {
     /// The continuity counter and payload of the last packet, which may be sent twice.
     last_counter: Option<u8>,
     last_payload: Vec<u8>,
+    /// By value: the initial counters that the program association table has had since that packet.
+    initial_counters: [bool; 2],
+    /// Another track has shown since then that a stream has started.
+    pub follows_join: bool,
     state: State,
     consumer: Consumer,
 }
@@ -44,13 +53,14 @@ enum State {
     Header {
         bytes: Vec<u8>,
         is_random_access: bool,
+        continuity: Continuity,
     },
     /// With the stated and the unread length. Video may state none.
     Payload(Option<(usize, usize)>),
 }
 
 enum Consumer {
-    Video(PictureAssembler),
+    Video(Box<PictureAssembler>),
     Audio(AudioSplitter),
 }
 
@@ -60,10 +70,12 @@ impl ElementaryStream {
             track,
             last_counter: None,
             last_payload: Vec::new(),
+            initial_counters: [false; 2],
+            follows_join: false,
             state: State::AwaitingStart,
             consumer: match track.format {
                 Format::Video(codec) => {
-                    Consumer::Video(PictureAssembler::new(codec, track.track_id))
+                    Consumer::Video(PictureAssembler::new(codec, track.track_id).into())
                 }
                 Format::Adts => Consumer::Audio(AudioSplitter::for_adts()),
                 Format::Opus { channel_count } => {
@@ -73,18 +85,53 @@ impl ElementaryStream {
         }
     }
 
-    pub fn record_loss(&mut self) {
+    pub fn record_loss(&mut self, inputs: &mut Vec<Input>) {
         self.state = State::AwaitingStart;
         match &mut self.consumer {
-            Consumer::Video(assembler) => assembler.record_loss(),
+            Consumer::Video(assembler) => assembler.record_loss(inputs),
             Consumer::Audio(splitter) => splitter.record_loss(),
         }
     }
 
-    pub fn finish(&mut self, may_be_truncated: bool, inputs: &mut Vec<Input>) {
+    pub fn finish(
+        &mut self,
+        may_be_truncated: bool,
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), DemuxError> {
         let is_short = matches!(self.state, State::Payload(Some((_, 1..))));
+        match &mut self.consumer {
+            Consumer::Video(assembler) => assembler.finish(may_be_truncated || is_short, inputs),
+            Consumer::Audio(_) => Ok(()),
+        }
+    }
+
+    /// Records that audio with the time `audio_ticks` has arrived.
+    pub fn advance_clock(&mut self, audio_ticks: i64, inputs: &mut Vec<Input>) {
         if let Consumer::Video(assembler) = &mut self.consumer {
-            assembler.finish(may_be_truncated || is_short, inputs);
+            assembler.advance_clock(audio_ticks, inputs);
+        }
+    }
+
+    /// Records the continuity `counter` of a packet of the program association table.
+    pub fn record_table_counter(&mut self, counter: u8) {
+        if let Some(is_initial) = self.initial_counters.get_mut(usize::from(counter)) {
+            *is_initial = true;
+        }
+    }
+
+    pub fn check_continuity(&self, packet: &Packet) -> Continuity {
+        let is_next = self.last_counter.is_none_or(|last| {
+            packet.counter == (last + 1) % 16
+                || packet.payload.is_none()
+                || self.is_repeated(packet)
+        });
+        let is_initial = self.initial_counters.get(usize::from(packet.counter)) == Some(&true);
+        if is_next || packet.is_discontinuous {
+            Continuity::Kept
+        } else if is_initial && packet.is_unit_start {
+            Continuity::Restarted
+        } else {
+            Continuity::Broken
         }
     }
 
@@ -94,44 +141,60 @@ impl ElementaryStream {
         clock: &mut TickUnwrapper,
         inputs: &mut Vec<Input>,
     ) -> Result<(), DemuxError> {
-        let last_counter = self.last_counter.replace(packet.counter);
-        if last_counter == self.last_counter && self.last_payload == packet.payload {
+        let Some(mut payload) = packet.payload.filter(|_| !self.is_repeated(packet)) else {
+            // A discontinuity may be declared in a packet of its own.
+            self.last_counter
+                .take_if(|_| packet.payload.is_none() && packet.is_discontinuous);
             return Ok(());
-        }
-        packet.payload.clone_into(&mut self.last_payload);
-        let is_short = matches!(
-            self.state,
-            State::Header { .. } | State::Payload(Some((_, 1..)))
-        );
-        if last_counter
-            .zip(packet.previous_counter)
-            .is_some_and(|(actual, expected)| actual != expected)
-            || (packet.is_unit_start && is_short)
-        {
-            self.record_loss();
+        };
+        let continuity = self.check_continuity(packet);
+        (self.last_counter, self.initial_counters) = (Some(packet.counter), [false; 2]);
+        self.follows_join = false;
+        payload.clone_into(&mut self.last_payload);
+        let is_lost = match packet.is_unit_start {
+            true => matches!(
+                self.state,
+                State::Header { .. } | State::Payload(Some((_, 1..)))
+            ),
+            false => continuity != Continuity::Kept,
+        };
+        if is_lost {
+            self.record_loss(inputs);
         }
         if packet.is_unit_start {
             self.state = State::Header {
                 bytes: Vec::new(),
                 is_random_access: packet.is_random_access,
+                continuity,
             };
         }
-        let mut payload = packet.payload;
         self.read_header(&mut payload, clock, inputs);
-        let is_possible_end = match &mut self.state {
-            State::Payload(None) => packet.is_stuffed,
-            State::Payload(Some((length, unread_length @ 1..))) => {
+        let State::Payload(lengths) = &mut self.state else {
+            return Ok(());
+        };
+        // Some multiplexers state the length of a large picture modulo 2^16. Others pad after it.
+        let is_video = matches!(self.consumer, Consumer::Video(_));
+        lengths.take_if(|(_, unread_length)| {
+            let excess = payload.get(*unread_length..).unwrap_or_default();
+            is_video && excess.iter().any(|&byte| byte != 0xff)
+        });
+        let is_marked = match lengths {
+            None => packet.is_stuffed,
+            Some((length, unread_length)) => {
                 payload = &payload[..payload.len().min(*unread_length)];
                 *unread_length -= payload.len();
                 *unread_length == 0 && *length <= MAX_UNSPLIT_SIZE
             }
-            _ => return Ok(()),
         };
         match &mut self.consumer {
-            Consumer::Video(assembler) => assembler.push_bytes(payload, is_possible_end, inputs)?,
+            Consumer::Video(assembler) => assembler.push_bytes(payload, is_marked, inputs)?,
             Consumer::Audio(splitter) => splitter.push_bytes(payload, inputs),
         }
         Ok(())
+    }
+
+    fn is_repeated(&self, packet: &Packet) -> bool {
+        self.last_counter == Some(packet.counter) && packet.payload == Some(&self.last_payload)
     }
 
     /// Removes from `payload` what belongs to the header, and starts the PES packet if that completes it.
@@ -144,6 +207,7 @@ impl ElementaryStream {
         let State::Header {
             bytes,
             is_random_access,
+            continuity,
         } = &mut self.state
         else {
             return;
@@ -159,7 +223,7 @@ impl ElementaryStream {
         let stated_length = usize::from(u16::from_be_bytes([header[4], header[5]]));
         let length = (stated_length + UNCOUNTED_SIZE).checked_sub(header.len());
         if !header.starts_with(&[0, 0, 1]) || (stated_length > 0 && length.is_none()) {
-            return self.record_loss();
+            return self.record_loss(inputs);
         }
         let mut read_ticks = |flag: u8, offset: usize| {
             let field = header
@@ -171,17 +235,14 @@ impl ElementaryStream {
         let presentation_ticks = read_ticks(0x80, FIXED_HEADER_SIZE);
         match &mut self.consumer {
             Consumer::Video(assembler) => {
-                if let Some(presentation_ticks) = presentation_ticks {
-                    let decode_ticks =
-                        read_ticks(0x40, FIXED_HEADER_SIZE + 5).unwrap_or(presentation_ticks);
-                    let times = PictureTimes {
-                        decode_ticks,
-                        presentation_ticks,
-                    };
-                    assembler.start_picture(times, *is_random_access, inputs);
-                }
+                let times = presentation_ticks.map(|presentation_ticks| PictureTimes {
+                    decode_ticks: read_ticks(0x40, FIXED_HEADER_SIZE + 5)
+                        .unwrap_or(presentation_ticks),
+                    presentation_ticks,
+                });
+                assembler.start_packet(times, *is_random_access, *continuity, inputs);
             }
-            Consumer::Audio(splitter) => splitter.start_packet(presentation_ticks),
+            Consumer::Audio(splitter) => splitter.start_packet(presentation_ticks, *continuity),
         }
         self.state = State::Payload(length.map(|length| (length, length)));
     }

@@ -222,10 +222,10 @@ impl Session {
 
     fn forward_data(&mut self, now: Instant) {
         let dropped_count = self.connection.statistics().rx_dropped_data;
-        if std::mem::replace(&mut self.dropped_count, dropped_count) < dropped_count {
-            self.demuxer.record_loss();
-        }
         let mut inputs = Vec::new();
+        if std::mem::replace(&mut self.dropped_count, dropped_count) < dropped_count {
+            self.demuxer.record_loss(&mut inputs);
+        }
         while let Some((_, payload)) = self.connection.next_data(now + RELEASE_HORIZON) {
             self.last_payload_size = payload.len();
             self.frames.add_link_bytes(payload.len());

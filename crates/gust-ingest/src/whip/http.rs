@@ -17,7 +17,8 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
 
-use super::session::{OfferError, Session};
+use super::offer::OfferError;
+use super::session::Session;
 use super::sessions::Sessions;
 use crate::accept::accept_connections;
 use crate::datagram::lock_server;

@@ -2,6 +2,7 @@
 
 mod clock;
 mod http;
+mod offer;
 mod session;
 mod sessions;
 

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use gust_media::transmux::{Codec, Frame, TrackKind, TransmuxWarning, convert_start_codes};
-use str0m::change::SdpOffer;
 use str0m::format::{self, FormatParams};
 use str0m::media::{Frequency, KeyframeRequestKind, MediaData, MediaKind, Mid, Rid};
 use str0m::net::{Protocol, Receive};
@@ -16,6 +15,7 @@ use str0m::{Candidate, Event, Output, Rtc, RtcConfig, RtcError};
 use tokio::sync::Notify;
 
 use super::clock::{FrameTimes, SessionClock};
+use super::offer::{OfferError, negotiate_session};
 use crate::datagram::Datagram;
 use crate::event::ConnectionError;
 use crate::queue::{FrameSender, QueuedSource, create_queue};
@@ -29,19 +29,8 @@ const DELETE_DELAY: Duration = Duration::from_millis(200);
 const AUDIO_REORDERING_TIMEOUT: Duration = Duration::from_millis(60);
 /// The frames that can wait for the retransmission of an earlier packet: 2 s at 60 frames per second.
 const VIDEO_REORDERING_COUNT: usize = 120;
-/// An offer has one section for audio and one for video (RFC 9725 section 4.4.2).
-const MAX_SECTION_COUNT: usize = 8;
 /// The one that browsers offer. The answer uses that of the offer.
 const OPUS_PAYLOAD_TYPE: u8 = 111;
-
-/// Why an offer cannot be answered.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum OfferError {
-    #[error("the WHIP request is not a valid SDP offer: {}", .0.escape_debug())]
-    Invalid(String),
-    #[error("the WHIP offer has no {0}; set the encoder to H.264 and Opus")]
-    Unsupported(&'static str),
-}
 
 pub(super) struct Session {
     /// Its random ICE user name.
@@ -71,41 +60,16 @@ impl Session {
         local_addresses: &[SocketAddr],
         waker: Arc<Notify>,
     ) -> Result<(Self, String), OfferError> {
-        let describe_error = |error: &dyn std::error::Error| {
-            OfferError::Invalid(error.to_string().chars().take(200).collect())
-        };
-        let count_sections =
-            |sdp: &str, prefix: &str| sdp.lines().filter(|line| line.starts_with(prefix)).count();
-        if count_sections(offer, "m=") > MAX_SECTION_COUNT {
-            return Err(OfferError::Invalid(format!(
-                "over {MAX_SECTION_COUNT} media sections"
-            )));
-        }
         let now = Instant::now();
-        let mut rtc = create_config().build(now);
-        for &local_address in local_addresses {
-            if let Ok(candidate) = Candidate::host(local_address, Protocol::Udp) {
-                rtc.add_local_candidate(candidate);
+        let (mut rtc, answer) = negotiate_session(offer, || {
+            let mut rtc = create_config().build(now);
+            for &local_address in local_addresses {
+                if let Ok(candidate) = Candidate::host(local_address, Protocol::Udp) {
+                    rtc.add_local_candidate(candidate);
+                }
             }
-        }
-        // The answer mirrors the offer's direction, and must be `recvonly` (RFC 9725 section 4.2).
-        let parsed_offer =
-            SdpOffer::from_sdp_string(&offer.replace("\na=sendrecv", "\na=sendonly"))
-                .map_err(|error| describe_error(&error))?;
-        let answer = rtc
-            .sdp_api()
-            .accept_offer(parsed_offer)
-            .map_err(|error| describe_error(&error))?
-            .to_sdp_string();
-        // A section is rejected with port 0. Half of a stream would be no answer to the streamer's intent.
-        for (prefix, name) in [("m=video 0 ", "H.264 video"), ("m=audio 0 ", "Opus audio")] {
-            if count_sections(&answer, prefix) > count_sections(offer, prefix) {
-                return Err(OfferError::Unsupported(name));
-            }
-        }
-        if count_sections(&answer, "a=recvonly") == 0 {
-            return Err(OfferError::Unsupported("track to send"));
-        }
+            rtc
+        })?;
         let (mut frames, source) = create_queue(waker);
         frames.send_input(Input::SharedClock);
         let session = Self {
@@ -294,7 +258,7 @@ impl Session {
     }
 }
 
-fn create_config() -> RtcConfig {
+pub(super) fn create_config() -> RtcConfig {
     // Without the orientation extension, a phone rotates its pictures before it encodes them.
     let mut extensions = ExtensionMap::empty();
     for (id, extension) in ExtensionMap::standard().iter() {

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use gust_ingest::mpegts::TransportDemuxer;
-use gust_ingest::{IngestEvent, Input, MediaConfig, spawn_repackager};
-use gust_media::transmux::{MediaChunk, TrackKind};
+use gust_ingest::{IngestEvent, MediaConfig, spawn_repackager};
+use gust_media::transmux::MediaChunk;
 use tokio::io::AsyncWriteExt;
 
 use crate::server::*;
@@ -12,9 +11,9 @@ use crate::support::*;
 
 const PACKET_SIZE: usize = 188;
 /// Those of ffmpeg.
-const VIDEO_PID: u16 = 0x100;
+pub const VIDEO_PID: u16 = 0x100;
 const AUDIO_PID: u16 = 0x101;
-const HEVC_OPTIONS: &str =
+pub const HEVC_OPTIONS: &str =
     "-c:v libx265 -x265-params log-level=none:keyint=30:min-keyint=30:scenecut=0";
 
 /// Returns the chunks and the warnings, or the message of the error.
@@ -39,11 +38,11 @@ async fn repackage_with(
     }
 }
 
-async fn repackage_input(input: &[u8]) -> Result<(Vec<MediaChunk>, String), String> {
+pub async fn repackage_input(input: &[u8]) -> Result<(Vec<MediaChunk>, String), String> {
     repackage_with(input, create_config()).await
 }
 
-async fn assert_repackaged(input: &[u8], reference: &[u8]) -> String {
+pub async fn assert_repackaged(input: &[u8], reference: &[u8]) -> String {
     let (chunks, warnings) = repackage_input(input).await.unwrap();
     assert_synchronized(
         &decode_timed_chunks(&chunks),
@@ -52,7 +51,7 @@ async fn assert_repackaged(input: &[u8], reference: &[u8]) -> String {
     warnings
 }
 
-fn get_pid(packet: &[u8]) -> u16 {
+pub fn get_pid(packet: &[u8]) -> u16 {
     u16::from_be_bytes([packet[1], packet[2]]) & 0x1fff
 }
 
@@ -61,7 +60,7 @@ fn get_payload(packet: &[u8]) -> &[u8] {
 }
 
 /// Returns the payloads of `stream`, each with its PID and whether it starts a unit.
-fn list_payloads(stream: &[u8]) -> Vec<(u16, bool, Vec<u8>)> {
+pub fn list_payloads(stream: &[u8]) -> Vec<(u16, bool, Vec<u8>)> {
     let describe_packet = |packet: &[u8]| {
         (
             get_pid(packet),
@@ -72,7 +71,7 @@ fn list_payloads(stream: &[u8]) -> Vec<(u16, bool, Vec<u8>)> {
     stream.chunks(PACKET_SIZE).map(describe_packet).collect()
 }
 
-fn encode_packets(payloads: impl IntoIterator<Item = (u16, bool, Vec<u8>)>) -> Vec<u8> {
+pub fn encode_packets(payloads: impl IntoIterator<Item = (u16, bool, Vec<u8>)>) -> Vec<u8> {
     let (mut counters, mut stream) = (vec![0_u8; 1 << 13], Vec::new());
     for (pid, is_start, payload) in payloads
         .into_iter()
@@ -306,25 +305,6 @@ async fn any_legal_packetization_gives_the_same_frames() {
     }
 }
 
-#[test]
-fn a_picture_is_yielded_with_its_last_packet() {
-    let stream = convert_to_mpegts(&encode_clip(""), "");
-    let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
-    let mut delayed_count = 0;
-    for packet in stream.chunks(PACKET_SIZE) {
-        demuxer.push_bytes(packet, &mut inputs).unwrap();
-        let is_picture =
-            |input: &Input| matches!(input, Input::Frame(frame) if frame.kind == TrackKind::Video);
-        let is_next_start = packet[1] & 0x40 != 0 && packet[3] & 0x20 == 0;
-        delayed_count += inputs.drain(..).filter(is_picture).count() * usize::from(is_next_start);
-    }
-    // The first eight show that the multiplexer stuffs only last packets. One in 184 needs no stuffing.
-    assert!(
-        delayed_count <= 11,
-        "{delayed_count} of 120 pictures waited for the next"
-    );
-}
-
 #[tokio::test]
 async fn further_tracks_become_renditions_or_are_skipped_with_a_warning() {
     let clip = encode_clip("");
@@ -481,17 +461,16 @@ async fn a_transcode_of_a_file_with_240_pictures_a_second_has_all_of_them() {
 }
 
 /// Requires every picture of `stream` from `input`, which is another valid packetization of it.
-async fn assert_known_loss_is_fixed(input: &[u8], stream: &[u8]) {
+async fn assert_no_picture_is_lost(input: &[u8], stream: &[u8]) {
     let expected = decode_frames(stream).video;
     assert!(decode_frames(input).video == expected);
     let (chunks, warnings) = repackage_input(input).await.unwrap();
-    assert!(!warnings.contains("was lost"), "known issue: {warnings}");
+    assert!(!warnings.contains("was lost"), "{warnings}");
     assert!(decode_chunks(&chunks).video == expected);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_stuffing_inside_a_picture_truncates_it() {
+async fn stuffing_inside_a_picture_does_not_end_it() {
     let stream = convert_to_mpegts(&encode_clip(""), "-an");
     let mut payloads = list_payloads(&stream);
     let is_first_of_several = |&index: &usize| {
@@ -509,12 +488,11 @@ async fn known_issue_stuffing_inside_a_picture_truncates_it() {
             packet[5] = 0x10;
         }
     }
-    assert_known_loss_is_fixed(&input, &stream).await;
+    assert_no_picture_is_lost(&input, &stream).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_restarted_continuity_counters_count_as_a_loss() {
+async fn restarted_continuity_counters_are_no_loss() {
     let stream = convert_to_mpegts(&encode_clip(""), "-an");
     let is_picture_start = |packet: &[u8]| get_pid(packet) == VIDEO_PID && packet[1] & 0x40 != 0;
     let mut input = stream.clone();
@@ -525,12 +503,11 @@ async fn known_issue_restarted_continuity_counters_count_as_a_loss() {
             packet[3] = packet[3] & 0xf0 | packet[3].wrapping_add(5) & 0x0f;
         }
     }
-    assert_known_loss_is_fixed(&input, &stream).await;
+    assert_no_picture_is_lost(&input, &stream).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_pes_packet_that_starts_inside_a_picture_loses_video() {
+async fn a_pes_packet_may_start_inside_a_picture() {
     let stream = convert_to_mpegts(&encode_clip(""), "-an");
     let mut pes_packets = Vec::<Vec<u8>>::new();
     for (_, is_start, payload) in list_payloads(&stream)
@@ -549,5 +526,5 @@ async fn known_issue_a_pes_packet_that_starts_inside_a_picture_loses_video() {
             .map(|(index, payload)| (VIDEO_PID, index == 0, payload.to_vec()))
     });
     let input = encode_packets(list_payloads(&stream).into_iter().take(3).chain(video));
-    assert_known_loss_is_fixed(&input, &stream).await;
+    assert_no_picture_is_lost(&input, &stream).await;
 }

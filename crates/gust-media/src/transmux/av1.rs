@@ -114,7 +114,7 @@ impl Av1Parser {
         Ok(Picture {
             kind,
             data: join_obus(&obus),
-            slice_header: None,
+            order: None,
         })
     }
 

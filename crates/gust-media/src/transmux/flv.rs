@@ -132,6 +132,7 @@ pub fn parse_tag(tag: &Tag) -> Result<Vec<Frame>, TransmuxError> {
                 timestamp_ms: tag.timestamp_ms,
                 content,
                 data,
+                has_timestamp: true,
                 follows_loss: false,
             });
         }

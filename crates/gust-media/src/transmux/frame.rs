@@ -13,6 +13,8 @@ pub struct Frame {
     pub codec: Codec,
     /// Decode time on the encoder's clock, modulo 2^32.
     pub timestamp_ms: u32,
+    /// Unset for a picture that the container gives no time, which then follows the previous one at the frame rate.
+    pub has_timestamp: bool,
     /// What `data` is.
     pub content: Content,
     /// Empty only for an Opus configuration, which then means stereo.
@@ -57,6 +59,7 @@ impl Frame {
             track_id: 0,
             codec,
             timestamp_ms,
+            has_timestamp: true,
             content: Content::Coded {
                 is_keyframe: false,
                 composition_offset_ms: 0,

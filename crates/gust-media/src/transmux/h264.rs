@@ -10,12 +10,12 @@ use super::appearance::{Appearance, Overrides};
 use super::flv::take_bytes;
 use super::format::{MAX_TRACK_SIZE, TrackFormat};
 use super::nal::{Supplement, split_at_start_codes, split_message};
-use super::picture::{Picture, PictureKind};
+use super::picture::{Picture, PictureKind, PictureOrder};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::bits::BitReader;
 use crate::h264::{
-    NAL_IDR_SLICE, NAL_PPS, NAL_SLICE, NAL_SPS, ParameterSets, SequenceSet, SliceHeader, get_type,
-    join_units, remove_emulation_prevention,
+    NAL_IDR_SLICE, NAL_PPS, NAL_SLICE, NAL_SPS, OrderCountType, ParameterSets, SequenceSet,
+    SliceHeader, get_type, join_units, remove_emulation_prevention,
 };
 
 const NAL_SEI: u8 = 6;
@@ -145,7 +145,7 @@ impl H264Parser {
         let Some(active_sets) = self.list_active_sets(header.picture_set_id) else {
             return Ok(Picture::from_kind(PictureKind::Unconfigured));
         };
-        let slice_header = SliceHeader::parse(&slices[0], &self.parsed_sets);
+        let order = SliceHeader::parse(&slices[0], &self.parsed_sets).and_then(read_order);
         let mut units = std::mem::take(&mut self.prefix);
         self.prefix_size = 0;
         let is_idr = get_type(&slices[0]) == NAL_IDR_SLICE;
@@ -187,11 +187,7 @@ impl H264Parser {
             self.store_parameter_set(unit)?;
         }
         let data = join_units(&units);
-        Ok(Picture {
-            kind,
-            data,
-            slice_header,
-        })
+        Ok(Picture { kind, data, order })
     }
 
     /// `sets` is a sequence parameter set followed by picture parameter sets.
@@ -287,6 +283,18 @@ impl SliceStart {
             picture_set_id: bits.read_golomb()?,
         })
     }
+}
+
+fn read_order(header: SliceHeader) -> Option<PictureOrder> {
+    let OrderCountType::LowBits(bit_count) = header.sequence_set.order_count_type else {
+        return None;
+    };
+    Some(PictureOrder {
+        count: header.order_count,
+        bit_count,
+        is_idr: header.is_idr,
+        allows_fields: header.sequence_set.allows_fields,
+    })
 }
 
 fn read_record_units(mut record: Bytes, units: &mut Vec<Bytes>) -> Result<(), TransmuxError> {

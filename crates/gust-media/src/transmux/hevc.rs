@@ -9,7 +9,7 @@ use super::appearance::{Appearance, Overrides};
 use super::flv::take_bytes;
 use super::format::{MAX_TRACK_SIZE, TrackFormat};
 use super::nal::{Supplement, has_start_code, split_at_start_codes, split_message};
-use super::picture::{Picture, PictureKind};
+use super::picture::{Picture, PictureKind, PictureOrder};
 use super::report::TransmuxError;
 use crate::bits::BitReader;
 use crate::h264::{join_units, remove_emulation_prevention};
@@ -18,6 +18,7 @@ use crate::mp4::boxes::write_box;
 const NAL_HEADER_SIZE: usize = 2;
 /// The types of intra random access pictures. All but the last, CRA, start a coded video sequence.
 const NAL_BLA: u8 = 16;
+const NAL_IDR_TYPES: [u8; 2] = [19, 20];
 const NAL_CRA: u8 = 21;
 const NAL_VPS: u8 = 32;
 const NAL_SPS: u8 = 33;
@@ -26,6 +27,8 @@ const NAL_DELIMITER: u8 = 35;
 const NAL_PREFIX_SEI: u8 = 39;
 /// The fields of an `HEVCDecoderConfigurationRecord` before `lengthSizeMinusOne`.
 const RECORD_PREFIX_SIZE: usize = 21;
+/// Holds the fields of a NAL unit up to those of the picture order count.
+const MAX_PREFIX_SIZE: usize = 160;
 /// Bounds the stored parameter sets, and the units that wait for a picture.
 const MAX_UNIT_COUNT: usize = 128;
 
@@ -126,7 +129,47 @@ impl HevcParser {
         Ok(Picture {
             kind,
             data: join_units(&units),
-            slice_header: None,
+            order: set_id.and_then(|id| self.read_order(&slice, id, &sequence_set)),
+        })
+    }
+
+    /// Reads the picture order count from the first `slice` of a picture (section 7.3.6.1).
+    fn read_order(&self, slice: &[u8], set_id: u32, sequence_set: &[u8]) -> Option<PictureOrder> {
+        let read_payload = |unit: &[u8]| {
+            remove_emulation_prevention(&unit[NAL_HEADER_SIZE..unit.len().min(MAX_PREFIX_SIZE)])
+        };
+        let payload = read_payload(sequence_set);
+        let bits = &mut BitReader::new(&payload);
+        skip_profile(bits)?;
+        bits.skip_golombs(1)?;
+        let has_colour_planes = bits.read_golomb()? == 3 && bits.read_flag()?;
+        bits.skip_golombs(2)?;
+        let crop_count = 4 * bits.read_bits(1)?;
+        bits.skip_golombs(crop_count + 2)?;
+        let bit_count = bits.read_golomb().filter(|&length| length <= 12)? + 4;
+        let payload = read_payload(self.sets.get(&(NAL_PPS, 0, set_id))?);
+        let bits = &mut BitReader::new(&payload);
+        bits.skip_golombs(2)?;
+        bits.skip_bits(1)?;
+        let (output_flag_count, extra_bit_count) = (bits.read_bits(1)?, bits.read_bits(3)?);
+        let payload = read_payload(slice);
+        let bits = &mut BitReader::new(&payload);
+        bits.read_flag().filter(|&is_first_slice| is_first_slice)?;
+        bits.skip_bits((NAL_BLA..=NAL_CRA).contains(&get_type(slice)).into())?;
+        bits.skip_golombs(1)?;
+        bits.skip_bits(extra_bit_count)?;
+        bits.skip_golombs(1)?;
+        bits.skip_bits(output_flag_count + 2 * u32::from(has_colour_planes))?;
+        let is_idr = NAL_IDR_TYPES.contains(&get_type(slice));
+        Some(PictureOrder {
+            count: if is_idr {
+                0
+            } else {
+                bits.read_bits(bit_count)?
+            },
+            bit_count,
+            is_idr,
+            allows_fields: false,
         })
     }
 

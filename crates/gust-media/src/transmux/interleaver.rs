@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use super::format::TrackFormat;
 use super::frame::TrackKind;
 use super::picture::Picture;
-use super::timing::{MAX_FRAME_DURATION_MS, MAX_INTERLEAVING_MS};
+use super::timeline::MAX_INTERLEAVING_MS;
+use super::timing::MAX_FRAME_DURATION_MS;
 use crate::mp4::Sample;
 
 /// Players absorb a smaller lag.

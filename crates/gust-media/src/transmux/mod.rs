@@ -1,9 +1,10 @@
 //! Converts an encoder's frames to fragmented MP4, without transcoding and without I/O.
 //!
 //! ```text
-//! frame -> video, audio (samples) -> timing -> interleaver -> fragmenter (cuts) -> renditions
+//! frame -> lookahead -> video, audio (samples) -> timeline -> interleaver -> fragmenter (cuts) -> renditions
 //! ```
 
+mod access_unit;
 mod appearance;
 mod audio;
 mod av1;
@@ -16,12 +17,14 @@ mod h264;
 mod hevc;
 mod interleaver;
 mod keyframe;
+mod lookahead;
 mod nal;
 mod opus;
 mod picture;
 mod picture_timer;
 mod renditions;
 mod report;
+mod timeline;
 mod timing;
 mod video;
 
@@ -32,6 +35,7 @@ use bytes::Bytes;
 
 use crate::aac::AacConfig;
 use crate::mp4::{Run, encode_fragment};
+pub use access_unit::{PictureStart, UnitClassifier, UnitRole};
 pub use appearance::{Appearance, Overrides};
 use audio::AudioParser;
 pub use flv::{Tag, parse_tag, unwrap_flv_timestamp};
@@ -41,6 +45,7 @@ pub use fragmenter::{STILL_TIMEOUT, StreamFormat};
 pub use frame::{Codec, Content, Frame, TrackKind};
 use interleaver::{Interleaver, Media, TimedMedia};
 use keyframe::KeyframeScheduler;
+use lookahead::Lookahead;
 pub use nal::convert_start_codes;
 pub use opus::get_opus_duration;
 use picture::{PictureKind, TimedPicture};
@@ -51,7 +56,7 @@ pub use renditions::{
 use renditions::{RenditionMuxer, TrackSource};
 use report::Warnings;
 pub use report::{TransmuxError, TransmuxWarning};
-use timing::Timeline;
+use timeline::Timeline;
 use video::VideoParser;
 
 /// By the sampling frequency index of AAC.
@@ -81,6 +86,7 @@ pub struct Transmuxer {
     /// When the newest picture of the main track arrived.
     picture_received_at: Option<Instant>,
     keyframes: KeyframeScheduler,
+    lookahead: Lookahead,
     timeline: Timeline,
     interleaver: Interleaver,
     /// The latest time at which all video waited for lagging audio to catch up.
@@ -93,6 +99,8 @@ pub struct Transmuxer {
     source_pictures: VecDeque<SourcePicture>,
     muxer: RenditionMuxer,
     warnings: Warnings,
+    /// That of a frame which a timeout has released. The next frame returns it.
+    deferred_error: Option<TransmuxError>,
 }
 
 /// A picture of the main track, as input for a transcoder.
@@ -137,6 +145,13 @@ impl Transmuxer {
     /// States that the timestamps of all tracks have one base, even if the tracks start seconds apart.
     pub fn declare_shared_clock(&mut self) {
         self.timeline.declare_shared_clock();
+    }
+
+    /// States that another stream follows, such as the next file of a playlist. Its clock may be another.
+    pub fn declare_join(&mut self) -> Result<(), TransmuxError> {
+        self.route_arrivals(None)?;
+        self.timeline.declare_join();
+        Ok(())
     }
 
     /// Returns whether to ask the encoder for a keyframe now: at the start, after a loss, and every 2 s.
@@ -205,13 +220,13 @@ impl Transmuxer {
         if frame.follows_loss {
             self.add_warning(TransmuxWarning::LostData(kind.get_name()));
         }
-        let result = match frame.data.is_empty() && frame.content.is_coded() {
-            true => Ok(()),
-            false => self.route_arrival(Arrival {
+        if !(frame.data.is_empty() && frame.content.is_coded()) {
+            self.lookahead.push_arrival(Arrival {
                 frame,
                 received_at: now,
-            }),
-        };
+            });
+        }
+        let result = self.route_arrivals(Some(now));
         self.handle_timeout(now);
         if self.timeline.has_different_bases() {
             self.warnings
@@ -230,15 +245,12 @@ impl Transmuxer {
         if self.fragmenter.has_sparse_audio() {
             self.warnings.add_warning(TransmuxWarning::SparseAudio);
         }
-        result.or_else(|error| {
-            error
-                .into_warning(kind)
-                .map(|warning| self.add_warning(warning))
-        })
+        result
     }
 
     /// Emits the frames that have waited too long for a successor. Call it while no frame arrives.
     pub fn handle_timeout(&mut self, now: Instant) {
+        self.deferred_error = self.route_arrivals(Some(now)).err();
         if self
             .picture_received_at
             .is_some_and(|instant| now >= instant + STILL_TIMEOUT)
@@ -264,6 +276,9 @@ impl Transmuxer {
 
     /// Emits every pending frame, at the end of the stream.
     pub fn flush(&mut self) {
+        if self.route_arrivals(None).is_err() {
+            self.add_warning(TransmuxWarning::MalformedFrame("audio or video"));
+        }
         for kind in [TrackKind::Audio, TrackKind::Video] {
             if let Some(early) = self.early_arrivals[kind as usize].take()
                 && self.convert_arrival(kind, early).is_err()
@@ -332,7 +347,7 @@ impl Transmuxer {
         let mut pictures = parser.push_frame(frame, &mut self.warnings)?;
         pictures.retain(|picture| !picture.data.is_empty());
         if let Some(time_ms) = time_ms {
-            let pictures = parser.time_pictures(pictures, time_ms, frame.content);
+            let pictures = parser.time_pictures(pictures, time_ms, frame);
             self.muxer.push_pictures(source, pictures);
         }
         Ok(())
@@ -378,6 +393,39 @@ impl Transmuxer {
         });
     }
 
+    /// Routes the frames that need not wait in the lookahead, or without `now` all.
+    fn route_arrivals(&mut self, now: Option<Instant>) -> Result<(), TransmuxError> {
+        self.deferred_error.take().map_or(Ok(()), Err)?;
+        while let Some(Arrival { frame, received_at }) = self.lookahead.get_oldest_arrival() {
+            // A frame of either track must not establish a new clock ahead of one that waits for its successor.
+            let is_main = self.track_ids[frame.kind as usize].is_none_or(|id| id == frame.track_id);
+            let received_at = *received_at;
+            for kind in [TrackKind::Audio, TrackKind::Video] {
+                if let Some(early) = self.early_arrivals[kind as usize].take_if(|_| is_main)
+                    && let Err(error) = self.convert_arrival(
+                        kind,
+                        Arrival {
+                            received_at,
+                            ..early
+                        },
+                    )
+                {
+                    self.add_warning(error.into_warning(kind)?);
+                }
+            }
+            let Some(arrival) =
+                (self.lookahead).poll_arrival(&mut self.timeline, self.track_ids, now)
+            else {
+                break;
+            };
+            let kind = arrival.frame.kind;
+            if let Err(error) = self.route_arrival(arrival) {
+                self.add_warning(error.into_warning(kind)?);
+            }
+        }
+        Ok(())
+    }
+
     fn route_arrival(&mut self, arrival: Arrival) -> Result<(), TransmuxError> {
         let Frame { kind, track_id, .. } = arrival.frame;
         if (kind, track_id) == (TrackKind::Audio, DEFAULT_TRACK_ID) {
@@ -391,19 +439,6 @@ impl Transmuxer {
             self.warnings
                 .add_warning(TransmuxWarning::ExtraTrack(kind.get_name(), track_id));
             return Ok(());
-        }
-        // A frame of the other track must not establish a new clock ahead of the waiting one.
-        for early_kind in [TrackKind::Audio, TrackKind::Video] {
-            if let Some(early) = self.early_arrivals[early_kind as usize].take() {
-                let received_at = arrival.received_at;
-                self.convert_arrival(
-                    early_kind,
-                    Arrival {
-                        received_at,
-                        ..early
-                    },
-                )?;
-            }
         }
         let is_coded = arrival.frame.content.is_coded();
         if is_coded
@@ -498,12 +533,13 @@ impl Transmuxer {
         }
         self.waiting_frames[TrackKind::Video as usize].clear();
         let now = *self.picture_received_at.insert(arrival.received_at);
-        let time_ms =
-            self.timeline
-                .map_timestamp(TrackKind::Video, arrival.frame.timestamp_ms, now);
-        let pictures = self
-            .video
-            .time_pictures(pictures, time_ms, arrival.frame.content);
+        let time_ms = match arrival.frame.has_timestamp {
+            true => {
+                (self.timeline).map_timestamp(TrackKind::Video, arrival.frame.timestamp_ms, now)
+            }
+            false => 0,
+        };
+        let pictures = self.video.time_pictures(pictures, time_ms, &arrival.frame);
         self.push_pictures(pictures, now);
         if self.fragmenter.has_picture() {
             for arrival in std::mem::take(&mut self.early_frames) {

@@ -1,15 +1,26 @@
 //! What the video parsers make of one message.
 
 use super::format::TrackFormat;
-use crate::h264::SliceHeader;
 
 #[derive(Debug)]
 pub(super) struct Picture {
     pub kind: PictureKind,
     /// The MP4 sample data.
     pub data: Vec<u8>,
-    /// That of its first slice, if it is H.264.
-    pub slice_header: Option<SliceHeader>,
+    /// `None` if pictures are presented in decode order, or the order is not known.
+    pub order: Option<PictureOrder>,
+}
+
+/// The position of a picture in presentation order.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct PictureOrder {
+    /// The lowest `bit_count` bits of the picture order count.
+    pub count: u32,
+    pub bit_count: u32,
+    /// The count restarts here.
+    pub is_idr: bool,
+    /// An odd count may be that of a second field.
+    pub allows_fields: bool,
 }
 
 #[derive(Debug)]
@@ -40,7 +51,7 @@ impl Picture {
         Self {
             kind,
             data: Vec::new(),
-            slice_header: None,
+            order: None,
         }
     }
 }

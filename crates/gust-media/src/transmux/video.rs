@@ -82,14 +82,14 @@ impl VideoParser {
         Ok(pictures)
     }
 
-    /// Takes the `pictures` of one frame, and returns those that can be decoded and whose times are now known.
+    /// Takes the `pictures` of `frame`, and returns those that can be decoded and whose times are now known.
     pub fn time_pictures(
         &mut self,
         pictures: Vec<Picture>,
         time_ms: u64,
-        content: Content,
+        frame: &Frame,
     ) -> Vec<TimedPicture> {
-        let mut timed = self.timer.push_message(pictures, time_ms, content);
+        let mut timed = self.timer.push_message(pictures, time_ms, frame);
         self.loss_filter.filter_pictures(&mut timed);
         timed
     }

@@ -17,4 +17,5 @@ mod renditions;
 mod server;
 mod short_fragments;
 mod support;
+mod timeline;
 mod transmux;

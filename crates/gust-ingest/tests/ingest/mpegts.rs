@@ -1,0 +1,197 @@
+//! Packetizations of MPEG-TS that ffmpeg does not write.
+
+use gust_ingest::Input;
+use gust_ingest::mpegts::TransportDemuxer;
+use gust_media::transmux::TrackKind;
+
+use crate::pipe::*;
+use crate::server::*;
+use crate::support::*;
+
+type Payload = (u16, bool, Vec<u8>);
+
+/// Returns the header and the payload of each video PES packet.
+fn list_pictures(stream: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut pictures = Vec::<(Vec<u8>, Vec<u8>)>::new();
+    for (_, is_start, mut payload) in
+        (list_payloads(stream).into_iter()).filter(|it| it.0 == VIDEO_PID)
+    {
+        if is_start {
+            let header = payload.drain(..9 + usize::from(payload[8])).collect();
+            pictures.push((header, Vec::new()));
+        }
+        pictures.last_mut().unwrap().1.extend(payload);
+    }
+    pictures
+}
+
+/// Cuts the video of `stream` into PES packets of random sizes up to `max_size`, and stuffs random transport packets.
+/// A PES packet has the times of the first picture that starts in it, if `timestamp_interval` divides its index.
+fn repacketize_video(
+    stream: &[u8],
+    max_size: usize,
+    timestamp_interval: usize,
+    seed: u64,
+) -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let (mut data, mut starts) = (Vec::new(), Vec::new());
+    for (index, (header, payload)) in list_pictures(stream).into_iter().enumerate() {
+        starts.push((
+            data.len(),
+            (index % timestamp_interval == 0).then_some(header),
+        ));
+        data.extend(payload);
+    }
+    let mut payloads = Vec::<Payload>::from_iter(list_payloads(stream).into_iter().take(3));
+    let mut offset = 0;
+    while offset < data.len() {
+        let end = data.len().min(offset + rng.usize(1..=max_size));
+        let first = starts
+            .iter()
+            .find(|(start, _)| (offset..end).contains(start));
+        let mut packet = (first.and_then(|(_, header)| header.clone()))
+            .unwrap_or(vec![0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0]);
+        packet.extend(&data[std::mem::replace(&mut offset, end)..end]);
+        let length = if rng.bool() { packet.len() - 6 } else { 0 };
+        packet[4..6].copy_from_slice(&(length as u16).to_be_bytes());
+        let mut is_start = true;
+        while !packet.is_empty() {
+            let size = if rng.u8(..20) == 0 {
+                rng.usize(1..184)
+            } else {
+                184
+            };
+            let payload = packet.drain(..size.min(packet.len())).collect();
+            payloads.push((VIDEO_PID, std::mem::take(&mut is_start), payload));
+        }
+    }
+    encode_packets(payloads)
+}
+
+fn count_pictures(inputs: &[Input]) -> usize {
+    let is_picture =
+        |input: &&Input| matches!(input, Input::Frame(frame) if frame.kind == TrackKind::Video);
+    inputs.iter().filter(is_picture).count()
+}
+
+#[tokio::test]
+async fn any_pes_layout_gives_every_picture_at_its_time() {
+    let sliced = "-c:v libx264 -g 50 -x264-params slices=3";
+    let clip = encode_clip("-an -r 25");
+    for options in ["", sliced, HEVC_OPTIONS] {
+        let stream = convert_to_mpegts(&clip, options);
+        let expected = decode_timed_frames("-i -", &stream);
+        let layouts = [
+            (5, 1),
+            (300, 1),
+            (4000, 1),
+            (30_000, 1),
+            (300, 2),
+            (300, 15),
+        ];
+        for (seed, (max_size, timestamp_interval)) in (0..).zip(layouts) {
+            println!("options {options:?}, seed {seed}");
+            let input = repacketize_video(&stream, max_size, timestamp_interval, seed);
+            let (chunks, warnings) = repackage_input(&input).await.unwrap();
+            assert!(
+                warnings.lines().all(|line| line.contains("HEVC")),
+                "{warnings}"
+            );
+            assert_synchronized(&decode_timed_chunks(&chunks), &expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn pes_packets_that_continue_a_picture_may_repeat_its_times() {
+    let stream = convert_to_mpegts(&encode_clip("-an"), "");
+    let video = list_pictures(&stream)
+        .into_iter()
+        .flat_map(|(header, data)| {
+            Vec::from_iter(
+                (data.chunks(160)).map(|part| (VIDEO_PID, true, [&header, part].concat())),
+            )
+        });
+    let input = encode_packets(list_payloads(&stream).into_iter().take(3).chain(video));
+    assert_eq!(assert_repackaged(&input, &stream).await, "");
+}
+
+#[tokio::test]
+async fn video_without_any_timestamp_is_refused() {
+    let stream = convert_to_mpegts(&encode_clip(""), "");
+    let mut payloads = list_payloads(&stream);
+    for (.., payload) in (payloads.iter_mut()).filter(|it| it.0 == VIDEO_PID && it.1) {
+        payload[7] = 0;
+    }
+    let message = repackage_input(&encode_packets(payloads))
+        .await
+        .unwrap_err();
+    assert!(message.contains("lacks timestamps"), "{message}");
+}
+
+#[tokio::test]
+async fn segments_that_restart_their_counters_lose_nothing() {
+    let (clip, directory) = (encode_clip("-bf 0 -t 12"), tempfile::tempdir().unwrap());
+    let path = directory.path().display();
+    run_ffmpeg(
+        &format!("-i - -c copy -f segment -segment_time 0.1 -break_non_keyframes 1 {path}/%d.ts"),
+        &clip,
+    );
+    let segments = (0..).map_while(|index| std::fs::read(format!("{path}/{index}.ts")).ok());
+    let segments = Vec::from_iter(segments);
+    assert!(segments.len() > 100);
+    let (chunks, warnings) = repackage_input(&segments.concat()).await.unwrap();
+    assert_eq!(warnings, "");
+    assert!(decode_chunks(&chunks) == decode_frames(&clip));
+}
+
+#[test]
+fn every_lost_video_packet_is_reported_and_damages_no_picture() {
+    let stream = convert_to_mpegts(&encode_clip("-an -t 2"), "");
+    let list_frames = |input: &[u8]| {
+        let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
+        demuxer.push_bytes(input, &mut inputs).unwrap();
+        demuxer.finish(false, &mut inputs).unwrap();
+        Vec::from_iter(inputs.into_iter().filter_map(|input| match input {
+            Input::Frame(frame) => Some(frame),
+            _ => None,
+        }))
+    };
+    let (expected, packets) = (list_frames(&stream), Vec::from_iter(stream.chunks(188)));
+    for lost_count in [1, 2, 7] {
+        for index in 4..packets.len() - 40 {
+            let lost = &packets[index..index + lost_count];
+            let actual = list_frames(
+                &[&packets[..index], &packets[index + lost_count..]]
+                    .concat()
+                    .concat(),
+            );
+            assert!((actual.iter()).all(|frame| expected.iter().any(|it| it.data == frame.data)));
+            assert_eq!(
+                actual.iter().any(|frame| frame.follows_loss),
+                lost.iter().any(|packet| get_pid(packet) == VIDEO_PID),
+                "{lost_count} packets from index {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_picture_is_yielded_with_the_first_packet_of_the_next() {
+    let stream = convert_to_mpegts(&encode_clip(""), "");
+    let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
+    let mut started_count = 0_usize;
+    for packet in stream.chunks(188) {
+        demuxer.push_bytes(packet, &mut inputs).unwrap();
+        started_count += usize::from(get_pid(packet) == VIDEO_PID && packet[1] & 0x40 != 0);
+        assert_eq!(count_pictures(&inputs), started_count.saturating_sub(1));
+    }
+}
+
+#[test]
+fn the_picture_of_a_still_is_yielded_once_the_audio_has_passed_it() {
+    let clip = encode_clip("-bf 0 -vf trim=end_frame=15");
+    let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
+    (demuxer.push_bytes(&convert_to_mpegts(&clip, ""), &mut inputs)).unwrap();
+    assert_eq!(count_pictures(&inputs), 15);
+}

@@ -1,0 +1,38 @@
+# One timeline for a source
+
+## Problem
+
+Each track decided alone whether a step in its timestamps was a reset of the clock. A model tester shifted one track by 3 to 8 s for
+good with a [still, a playlist and a burst of lost packets](bug-tracks-lose-their-sync.md). The first frame after a step cannot show
+whether the other track steps too, nor where that track will start.
+
+## Design
+
+- The tracks share one offset. A forward step of one track is a pause, up to 60 s. A backward step gives both tracks the new offset.
+- After an ambiguous step, `Lookahead` holds all frames until the other track steps too, for at most 1 s. One offset is then chosen with
+  which neither track overlaps itself. This delays a stream only at such a step.
+- An FLV header, restarted continuity counters, a declared discontinuity and a new program map signal a join. No frame after it
+  may land before it.
+- If the other track takes longer, it chooses among the newer offsets by its usual lag.
+
+## What was tried
+
+The property test in `crates/gust-media/tests/media/timeline.rs` compares the published times of frames that were captured together
+(virtual time). Each row adds to the one before.
+
+| Version | Sources out of sync |
+|---|---|
+| Lookahead and joins. A track takes the other's offset if that moves it forward | 76 of 300. It also took an older offset, and undid a reset |
+| Only a newer offset | 5 of 300 |
+| Remove a forward step only if both tracks make it alike; expect a track at its mean lag, not that of its last frame | 8 of 1,500 |
+| Learn frame intervals over 250 ms; map a frame that waits for its successor first | 11 of 5,100 |
+| Drop a rule that moved a track which was 10 s behind: it also moved held pictures. Stricter bounds after a join | 8 of 10,200 |
+| A joint reset ends a difference of bases | 0 of 10,002 |
+
+## Limits
+
+Two cases without a signal were taken out of the generator after they failed, since the timestamps cannot decide them.
+
+- A step back by under a second is taken for jitter. Each track makes it up at 7/8 of its frame duration, and they differed by up to 230 ms meanwhile.
+- A track that was absent, and returns just after its own last timestamp, looks like frames that an encoder held back. It takes the
+  common offset once it has passed the point of the reset.
