@@ -1,7 +1,9 @@
 //! Produces lower renditions with one ffmpeg process each.
 //!
-//! ffmpeg keeps its first output size and colour description, so a change in the source replaces the processes.
+//! ffmpeg keeps its first output size and colour description, and gives every picture the bits of one frame rate. A
+//! change in the source therefore replaces the processes, at its next keyframe.
 
+use std::collections::VecDeque;
 use std::io;
 use std::process::Stdio;
 use std::time::Duration;
@@ -19,8 +21,15 @@ use tokio::task::JoinHandle;
 /// A process is replaced after this many pictures: 2.4 hours at 30 frames per second. ffmpeg keeps an index of
 /// every fragment that it has read, which would otherwise grow by gigabytes and reach its limit within a month.
 const MAX_PROCESS_PICTURE_COUNT: usize = 1 << 18;
-/// The frame rate is measured over this many pictures.
+/// The processes start once this many pictures have shown the frame rate.
 const PROBE_PICTURE_COUNT: usize = 4;
+/// It is then measured over this many, without their longest intervals, which may be stills.
+const RECENT_PICTURE_COUNT: usize = 32;
+const IGNORED_INTERVAL_DIVISOR: usize = 8;
+/// A slower source, such as a shared screen, can speed up at any picture, which must not multiply the bit rate.
+const FRAME_RATE_RANGE: (f64, f64) = (24.0, 120.0);
+/// The processes are replaced once the frame rate has changed by this factor.
+const MAX_FRAME_RATE_FACTOR: f64 = 1.15;
 /// A viewer can switch to a rendition after at most this many fragments.
 const FRAGMENTS_PER_KEYFRAME: f64 = 2.0;
 /// A replaced process is killed if it has not finished its input by then.
@@ -49,10 +58,11 @@ pub(super) struct Transcoders {
     fragment_duration: Duration,
     /// The pictures before the frame rate is known.
     first_pictures: Vec<SourcePicture>,
-    frame_rate: Option<f64>,
+    /// The decode times of the latest pictures, oldest first.
+    recent_times_ms: VecDeque<u64>,
     processes: Vec<Process>,
     /// The source for which the processes were started, and the pictures that they have been given.
-    appearance: Option<Appearance>,
+    source: Option<(Appearance, f64)>,
     picture_count: usize,
     /// `None` once the inputs are closed.
     output_sender: Option<mpsc::Sender<TranscoderOutput>>,
@@ -72,9 +82,9 @@ impl Transcoders {
         Self {
             fragment_duration,
             first_pictures: Vec::new(),
-            frame_rate: None,
+            recent_times_ms: VecDeque::new(),
             processes: Vec::new(),
-            appearance: None,
+            source: None,
             picture_count: 0,
             output_sender: Some(output_sender),
             outputs,
@@ -82,11 +92,12 @@ impl Transcoders {
     }
 
     pub fn push_picture(&mut self, picture: SourcePicture) {
-        if let Some(frame_rate) = self.frame_rate {
-            return self.send_picture(&picture, frame_rate);
+        if self.recent_times_ms.len() == RECENT_PICTURE_COUNT {
+            self.recent_times_ms.pop_front();
         }
+        self.recent_times_ms.push_back(picture.time_ms);
         self.first_pictures.push(picture);
-        if self.first_pictures.len() == PROBE_PICTURE_COUNT {
+        if self.recent_times_ms.len() >= PROBE_PICTURE_COUNT {
             self.send_first_pictures();
         }
     }
@@ -103,20 +114,31 @@ impl Transcoders {
     }
 
     fn send_first_pictures(&mut self) {
-        let pictures = std::mem::take(&mut self.first_pictures);
-        if let [first, .., last] = &pictures[..] {
-            let duration_ms = (last.time_ms - first.time_ms) as f64;
-            let frame_rate = 1000.0 * (pictures.len() - 1) as f64 / duration_ms;
-            self.frame_rate = Some(frame_rate.clamp(5.0, 120.0));
-            (pictures.into_iter()).for_each(|picture| self.push_picture(picture));
+        for picture in std::mem::take(&mut self.first_pictures) {
+            self.send_picture(&picture);
         }
     }
 
-    fn send_picture(&mut self, picture: &SourcePicture, frame_rate: f64) {
-        let is_outdated = self.appearance != Some(picture.appearance)
-            || self.picture_count >= MAX_PROCESS_PICTURE_COUNT;
-        if picture.is_sync && is_outdated {
-            self.replace_processes(picture, frame_rate);
+    fn measure_frame_rate(&self) -> f64 {
+        let pairs = (self.recent_times_ms.iter()).zip(self.recent_times_ms.iter().skip(1));
+        let mut intervals_ms = Vec::from_iter(pairs.map(|(older, newer)| newer.abs_diff(*older)));
+        intervals_ms.sort_unstable();
+        intervals_ms.truncate(intervals_ms.len() - intervals_ms.len() / IGNORED_INTERVAL_DIVISOR);
+        let duration_ms = intervals_ms.iter().sum::<u64>().max(1) as f64;
+        (1000.0 * intervals_ms.len() as f64 / duration_ms)
+            .clamp(FRAME_RATE_RANGE.0, FRAME_RATE_RANGE.1)
+    }
+
+    fn send_picture(&mut self, picture: &SourcePicture) {
+        if picture.is_sync {
+            let frame_rate = self.measure_frame_rate();
+            let is_current = self.source.is_some_and(|(appearance, rate)| {
+                appearance == picture.appearance
+                    && (rate / frame_rate).max(frame_rate / rate) < MAX_FRAME_RATE_FACTOR
+            });
+            if !is_current || self.picture_count >= MAX_PROCESS_PICTURE_COUNT {
+                self.replace_processes(picture, frame_rate);
+            }
         }
         self.picture_count += 1;
         for process in &mut self.processes {
@@ -157,7 +179,7 @@ impl Transcoders {
                 task,
             });
         }
-        (self.appearance, self.picture_count) = (Some(first.appearance), 0);
+        (self.source, self.picture_count) = (Some((first.appearance, frame_rate)), 0);
     }
 }
 

@@ -208,7 +208,9 @@ fn parse_entries(
     let is_own = ids.all(|id| id.parse() == Ok(network));
     let lines = iter_lines(text).filter(move |line| is_own && !line.trim_start().starts_with('#'));
     lines.filter_map(|line| {
-        let mut fields = line.split_whitespace();
+        let mut fields = line
+            .split_whitespace()
+            .map(|field| field.trim_end_matches([',', ';']));
         let contact = fields.next()?.parse().ok()?;
         let salt = (fields.next()).and_then(|salt| u64::from_str_radix(salt, 16).ok());
         let weight_mbit = fields.next().and_then(|weight| weight.parse().ok());

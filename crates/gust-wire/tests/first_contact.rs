@@ -111,6 +111,8 @@ fn a_seed_list_survives_an_editor() {
         parse_seed_list(id, &format!("\u{feff}{text}#old:1\r\n\r\n<html>")),
         contacts
     );
+    let with_commas = String::from_iter(contacts.iter().map(|contact| format!("{contact},\n")));
+    assert_eq!(parse_seed_list(id, &with_commas), contacts);
     assert_eq!(parse_seed_list(gust_log::NetworkId([1; 32]), &text), []);
     assert_eq!(
         "HTTPS://a.example/Seeds ".parse(),

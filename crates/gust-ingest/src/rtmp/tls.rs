@@ -17,9 +17,27 @@ pub enum TlsIdentityError {
     /// The named item is missing or malformed.
     #[error("no valid {0} in PEM format was found")]
     Pem(&'static str),
-    /// The key is of an unsupported type, or not that of the certificate.
-    #[error("the private key does not fit the certificate: {0}")]
-    Rejected(#[from] rustls::Error),
+    /// The key is not that of the first certificate.
+    #[error("the private key does not fit the certificate, which must be the first of its chain")]
+    KeyMismatch,
+    /// The first certificate is malformed, or of an old version.
+    #[error(
+        "the certificate is not valid X.509 version 3; with `openssl x509 -req`, add an -extfile with a subjectAltName"
+    )]
+    Certificate,
+    /// The key is of an unsupported type or size.
+    #[error("the private key must be RSA of at least 2048 bits, ECDSA or Ed25519: {0}")]
+    Rejected(rustls::Error),
+}
+
+impl From<rustls::Error> for TlsIdentityError {
+    fn from(error: rustls::Error) -> Self {
+        match error {
+            rustls::Error::InconsistentKeys(_) => Self::KeyMismatch,
+            rustls::Error::InvalidCertificate(_) => Self::Certificate,
+            error => Self::Rejected(error),
+        }
+    }
 }
 
 impl TlsIdentity {
@@ -38,5 +56,18 @@ impl TlsIdentity {
         // No encoder resumes a session.
         config.send_tls13_tickets = 0;
         Ok(Self(Arc::new(config).into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_that_cannot_be_parsed_does_not_blame_the_key() {
+        let key = rcgen::KeyPair::generate().unwrap().serialize_pem();
+        let chain = b"-----BEGIN CERTIFICATE-----\nMAA=\n-----END CERTIFICATE-----\n";
+        let result = TlsIdentity::from_pem(chain, key.as_bytes());
+        assert!(matches!(result, Err(TlsIdentityError::Certificate)));
     }
 }

@@ -1,5 +1,6 @@
 //! An SRT listener for MPEG-TS (draft-sharabayko-srt), on the state machines of `srt-protocol`.
 
+mod extensions;
 mod session;
 
 use std::collections::VecDeque;
@@ -27,6 +28,7 @@ use crate::datagram::{Datagram, DatagramServer, serve_datagrams};
 use crate::event::ConnectionError;
 use crate::queue::create_queue;
 use crate::source::{Admission, is_stream_key};
+use extensions::check_extensions;
 use session::{BUFFER_PACKET_COUNT, MIN_RECOVERY_TIMEOUT, Session};
 
 /// Handshakes in progress. Past it the oldest is forgotten. One takes a round trip.
@@ -67,6 +69,15 @@ struct SrtServer {
 
 impl DatagramServer for SrtServer {
     fn handle_datagram(&mut self, source: SocketAddr, mut bytes: &[u8], now: Instant) {
+        if let Some(rejection) = check_extensions(bytes) {
+            let caller = (source, rejection.socket_id);
+            if self.handshakes.iter().any(|(other, _)| *other == caller) {
+                let error = ConnectionError::from_protocol(rejection.cause);
+                self.admission.report_refusal(source, error);
+                self.replies.push((source, rejection.reply));
+            }
+            return;
+        }
         let Ok(packet) = Packet::parse(&mut bytes, source.is_ipv6()) else {
             return;
         };
@@ -253,7 +264,9 @@ fn parse_stream_id(stream_id: &str) -> (&str, Option<&str>) {
             .split(',')
             .find_map(|pair| pair.strip_prefix(name))
     };
-    let path = find_value("r=").unwrap_or(stream_id);
+    // Some devices state the key as the user name, or append options to it.
+    let path = (find_value("r=").or_else(|| find_value("u="))).unwrap_or(stream_id);
+    let path = path.split('#').next().unwrap_or_default();
     (
         path.rsplit('/').next().unwrap_or_default().trim(),
         find_value("m="),
@@ -323,6 +336,15 @@ mod tests {
         conclusion.extend([0x5_0001, u32::from_le_bytes(*b"none")]);
         // The handshake type of a rejection is 1000 plus its reason, which is 1401 for "unauthorized".
         assert_eq!(exchange_words(&mut server, &conclusion)[9], 2401);
+    }
+
+    #[test]
+    fn a_caller_with_forward_error_correction_is_rejected() {
+        let (mut server, _encoders, mut conclusion) = start_handshake();
+        conclusion.extend([0x1_0003, 0x1_0500, 0xbf, 120 << 16]);
+        conclusion.extend([0x7_0001, u32::from_le_bytes(*b"fec\0")]);
+        let reply = exchange_words(&mut server, &conclusion);
+        assert_eq!((reply[3], reply[9]), (7, 1014));
     }
 
     #[test]

@@ -48,7 +48,7 @@ type Response = hyper::Response<Full<Bytes>>;
 /// Serves one request on each connection, until the server stops.
 pub(super) async fn serve_http(
     listener: TcpListener,
-    media_port: u16,
+    bound_address: SocketAddr,
     sessions: Arc<Mutex<Sessions>>,
     admission: Admission,
 ) {
@@ -58,12 +58,14 @@ pub(super) async fn serve_http(
             let Ok(local_address) = socket.local_addr() else {
                 return;
             };
-            let media_address = SocketAddr::new(local_address.ip().to_canonical(), media_port);
+            let media_address =
+                SocketAddr::new(local_address.ip().to_canonical(), bound_address.port());
             let endpoint = Endpoint {
                 sessions,
                 admission,
                 client_address,
                 media_address,
+                bound_address,
             };
             let service = service_fn(|request| endpoint.handle_request(request));
             let mut builder = http1::Builder::new();
@@ -84,6 +86,8 @@ struct Endpoint {
     client_address: SocketAddr,
     /// The UDP port at the address that this client has reached, also if the listener is bound to a wildcard.
     media_address: SocketAddr,
+    /// That of the UDP socket.
+    bound_address: SocketAddr,
 }
 
 impl Endpoint {
@@ -173,7 +177,18 @@ impl Endpoint {
         // Behind a forwarded port, only the client knows the address that reaches this machine.
         let forwarded_address = parse_host_address(get_header(headers, header::HOST))
             .map(|ip| SocketAddr::new(ip, self.media_address.port()));
-        let addresses = Vec::from_iter([self.media_address].into_iter().chain(forwarded_address));
+        let mut addresses =
+            Vec::from_iter([self.media_address].into_iter().chain(forwarded_address));
+        // Firefox sends nothing to a loopback address.
+        if self.media_address.ip().is_loopback() && self.bound_address.ip().is_unspecified() {
+            let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+            let mut usable = interfaces
+                .iter()
+                .filter(|it| it.is_oper_up() && !it.is_loopback() && !it.is_link_local());
+            let interface = usable.find(|it| it.ip().is_ipv4() == self.media_address.is_ipv4());
+            addresses
+                .extend(interface.map(|it| SocketAddr::new(it.ip(), self.media_address.port())));
+        }
         let waker = lock_server(&self.sessions).get_waker();
         match Session::accept_offer(
             &String::from_utf8_lossy(body),

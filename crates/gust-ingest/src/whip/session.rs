@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::clock::{FrameTimes, SessionClock};
 use super::offer::{OfferError, negotiate_session};
+use super::stun::add_priority;
 use crate::datagram::Datagram;
 use crate::event::ConnectionError;
 use crate::queue::{FrameSender, QueuedSource, create_queue};
@@ -40,6 +41,7 @@ pub(super) struct Session {
     rtc: Rtc,
     /// The first local candidate. The socket may be bound to a wildcard, so every datagram counts as sent to it.
     local_address: SocketAddr,
+    is_loopback_only: bool,
     received_at: Instant,
     deleted_at: Option<Instant>,
     /// Until ICE and DTLS have connected. An offer alone must not replace the encoder.
@@ -77,6 +79,7 @@ impl Session {
             address,
             rtc,
             local_address: local_addresses[0],
+            is_loopback_only: (local_addresses.iter()).all(|address| address.ip().is_loopback()),
             received_at: now,
             deleted_at: None,
             unconnected_source: Some(source),
@@ -99,7 +102,12 @@ impl Session {
 
     /// Returns whether the datagram belongs to this session.
     pub fn handle_datagram(&mut self, source: SocketAddr, bytes: &[u8], now: Instant) -> bool {
-        let Ok(receive) = Receive::new(Protocol::Udp, source, self.local_address, bytes) else {
+        let parse_datagram = |bytes| Receive::new(Protocol::Udp, source, self.local_address, bytes);
+        let mut completed = None;
+        let Some(receive) = parse_datagram(bytes).ok().or_else(|| {
+            let password = self.rtc.direct_api().local_ice_credentials().pass;
+            parse_datagram(completed.insert(add_priority(bytes, &password)?)).ok()
+        }) else {
             return false;
         };
         let input = str0m::Input::Receive(now, receive);
@@ -130,8 +138,13 @@ impl Session {
         }
         if now >= end && self.deleted_at.is_none() {
             let message = format!(
-                "no WebRTC packet arrived for {IDLE_TIMEOUT:?}; the encoder must reach UDP port {}",
-                self.local_address.port()
+                "no WebRTC packet arrived for {IDLE_TIMEOUT:?}; the encoder must reach UDP port {}{}",
+                self.local_address.port(),
+                match self.is_loopback_only && !self.is_connected() {
+                    true =>
+                        ". Firefox sends nothing to a loopback address, and needs --whip 0.0.0.0:8889",
+                    false => "",
+                }
             );
             self.error = Some(std::io::Error::new(ErrorKind::TimedOut, message).into());
         }

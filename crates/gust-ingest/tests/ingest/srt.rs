@@ -90,6 +90,8 @@ async fn consecutive_encoders_keep_their_frames_and_their_sync() {
             "",
             "streamid=live/correct-key&linger=10&latency=20000&pkt_size=188",
         ),
+        ("-srt_streamid #!::u=correct-key,bmd_uuid=1", "linger=10"),
+        ("-srt_streamid correct-key#feedbackplay", "linger=10"),
         (
             "-srt_streamid #!::u=ada,r=correct-key,m=publish",
             "linger=10&tlpktdrop=0",
@@ -99,6 +101,17 @@ async fn consecutive_encoders_keep_their_frames_and_their_sync() {
         assert_received(&mut server, &clip).await;
         assert_eq!(encoder.await.unwrap(), "");
     }
+}
+
+#[tokio::test]
+async fn a_wildcard_listener_replies_from_the_address_that_was_called() {
+    let socket = UdpSocket::bind("0.0.0.0:0").await.unwrap();
+    let address = ([127, 0, 0, 2], socket.local_addr().unwrap().port()).into();
+    let listeners = vec![Listener::Srt(socket, None)];
+    let mut server = Server::start_listeners(listeners, address, create_config());
+    let clip = encode_clip("-t 1");
+    publish_clip(address, &clip, "", QUERY);
+    assert_received(&mut server, &clip).await;
 }
 
 #[tokio::test]
@@ -120,6 +133,7 @@ async fn a_wrong_key_or_passphrase_is_refused_with_the_cause() {
     for (passphrase, options, query, expected) in [
         (None, "", "streamid=correct-kez", "wrong stream key"),
         (None, "", "mode=caller", "wrong stream key"),
+        (None, "-transtype file", QUERY, "file mode"),
         (
             None,
             "-srt_streamid #!::r=correct-key,m=request",

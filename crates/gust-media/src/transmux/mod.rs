@@ -95,7 +95,9 @@ pub struct Transmuxer {
     secondary_parsers: BTreeMap<TrackSource, VideoParser>,
     /// Frames of further tracks that precede the first of the main track.
     early_frames: Vec<Arrival>,
+    /// The heights that the source has exceeded, in that order, and the other configured ones.
     transcoded_heights: Vec<u16>,
+    unreached_heights: Vec<u16>,
     source_pictures: VecDeque<SourcePicture>,
     muxer: RenditionMuxer,
     warnings: Warnings,
@@ -136,10 +138,10 @@ impl Transmuxer {
         }
     }
 
-    /// Makes the stream wait for transcoded renditions of these heights, if they are below the source's.
+    /// Makes the stream wait for transcoded renditions of these heights, from the first keyframe that is higher.
     pub fn configure_renditions(&mut self, heights: &[u16], timeout: Duration) {
         self.muxer.set_timeout(timeout);
-        self.transcoded_heights = heights.to_vec();
+        self.unreached_heights = heights.to_vec();
     }
 
     /// States that the timestamps of all tracks have one base, even if the tracks start seconds apart.
@@ -353,27 +355,26 @@ impl Transmuxer {
         Ok(())
     }
 
-    /// Queues the newest picture for the transcoders. The first decides which are needed.
-    fn queue_source_picture(&mut self, is_first: bool) {
-        let Some((format, time_ms, sample)) = self
-            .fragmenter
-            .get_newest_picture()
-            .filter(|_| !self.transcoded_heights.is_empty())
-        else {
+    /// Queues the newest picture for the transcoders. A keyframe adds the renditions that are lower than it.
+    fn queue_source_picture(&mut self) {
+        let Some((format, time_ms, sample)) = self.fragmenter.get_newest_picture() else {
             return;
         };
         let Some(appearance) = format.appearance else {
             return;
         };
-        if is_first {
-            self.transcoded_heights.retain(|&height| {
-                let is_lower = height < appearance.geometry.get_display_size().1;
-                if !is_lower {
-                    self.warnings
-                        .add_warning(TransmuxWarning::NeedlessRendition(height));
-                }
-                is_lower && self.muxer.declare_track(TrackSource::Transcoder(height))
-            });
+        self.unreached_heights.retain(|&height| {
+            let is_lower = height < appearance.geometry.get_display_size().1;
+            if !is_lower {
+                self.warnings
+                    .add_warning(TransmuxWarning::NeedlessRendition(height));
+            } else if self.muxer.declare_track(TrackSource::Transcoder(height)) {
+                self.transcoded_heights.push(height);
+            }
+            !is_lower
+        });
+        if self.transcoded_heights.is_empty() {
+            return;
         }
         // A picture is queued again with each further slice, and replaces the incomplete one.
         self.source_pictures
@@ -616,7 +617,7 @@ impl Transmuxer {
                         offset_ms,
                         frame.received_at,
                     );
-                    self.queue_source_picture(!has_started);
+                    self.queue_source_picture();
                 }
                 Media::Video(..) => {
                     self.skipped_picture_count += 1;

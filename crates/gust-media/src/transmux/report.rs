@@ -105,7 +105,7 @@ pub enum TransmuxWarning {
         "{0} has no keyframes at those of the first track, so viewers do without it; give every track the same keyframe interval, without scene detection"
     )]
     UnalignedKeyframes(String),
-    #[error("the {0}p rendition is not produced, because the encoder's picture is no higher")]
+    #[error("the {0}p rendition is not produced while the encoder's picture is no higher")]
     NeedlessRendition(u16),
     #[error("ffmpeg failed to produce the {0}p rendition: {1}")]
     TranscoderFailed(u16, String),

@@ -172,3 +172,16 @@ fn roll_up_captions_keep_their_last_rows() {
         "three\na row that is longer than 32 co!"
     );
 }
+
+#[test]
+fn captions_continue_after_data_of_the_text_service() {
+    for (script, expected) in [
+        (
+            "#1426 #142d #1470 one #142d two, #142b #1150 news #142d #1426 _goes_on",
+            "one\ntwo, goes on",
+        ),
+        ("#1470 without_a_command #142f", "without a command"),
+    ] {
+        assert_eq!(decode_captions(script).pop().flatten().unwrap(), expected);
+    }
+}

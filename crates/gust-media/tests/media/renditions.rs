@@ -237,6 +237,43 @@ async fn a_transcode_leaves_the_manifest_when_the_source_becomes_smaller() {
     assert_eq!(list_names(chunks.last().unwrap()), ["46p"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transcode_joins_the_manifest_when_the_source_becomes_higher() {
+    let mut server = Server::start_transcoding(vec![60, 36]).await;
+    let streams =
+        ["-s 32x18", "-s 80x46", ""].map(|size| read_tags(&encode_clip(&format!("-t 2 {size}"))));
+    server.publish_tags(join_streams(streams, 2100)).await;
+    let mut chunks = server.receive_stream().await.unwrap();
+    assert_eq!(
+        list_names(chunks.last().unwrap()),
+        ["90p", "60p", "36p", "audio"]
+    );
+    for (name, expected_count) in [("36p", 120), ("60p", 60)] {
+        chunks.retain(|it| !it.renditions.is_empty() && list_names(it).contains(&name.into()));
+        let frames = decode_frames(&play_renditions(&chunks, |_| name));
+        assert_eq!(frames.video.len(), expected_count, "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transcode_keeps_its_bit_rate_when_the_frame_rate_changes() {
+    for (first_rate, second_rate) in [(2, 30), (30, 60), (60, 30)] {
+        let mut server = Server::start_transcoding(vec![88]).await;
+        let streams = [(first_rate, 2), (second_rate, 7)].map(|(rate, seconds)| {
+            let options = format!("-an -bf 0 -vf fps={rate},noise=alls=40:allf=t -t {seconds}");
+            read_tags(&encode_clip(&options))
+        });
+        server.publish_tags(join_streams(streams, 2000)).await;
+        let chunks = server.receive_stream().await.unwrap();
+        let later = chunks.iter().filter(|it| it.media_time.as_secs() >= 4);
+        let rate = later.map(|it| it.renditions[1].data.len()).sum::<usize>() * 8 / 5;
+        assert!(
+            (150_000..250_000).contains(&rate),
+            "{rate} bit/s after {first_rate} pictures a second"
+        );
+    }
+}
+
 #[test]
 fn a_track_at_half_of_real_speed_is_left_out() {
     let clip = create_multitrack(&["-s 80x46 -g 6"]);

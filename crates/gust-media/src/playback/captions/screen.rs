@@ -2,6 +2,8 @@
 
 const ROW_COUNT: usize = 15;
 const COLUMN_COUNT: usize = 32;
+/// The empty pairs that may lie between a control code and its repetition.
+const MAX_REPETITION_DISTANCE: u8 = 3;
 /// The first of the two rows that each preamble address code names, by its first byte.
 const PREAMBLE_ROWS: [usize; 8] = [10, 0, 2, 11, 13, 4, 6, 8];
 /// The characters from 0x20 on.
@@ -22,7 +24,7 @@ const EMPTY_MEMORY: Memory = [[EMPTY; COLUMN_COUNT]; ROW_COUNT];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Mode {
-    /// No caption has started, or the characters belong to the text service.
+    /// No caption has started.
     Ignoring,
     PopOn,
     PaintOn,
@@ -35,6 +37,8 @@ pub(super) struct Screen {
     displayed: Memory,
     hidden: Memory,
     mode: Mode,
+    /// The characters belong to the text service, until a command resumes the captions.
+    is_text_service: bool,
     row: usize,
     /// `COLUMN_COUNT` once the row is full.
     column: usize,
@@ -42,6 +46,8 @@ pub(super) struct Screen {
     is_second_channel: bool,
     /// The previous pair, if it was a control code. Encoders send each twice.
     last_code: Option<[u8; 2]>,
+    /// The empty pairs since the last other one.
+    padding_count: u8,
 }
 
 impl Default for Screen {
@@ -50,10 +56,12 @@ impl Default for Screen {
             displayed: EMPTY_MEMORY,
             hidden: EMPTY_MEMORY,
             mode: Mode::Ignoring,
+            is_text_service: false,
             row: 0,
             column: 0,
             is_second_channel: false,
             last_code: None,
+            padding_count: 0,
         }
     }
 }
@@ -77,6 +85,13 @@ impl Screen {
     /// Applies two bytes of the first field, which still have their parity bits.
     pub fn apply_pair(&mut self, pair: [u8; 2]) {
         let pair = pair.map(|byte| byte & 0x7f);
+        self.padding_count = if pair == [0, 0] {
+            self.padding_count.saturating_add(1)
+        } else {
+            0
+        };
+        self.last_code
+            .take_if(|_| self.padding_count > MAX_REPETITION_DISTANCE);
         if pair == [0, 0] || self.last_code.take() == Some(pair) {
             return;
         }
@@ -84,7 +99,7 @@ impl Screen {
         if is_code {
             (self.last_code, self.is_second_channel) = (Some(pair), pair[0] & 8 != 0);
         }
-        if self.is_second_channel {
+        if self.is_second_channel || (self.is_text_service && !is_code) {
             return;
         }
         if is_code {
@@ -97,7 +112,19 @@ impl Screen {
 
     fn apply_code(&mut self, first: u8, second: u8) {
         match (first, second) {
+            (0x14, 0x20 | 0x25..=0x27 | 0x29 | 0x2f) => self.is_text_service = false,
+            (0x14, 0x2a | 0x2b) => self.is_text_service = true,
+            // These erase the captions' memories in either service.
+            (0x14, 0x2c | 0x2e) => {}
+            _ if self.is_text_service => return,
+            _ => {}
+        }
+        match (first, second) {
             (_, 0x40..) => {
+                // Some encoders start their first caption without a command.
+                if self.mode == Mode::Ignoring {
+                    self.mode = Mode::PopOn;
+                }
                 let row = PREAMBLE_ROWS[usize::from(first & 7)] + usize::from(second >> 5 & 1);
                 if let Mode::RollUp(_) = self.mode {
                     // The window moves with its base row.
@@ -132,7 +159,6 @@ impl Screen {
                 self.mode = Mode::RollUp(usize::from(second - 0x23));
             }
             (0x14, 0x29) => self.mode = Mode::PaintOn,
-            (0x14, 0x2a | 0x2b) => self.mode = Mode::Ignoring,
             (0x14, 0x2c) => self.displayed = EMPTY_MEMORY,
             (0x14, 0x2d) => self.roll_up(),
             (0x14, 0x2e) => self.hidden = EMPTY_MEMORY,

@@ -94,9 +94,8 @@ fn read_pem(path: &Path) -> anyhow::Result<String> {
     let mut bytes = Vec::new();
     (std::fs::File::open(path).and_then(|file| file.take(MAX_FILE_SIZE).read_to_end(&mut bytes)))
         .with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(String::from_utf8_lossy(&bytes)
-        .trim_start_matches('\u{feff}')
-        .into())
+    // Joined files may have several byte-order marks.
+    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', ""))
 }
 
 #[cfg(test)]
