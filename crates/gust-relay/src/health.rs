@@ -40,7 +40,7 @@ pub(super) enum Problem {
     Unreachable,
     #[error("draining: handing its peers to other relays")]
     Draining,
-    #[error("synchronizing control records")]
+    #[error("synchronizing control records or broadcast records")]
     Synchronizing,
     #[error(
         "hears renewals from half or fewer of the network's relays, so it cannot confirm which shows exist; check the clock, and look for a partition or an outage"
@@ -184,6 +184,7 @@ pub(super) struct HealthFacts {
     /// `None` unless the relay has departed.
     pub pending_handover_count: Option<usize>,
     pub is_serving: bool,
+    pub has_all_broadcast_records: bool,
     pub has_neighbour: bool,
     pub is_unreachable: bool,
     /// The relay learns its address, and no neighbour has reported it yet.
@@ -216,6 +217,9 @@ impl HealthFacts {
             && self.uptime > START_UP_TIME;
         let is_without_quorum =
             is_member && !is_cut_off && self.is_in_minority && self.uptime > START_UP_TIME;
+        // Without a source for its lost state, the catch-up would never end.
+        let awaits_records =
+            !self.has_all_broadcast_records && !self.has_lost_state && !self.is_draining;
         let is_full = self.is_quota_exhausted || self.write_error == Some(DiskError::Full);
         let is_present = |problem: &Problem| match problem {
             Problem::Denied => self.is_denied,
@@ -233,7 +237,9 @@ impl HealthFacts {
             Problem::Minority => is_without_quorum && !self.has_lost_state,
             Problem::StateLost => is_without_quorum && self.has_lost_state,
             Problem::MarkerFailed => self.has_marker_write_failed,
-            Problem::Synchronizing => is_member && is_synchronizing && !is_cut_off,
+            Problem::Synchronizing => {
+                is_member && (is_synchronizing || awaits_records) && !is_cut_off
+            }
             Problem::StorageFull => is_full,
             Problem::StorageLow => self.has_space_shortage && !is_full,
             Problem::StorageFailed => {

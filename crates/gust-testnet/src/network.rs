@@ -548,6 +548,11 @@ impl TestNetwork {
             .insert(sender.into(), Box::new(filter));
     }
 
+    /// Drops what `sender` sends at the lowest priority, as if live media filled its uplink.
+    pub fn saturate_uplink(&mut self, sender: impl Into<Host>) {
+        self.scheduler.saturated_hosts.insert(sender.into());
+    }
+
     /// Removes the filter of `sender`.
     pub fn remove_message_filter(&mut self, sender: impl Into<Host>) {
         self.scheduler.filters.remove(&sender.into());

@@ -2,12 +2,12 @@
 
 use std::any::Any;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use gust_malicious::encode_invalid_frame;
 use gust_wire::{
-    CloseReason, Command, ConnectionId, Input, Instant, Message, Node, Now, decode_frame,
+    CloseReason, Command, ConnectionId, Input, Instant, Message, Node, Now, Priority, decode_frame,
 };
 
 use crate::connections::Connections;
@@ -39,6 +39,8 @@ struct Slot {
 pub(crate) struct Scheduler {
     pub filters: BTreeMap<Host, MessageFilter>,
     pub observer: Option<Observer>,
+    /// The hosts whose uplink has no room for [`Priority::Bulk`].
+    pub saturated_hosts: BTreeSet<Host>,
     elapsed: Duration,
     step_count: u32,
     slots: HostMap<Slot>,
@@ -211,6 +213,10 @@ impl Scheduler {
                     (host, connection),
                     contact,
                 ),
+                Command::Send {
+                    priority: Priority::Bulk,
+                    ..
+                } if self.saturated_hosts.contains(&host) => {}
                 Command::Send {
                     connection,
                     message,

@@ -52,6 +52,7 @@ impl Snapshot {
             is_draining: status.is_draining,
             pending_handover_count: handover.as_ref().map(Handover::count_channels),
             is_serving: relay.is_ready(now),
+            has_all_broadcast_records: stats.has_all_broadcast_records,
             has_neighbour: stats.neighbour_count > 0,
             is_unreachable: relay.is_unreachable(),
             lacks_address: *advertisement.address == *UNKNOWN_ADDRESS,

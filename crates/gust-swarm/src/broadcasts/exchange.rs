@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use gust_log::{Rejection, SignedBroadcastRecord, VerifiedBroadcastRecord};
 use gust_wire::{
-    BroadcastMessage, Comparison, ConnectionId, Instant, MAX_WANTED_RECORD_COUNT, Priority,
-    RecordId,
+    BroadcastMessage, Comparison, ConnectionId, Instant, MAX_WANTED_RECORD_COUNT, Message,
+    Priority, RecordId, TokenBucket, measure_frame,
 };
 use rustc_hash::FxHashMap;
 
@@ -35,6 +35,9 @@ const MAX_SUPPLIED_SURPLUS: usize = 64;
 /// Operations of [`crate::WorkClass::Broadcasts`]: a record has two signatures, and a comparison reads up to 4,096 records.
 const RECORD_COST: u64 = 2;
 const COMPARISON_COST: u64 = 8;
+/// The bytes a second, and at once, of catch-up messages that precede media. Any neighbour can claim to catch up.
+const URGENT_BYTES_PER_SECOND: u64 = 32_000;
+const URGENT_BURST_BYTES: u64 = 256_000;
 
 #[derive(Debug)]
 pub(super) struct Exchange {
@@ -46,6 +49,7 @@ pub(super) struct Exchange {
     next_comparison_at: Instant,
     supplied_surplus: usize,
     has_skipped_offer: bool,
+    urgent_bytes: TokenBucket,
     rng: fastrand::Rng,
 }
 
@@ -77,6 +81,7 @@ impl Exchange {
             next_comparison_at: now + COMPARISON_INTERVAL,
             supplied_surplus: 0,
             has_skipped_offer: false,
+            urgent_bytes: TokenBucket::new(URGENT_BYTES_PER_SECOND, URGENT_BURST_BYTES),
             rng,
         }
     }
@@ -141,6 +146,8 @@ impl Exchange {
         let is_held = |id| ledger.table().get(id).is_some();
         match message {
             BroadcastMessage::Compare(comparison) => {
+                link.neighbour_catch_up_until = environment.now.instant
+                    + MAX_CATCH_UP_DURATION * u32::from(!comparison.is_synchronized);
                 link.inbound_request = Some(InboundRequest::Compare(comparison))
             }
             BroadcastMessage::Want(mut ids) => {
@@ -253,15 +260,33 @@ impl Exchange {
         connection: ConnectionId,
     ) {
         if environment.control.is_synchronized(environment.now) {
-            let answer = self.create_answer(environment, ledger, connection);
-            for message in
-                answer
-                    .into_iter()
-                    .chain(self.create_request(environment, ledger, connection))
-            {
-                environment.outbox.send(connection, message, Priority::Bulk);
+            if let Some(answer) = self.create_answer(environment, ledger, connection) {
+                let is_catch_up =
+                    environment.now.instant < self.links[&connection].neighbour_catch_up_until;
+                self.send_message(environment, connection, answer, is_catch_up);
+            }
+            if let Some(request) = self.create_request(environment, ledger, connection) {
+                self.send_message(environment, connection, request, !self.is_synchronized());
             }
         }
+    }
+
+    /// A relay confirms nothing until it has caught up, so a message that `is_catch_up` does not wait for an idle uplink.
+    fn send_message(
+        &mut self,
+        environment: &mut Environment<'_>,
+        connection: ConnectionId,
+        message: BroadcastMessage,
+        is_catch_up: bool,
+    ) {
+        let (now, message) = (environment.now.instant, Message::from(message));
+        let is_urgent =
+            is_catch_up && (self.urgent_bytes).try_acquire(now, measure_frame(&message) as u64);
+        let priority = match is_urgent {
+            true => Priority::Control,
+            false => Priority::Bulk,
+        };
+        environment.outbox.send(connection, message, priority);
     }
 
     fn create_answer(

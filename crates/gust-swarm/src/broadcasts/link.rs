@@ -27,6 +27,8 @@ pub(super) struct Link {
     outstanding: Option<(Request, Instant)>,
     /// The neighbour's request, while it waits for the budget or for this relay's catch-up.
     pub inbound_request: Option<InboundRequest>,
+    /// Until when the neighbour's requests count as part of its catch-up.
+    pub neighbour_catch_up_until: Instant,
 }
 
 #[derive(Debug)]
@@ -75,6 +77,7 @@ impl Default for Link {
             is_partial: false,
             outstanding: None,
             inbound_request: None,
+            neighbour_catch_up_until: Instant::default(),
         }
     }
 }

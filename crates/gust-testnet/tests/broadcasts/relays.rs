@@ -127,6 +127,25 @@ fn a_relay_with_an_empty_disk_serves_live_video_but_answers_unknown_until_it_has
 }
 
 #[test]
+fn relays_that_restart_with_full_uplinks_catch_up_within_seconds() {
+    let mut network = start_network(10);
+    network.kill_process(9);
+    let record = sign_record(&network, &get_identity_key(), 20, Ended);
+    register_record(&mut network, 0, &record);
+    network.run_for_seconds(5);
+    (0..10).for_each(|index| network.saturate_uplink(index));
+    for restarted in [9..10, 0..10] {
+        restarted
+            .clone()
+            .for_each(|index| network.kill_process(index));
+        restarted.for_each(|index| network.start_relay(index));
+        network.run_for_seconds(5);
+        assert!((0..10).all(|index| read_refusal(&mut network, index).is_none()));
+        assert_eq!(list_records(&network, 9), std::slice::from_ref(&record));
+    }
+}
+
+#[test]
 fn neighbours_that_withhold_records_delay_neither_the_flood_nor_a_catch_up_for_long() {
     let mut network = start_network(20);
     drop_messages(&mut network, 0..4, |message| {
