@@ -380,6 +380,8 @@ impl Publisher {
         self.send_lease_requests(now.instant);
         self.send_parts(now.instant);
         self.sign_parts(now.instant)?;
+        let budget = matches!(self.phase, Phase::Live(_)).then(|| self.queue.budget_mut());
+        (self.spool).send_uploads(now.instant, budget, &mut self.output);
         self.advance_registration(now.instant);
         if let Some(result) = self.compute_final_result(now.instant)
             && self.registration.finish_show(now.instant, &mut self.output)

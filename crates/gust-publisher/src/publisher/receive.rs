@@ -161,15 +161,18 @@ impl Publisher {
                     .map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }
             Message::Ingest(IngestMessage::Refused {
-                reason,
-                retry_after_ms,
+                reason: ReferralReason::NotAdmitted,
                 ..
-            }) => {
-                let failure = match reason {
-                    ReferralReason::NotAdmitted => LinkFailure::NotAdmitted,
-                    _ => LinkFailure::Busy(Duration::from_millis(retry_after_ms.into())),
-                };
-                self.fail_home(now.instant, connection, failure);
+            }) => self.fail_home(now.instant, connection, LinkFailure::NotAdmitted),
+            Message::Ingest(IngestMessage::Refused { retry_after_ms, .. }) => {
+                let retry_after = Duration::from_millis(retry_after_ms.into());
+                (self.homes).handle_busy(
+                    now.instant,
+                    connection,
+                    retry_after,
+                    &mut self.output.outbox,
+                );
+                self.request_tick(now.instant);
             }
             Message::Live(LiveMessage::Coalesce { is_enabled, .. }) => home.is_busy = is_enabled,
             _ if !home.is_accepted() => {}

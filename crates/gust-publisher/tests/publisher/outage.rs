@@ -133,6 +133,23 @@ fn busy_relays_are_asked_no_sooner_than_they_say_and_are_no_error() {
 }
 
 #[test]
+fn busy_relays_are_asked_again_without_a_new_connection() {
+    let mut network = TestNetwork::new(40, 5);
+    network.set_behaviour(0..40, Behaviour::Busy);
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.run_for(Duration::from_secs(5));
+    let dial_count = encoder.network.dials.len();
+    encoder.run_for(Duration::from_secs(20));
+    let dials = &encoder.network.dials[dial_count..];
+    let home_dials = dials.iter().filter(|&&(_, index)| index < HOME_COUNT);
+    assert!(home_dials.count() < HOME_COUNT, "{dials:?}");
+    encoder.network.set_behaviour(0..40, Behaviour::Honest);
+    encoder.stream_for(8);
+    encoder.assert_lossless_finish();
+    assert!(encoder.network.connections.is_empty());
+}
+
+#[test]
 fn one_busy_home_gets_no_substitute() {
     let mut network = TestNetwork::new(20, 20);
     network.set_behaviour([1], Behaviour::Busy);

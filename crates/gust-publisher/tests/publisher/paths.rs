@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gust_log::HOME_COUNT;
-use gust_wire::{LiveMessage, SessionMessage};
+use gust_wire::{ArchiveMessage, LiveMessage, Message, SessionMessage};
 
 use crate::delivery::measure_live_delivery;
 use crate::encoder::{CHUNK_LENGTH, Encoder, PART_DURATION};
@@ -58,10 +58,9 @@ fn start_on_narrowed_uplink() -> Encoder {
     encoder
 }
 
-/// A required copy occupies this uplink for 830 ms, and the failovers that follow keep it saturated.
+/// A whole segment would occupy this uplink for 830 ms, and the failovers that follow would keep it saturated.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_required_copies_delay_live_parts_on_a_narrow_uplink() {
+fn required_copies_do_not_delay_live_parts_on_a_narrow_uplink() {
     let mut encoder = start_on_narrowed_uplink();
     encoder.stream_for(10);
     let header = encoder.parts.last().unwrap().header.clone();
@@ -69,7 +68,29 @@ fn known_issue_required_copies_delay_live_parts_on_a_narrow_uplink() {
     let relays = encoder.network.relays.iter();
     let arrivals = relays.filter_map(|relay| Some(relay.parts.get(&header.position)?.1));
     let latency_ms = arrivals.min().unwrap() - header.capture_time_ms;
-    assert!(latency_ms < 500, "known issue: {latency_ms} ms");
+    assert!(latency_ms < 500, "{latency_ms} ms");
+}
+
+#[test]
+fn required_copies_are_not_starved_on_a_narrow_uplink() {
+    let mut encoder = start_on_narrowed_uplink();
+    encoder.stream_for(10);
+    encoder.network.sent_messages.clear();
+    encoder.stream_for(20);
+    let is_final = |message: &&Message| {
+        matches!(
+            message,
+            Message::Archive(ArchiveMessage::Store { is_final: true, .. })
+        )
+    };
+    let copy_count = encoder
+        .network
+        .sent_messages
+        .iter()
+        .filter(is_final)
+        .count();
+    assert!(copy_count >= 3, "{copy_count} copies");
+    encoder.assert_lossless_finish();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{Advertisement, HOME_COUNT, RelayId};
-use gust_wire::{Backoff, ConnectionId, Contact, Instant, RetryBudget};
+use gust_wire::{Backoff, ConnectionId, Contact, Instant, Outbox, RetryBudget};
 
 use crate::discovery::REQUEST_TIMEOUT;
 use crate::publisher::output::Output;
@@ -48,6 +48,8 @@ struct Retry {
 #[derive(Debug)]
 pub(super) struct Dialer {
     attempts: Vec<Attempt>,
+    /// The connections of busy relays, with their round trips. The next attempt uses them, and so costs no handshake.
+    idle_connections: BTreeMap<RelayId, (ConnectionId, Duration)>,
     retries: BTreeMap<RelayId, Retry>,
     dialled_at: Instant,
     rng: Rng,
@@ -57,6 +59,7 @@ impl Dialer {
     pub fn new(rng: Rng) -> Self {
         Self {
             attempts: Vec::new(),
+            idle_connections: BTreeMap::new(),
             retries: BTreeMap::new(),
             dialled_at: Instant::default(),
             rng,
@@ -78,15 +81,48 @@ impl Dialer {
             && budget.try_acquire(now)
         {
             self.dialled_at = now;
+            let (connection, opened_at, connected_at) =
+                match self.idle_connections.remove(&relay.id()) {
+                    Some((connection, round_trip)) => (connection, now - 2 * round_trip, Some(now)),
+                    None => (output.outbox.connect(Contact::from_relay(relay)), now, None),
+                };
             self.attempts.push(Attempt {
                 relay: relay.clone(),
-                connection: output.outbox.connect(Contact::from_relay(relay)),
-                opened_at: now,
-                connected_at: None,
+                connection,
+                opened_at,
+                connected_at,
                 is_retry: retry.is_some(),
             });
         }
         self.attempts.iter().find(is_match)
+    }
+
+    /// Keeps `connection`, on which `relay` has refused the channel, for the next attempt.
+    pub fn keep_connection(
+        &mut self,
+        relay: RelayId,
+        connection: ConnectionId,
+        round_trip: Duration,
+        outbox: &mut Outbox,
+    ) {
+        if let Some((previous, _)) = self
+            .idle_connections
+            .insert(relay, (connection, round_trip))
+        {
+            outbox.close(previous);
+        }
+    }
+
+    /// Closes the kept connections for which `predicate` holds.
+    pub fn close_idle_connections(
+        &mut self,
+        predicate: impl Fn(RelayId, ConnectionId) -> bool,
+        outbox: &mut Outbox,
+    ) {
+        let closed = (self.idle_connections).extract_if(.., |&relay, &mut (connection, _)| {
+            predicate(relay, connection)
+        });
+        closed.for_each(|(_, (connection, _))| outbox.close(connection));
     }
 
     pub fn handle_connected(&mut self, now: Instant, connection: ConnectionId) {

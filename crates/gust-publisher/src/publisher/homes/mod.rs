@@ -297,6 +297,7 @@ impl Homes {
         outbox: &mut Outbox,
     ) {
         let mut relay = self.get_holder(connection).map(|home| home.relay.id());
+        (self.dialer).close_idle_connections(|_, idle| idle == connection, outbox);
         self.remove_links(now, |home| home.connection == connection, outbox);
         let is_match = |attempt: &Attempt| attempt.connection == connection;
         for attempt in self.dialer.take_attempts(is_match) {
@@ -307,6 +308,26 @@ impl Homes {
             let rank = self.find_rank(relay);
             self.dialer.record_failure(now, relay, rank, failure);
         }
+    }
+
+    /// Delays the next attempt to reach a relay that has answered that it is busy. A link that it has never accepted
+    /// stays open for that attempt, since handshakes would take the CPU time that the relay lacks.
+    pub fn handle_busy(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        retry_after: Duration,
+        outbox: &mut Outbox,
+    ) {
+        let failure = LinkFailure::Busy(retry_after);
+        let is_new = |home: &mut Home| home.connection == connection && !home.is_accepted();
+        let Some(home) = self.links.extract_if(.., is_new).next() else {
+            return self.fail_link(now, connection, failure, outbox);
+        };
+        let relay = home.relay.id();
+        self.reputations.insert(relay, home.reputation);
+        (self.dialer).keep_connection(relay, connection, home.round_trip(), outbox);
+        (self.dialer).record_failure(now, relay, self.find_rank(relay), failure);
     }
 
     /// Closes the link to an expelled relay, so that its receipts no longer count.
@@ -326,6 +347,7 @@ impl Homes {
         for attempt in self.dialer.take_attempts(|_| true) {
             outbox.close(attempt.connection);
         }
+        self.dialer.close_idle_connections(|_, _| true, outbox);
         self.dialer.retain_failures(|_| false);
     }
 
@@ -390,6 +412,8 @@ impl Homes {
         self.open_links(now, &mut output.outbox);
         let is_surplus = |home: &Home| now - home.needed_at() >= SURPLUS_DURATION;
         self.remove_links(now, is_surplus, &mut output.outbox);
+        let is_unneeded = |id, _| !self.needed.contains_key(&id);
+        (self.dialer).close_idle_connections(is_unneeded, &mut output.outbox);
         self.dialer.retain_failures(|id| self.order.contains(&id));
         self.reputations.retain(|id, _| self.order.contains(id));
         self.acceptors.retain(|id| self.order.contains(id));

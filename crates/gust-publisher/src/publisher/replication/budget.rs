@@ -52,10 +52,9 @@ impl CopyBudget {
             CopyClass::Requested => CAPACITY_SECONDS / 2,
             CopyClass::Spare => 0,
         };
-        let has_spare_uplink = self.estimate_uplink_rate() >= 2 * self.stream_bytes_per_second;
         let max_queue_duration = match class {
             CopyClass::Failover => Duration::MAX,
-            CopyClass::Backup if has_spare_uplink => STEP_TIMEOUT,
+            CopyClass::Backup if self.has_spare_uplink() => STEP_TIMEOUT,
             _ => SIGNIFICANT_DELAY,
         };
         let is_allowed = self.spent_bytes <= seconds * self.stream_bytes_per_second
@@ -86,6 +85,16 @@ impl CopyBudget {
             .map_or(INITIAL_STREAM_COUNT * stream_rate, |rate| {
                 rate.max(stream_rate)
             })
+    }
+
+    /// Returns whether the uplink carries a second copy of the stream.
+    pub fn has_spare_uplink(&self) -> bool {
+        self.estimate_uplink_rate() >= 2 * self.stream_bytes_per_second
+    }
+
+    /// Returns whether the uplink has carried all that was sent.
+    pub fn is_drained(&self, now: Instant) -> bool {
+        self.busy_until <= now
     }
 
     /// Returns whether the uplink has nearly carried what was sent.

@@ -17,7 +17,7 @@ use gust_log::{
     BroadcastId, ChannelId, HOME_COUNT, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, SaveState,
     Signed, Statement, StorageReceipt, count_domains,
 };
-use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant};
 
 pub(super) use self::holder_check::Findings;
 use self::holder_check::HolderCheck;
@@ -460,16 +460,30 @@ impl Spool {
                     part: part.clone(),
                     is_final: part.header.position == last.position,
                 });
-            for message in (vouch.clone().into_iter().chain(index))
-                .map(ArchiveMessage::Statement)
-                .chain(stores)
-            {
-                output.outbox.send(connection, message, Priority::Bulk);
-            }
+            let statements =
+                (vouch.clone().into_iter().chain(index)).map(ArchiveMessage::Statement);
+            (self.offers).queue_messages(connection, statements.chain(stores));
         }
         // The relays keep the prefix as a partial segment, in case they hold nothing longer.
         if segment.is_torn {
+            self.offers.send_messages(now, None, &mut output.outbox);
             self.remove_segment(now, sequence, output);
+        }
+    }
+
+    /// Sends the segments that have been read. On a narrow uplink, copies of saved segments yield to the live
+    /// parts of `budget`, unless a save waits behind them or the spool is filling.
+    pub fn send_uploads(
+        &mut self,
+        now: Instant,
+        budget: Option<&mut CopyBudget>,
+        output: &mut Output,
+    ) {
+        if self.offers.has_unsent() {
+            let is_urgent = self.byte_count > self.max_bytes / 2
+                || (self.segments.values()).any(|segment| segment.is_overdue && !segment.is_saved);
+            let budget = budget.filter(|budget| !is_urgent && !budget.has_spare_uplink());
+            (self.offers).send_messages(now, budget, &mut output.outbox);
         }
     }
 

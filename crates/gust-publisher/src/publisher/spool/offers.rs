@@ -2,11 +2,12 @@
 //!
 //! They yield to live delivery: receipts clock a window that grows only while live parts are prompt.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
-use gust_wire::{ConnectionId, Instant};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, Message, Outbox, Priority, measure_frame};
 
 use super::{RECEIPT_TIMEOUT, Segment};
 use crate::publisher::homes::{Home, Homes, Role};
@@ -16,6 +17,8 @@ use crate::publisher::replication::{CopyBudget, CopyClass};
 const SAVE_TIMEOUT: Duration = Duration::from_secs(7);
 /// An offer fails if it is slower than this, beyond [`RECEIPT_TIMEOUT`].
 const MIN_BYTES_PER_MS: u64 = 250;
+/// A paced upload sends a part at least this often, however busy the uplink is.
+const MAX_PACING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a further copy gives a segment, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,12 +37,16 @@ enum Need {
     SpareCopy,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Offer {
     sequence: u64,
     connection: ConnectionId,
     deadline: Instant,
+    /// The time from the last message to the deadline.
+    timeout: Duration,
     is_sent: bool,
+    /// The messages that wait for the uplink.
+    unsent: VecDeque<Message>,
 }
 
 /// The uploads in progress, at most one for each link.
@@ -47,6 +54,8 @@ struct Offer {
 pub(super) struct Offers {
     offers: Vec<Offer>,
     window: usize,
+    /// When an upload last sent a message.
+    sent_at: Instant,
     rng: Rng,
 }
 
@@ -55,6 +64,7 @@ impl Offers {
         Self {
             offers: Vec::new(),
             window: 1,
+            sent_at: Instant::default(),
             rng,
         }
     }
@@ -107,7 +117,9 @@ impl Offers {
             sequence,
             connection,
             deadline: now + timeout,
+            timeout,
             is_sent: false,
+            unsent: VecDeque::new(),
         });
         Some(sequence)
     }
@@ -123,6 +135,46 @@ impl Offers {
                 (!std::mem::replace(&mut offer.is_sent, true)).then_some(offer.connection)
             })
             .collect()
+    }
+
+    /// Queues `messages` for the offer on `connection`.
+    pub fn queue_messages(
+        &mut self,
+        connection: ConnectionId,
+        messages: impl Iterator<Item = ArchiveMessage>,
+    ) {
+        if let Some(offer) = (self.offers.iter_mut()).find(|offer| offer.connection == connection) {
+            offer.unsent.extend(messages.map(Message::from));
+        }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.offers.iter().any(|offer| !offer.unsent.is_empty())
+    }
+
+    /// Sends the queued messages. With a `budget`, each waits until the uplink is drained, or for
+    /// [`MAX_PACING_INTERVAL`].
+    pub fn send_messages(
+        &mut self,
+        now: Instant,
+        mut budget: Option<&mut CopyBudget>,
+        outbox: &mut Outbox,
+    ) {
+        for offer in &mut self.offers {
+            while let Some(message) = offer.unsent.front() {
+                offer.deadline = now + offer.timeout;
+                if let Some(budget) = budget.as_deref_mut() {
+                    if !budget.is_drained(now) && now - self.sent_at < MAX_PACING_INTERVAL {
+                        break;
+                    }
+                    budget.record_sent(now, measure_frame(message) as u64);
+                }
+                if let Some(message) = offer.unsent.pop_front() {
+                    self.sent_at = now;
+                    outbox.send(offer.connection, message, Priority::Bulk);
+                }
+            }
+        }
     }
 
     pub fn handle_receipt(&mut self, sequence: u64, connection: ConnectionId) {
@@ -154,16 +206,16 @@ impl Offers {
     /// Keeps the links of the offers open, and returns the sequences of those that have timed out.
     pub fn expire_offers(&mut self, now: Instant, homes: &mut Homes) -> Vec<u64> {
         let mut expired = Vec::new();
-        for offer in self.offers.clone() {
-            match homes.get_holder_mut(offer.connection) {
-                Some(home) if home.is_responsive(now) && now < offer.deadline => {
-                    home.mark_needed(now)
-                }
+        let offers = self.offers.iter();
+        let offers = offers.map(|offer| (offer.sequence, offer.connection, offer.deadline));
+        for (sequence, connection, deadline) in Vec::from_iter(offers) {
+            match homes.get_holder_mut(connection) {
+                Some(home) if home.is_responsive(now) && now < deadline => home.mark_needed(now),
                 Some(home) if home.is_responsive(now) => {
-                    self.handle_failure(now, offer.sequence, home);
-                    expired.push(offer.sequence);
+                    self.handle_failure(now, sequence, home);
+                    expired.push(sequence);
                 }
-                _ => drop(self.remove_offer(offer.sequence, offer.connection)),
+                _ => drop(self.remove_offer(sequence, connection)),
             }
         }
         expired
