@@ -9,7 +9,7 @@ use gust_wire::{Instant, LocalHealth, RetryBudget, TokenBucket};
 
 /// Operations a second that a class gets from an idle relay: about a tenth of a core.
 const MAX_OPERATION_RATE: u64 = 2000;
-/// The same for repair's downloads, which restore copies against a deadline and check a signature for each part.
+/// The same for backlogs and repair's downloads, which make copies against a deadline and check a signature for each part.
 const MAX_DOWNLOAD_OPERATION_RATE: u64 = 12_000;
 /// Operations a second that a class always gets, so that none starves.
 const MIN_OPERATION_RATE: u64 = 50;
@@ -29,6 +29,10 @@ const RETRY_RATE_PER_CHANNEL: u64 = 1;
 const MIN_RETRY_RATE: u64 = 24;
 /// Unused retries are saved for this long, which pays for replacing every upstream once.
 const RETRY_BURST: Duration = Duration::from_secs(4);
+
+/// Longest pause of a publisher's backlog. It then costs a quarter of its live stream, and a pause that an
+/// overload has caused ends soon after it.
+const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(4);
 
 /// A late relay extends a timeout by at most this much, since the peer may really be dead.
 const MAX_EXTENSION: Duration = Duration::from_secs(3);
@@ -70,7 +74,7 @@ impl WorkClass {
 
     fn get_max_rate(self) -> u64 {
         match self {
-            Self::RepairDownload => MAX_DOWNLOAD_OPERATION_RATE,
+            Self::Backlog | Self::RepairDownload => MAX_DOWNLOAD_OPERATION_RATE,
             _ => MAX_OPERATION_RATE,
         }
     }
@@ -106,6 +110,8 @@ pub struct Budgets {
     download_rate: u64,
     /// The bytes of repair's downloads, at [`Self::get_background_downlink`].
     repair_downlink: TokenBucket,
+    /// When the rate of [`WorkClass::Backlog`] will have paid for the uploads so far.
+    backlog_paid_at: Instant,
 }
 
 impl Default for Budgets {
@@ -118,6 +124,7 @@ impl Default for Budgets {
             retries: RetryBudget::new(MIN_RETRY_RATE, MIN_RETRY_RATE * RETRY_BURST.as_secs()),
             buckets: WorkClass::ALL
                 .map(|class| TokenBucket::new(class.get_max_rate(), class.get_max_rate())),
+            backlog_paid_at: Instant::default(),
             cpu_percent: 0,
             download_rate: u64::MAX,
             repair_downlink: TokenBucket::new(
@@ -233,13 +240,27 @@ impl Budgets {
     /// A count above one second of the class's rate is charged as that second.
     pub fn try_acquire(&mut self, now: Instant, class: WorkClass, operation_count: u64) -> bool {
         let limit = match class {
-            WorkClass::Backlog | WorkClass::Repair => (self.download_rate / 2).max(1),
+            WorkClass::Repair => (self.download_rate / 2).max(1),
             _ => u64::MAX,
         };
         let rate = self.compute_rate(now, class).min(limit);
         let bucket = &mut self.buckets[class as usize];
         bucket.set_rate(rate);
         bucket.try_acquire(now, operation_count.min(rate))
+    }
+
+    /// Charges an uploaded segment to the spare CPU time and downlink, and returns for how long its publisher must
+    /// pause its backlog. The pauses are turns in one queue, so together the publishers use the whole rate.
+    pub fn charge_backlog(&mut self, now: Instant, part_count: u64, byte_count: u64) -> Duration {
+        let rate = self.compute_rate(now, WorkClass::Backlog);
+        let bytes_per_second = (self.get_background_downlink()).max(DOWNLOAD_BYTES_PER_OPERATION);
+        let to_duration = |count: u64, rate: u64| Duration::from_micros(count * 1_000_000 / rate);
+        let duration = to_duration(part_count + byte_count / BYTES_PER_OPERATION, rate)
+            .max(to_duration(byte_count, bytes_per_second));
+        let burst = to_duration(MAX_OPERATION_RATE.min(rate), rate);
+        self.backlog_paid_at =
+            (self.backlog_paid_at.max(now) + duration).min(now + burst + MAX_BACKLOG_PAUSE);
+        self.backlog_paid_at - (now + burst)
     }
 
     /// Like [`Self::try_acquire`], for a download of `byte_count` whose parts take `operation_count` to verify.
@@ -315,6 +336,34 @@ mod tests {
         let mut budgets = Budgets::default();
         budgets.record_wakeup(START, START - Duration::from_secs(10));
         assert_eq!(count_grants(&mut budgets, WorkClass::Backlog), 50);
+    }
+
+    /// Returns the segments a second that 500 publishers upload from 5 s after a pause, as their pauses allow.
+    fn measure_backlog_rate(cpu_percent: u8) -> u64 {
+        let mut budgets = Budgets::default();
+        budgets.record_cpu_load(cpu_percent);
+        budgets.record_wakeup(
+            START - Duration::from_secs(7),
+            START - Duration::from_secs(40),
+        );
+        let (mut due_times, mut segment_count) = ([Instant::default(); 500], 0);
+        for step in 0..2200 {
+            let now = START - Duration::from_secs(7) + Duration::from_millis(10 * step);
+            for due_at in due_times.iter_mut().filter(|due_at| **due_at <= now) {
+                *due_at = now + budgets.charge_backlog(now, 20, 12_500);
+                segment_count += u64::from(step >= 1200);
+            }
+        }
+        segment_count / 10
+    }
+
+    #[test]
+    fn backlogs_take_the_spare_cpu_time_soon_after_an_outage() {
+        let rates = [10, 100].map(measure_backlog_rate);
+        assert!(
+            (550..=650).contains(&rates[0]) && rates[1] <= 150,
+            "{rates:?}"
+        );
     }
 
     #[test]

@@ -152,12 +152,3 @@ fn known_issue_withholding_homes_on_long_lossy_paths_stall_viewers() {
         report.figures.live_share.unwrap() >= 0.999
     });
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_sudden_cpu_starvation_stalls_viewers_before_parts_lengthen() {
-    for seed in 1..=24 {
-        let report = crate::long_parts::simulate_starvation(seed);
-        assert!(report.passed, "known issue: {report}");
-    }
-}

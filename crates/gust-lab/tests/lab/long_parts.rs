@@ -12,7 +12,7 @@ fn read_with_default_parts(name: &str) -> String {
 }
 
 /// Simulates `outage-small`, and judges the time in which relays have a fiftieth of a core too.
-pub fn simulate_starvation(seed: u64) -> Report {
+fn simulate_starvation(seed: u64) -> Report {
     let text = read_with_default_parts("outage-small").replace("live_exempt_s = [10, 12]", "");
     simulate_text(&text.replace("\nseed = 1\n", &format!("\nseed = {seed}\n")))
 }
@@ -30,6 +30,14 @@ fn viewers_stay_live_while_relays_are_starved() {
             is_recovered && !is_violated(&report, Property::P4),
             "{report}"
         );
+    }
+}
+
+#[test]
+fn sudden_cpu_starvation_stalls_no_viewer() {
+    for seed in 1..=24 {
+        let report = simulate_starvation(seed);
+        assert!(report.passed, "{report}");
     }
 }
 

@@ -331,8 +331,9 @@ impl Catalog {
     }
 
     /// Returns the next request for the store. `now` may be that of the latest call.
-    pub fn poll_disk_request(&mut self, now: Instant) -> Option<DiskRequest> {
+    pub fn poll_disk_request(&mut self, now: Instant, cpu_percent: u8) -> Option<DiskRequest> {
         self.disk.pop().or_else(|| {
+            self.disk.record_cpu_load(cpu_percent);
             self.disk
                 .start_requests(now, self.read_retention_clock(now));
             self.disk.pop()

@@ -1,7 +1,8 @@
 //! The order of disk work: current saves, then readers, then backlogs and repair.
 //!
 //! A store executes requests in order, so the lower classes are held back here. Each may have a few
-//! megabytes in the store, and only one request while current saves are slow.
+//! megabytes in the store, and only one request while current saves are slow. A busy relay also starts all
+//! but its readers' requests in groups, which share a wakeup and an fsync. See `journal/recovery-under-load.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,6 +15,10 @@ use super::disk::{DiskRequest, DiskResponse};
 const MAX_READ_BYTES: u64 = 16 << 20;
 /// A current save that takes this long shows a saturated disk. Its receipt is due after twice that.
 const SAVE_DELAY_LIMIT: Duration = Duration::from_secs(1);
+/// From this CPU load, a group of requests starts at most once in [`GROUP_INTERVAL`]. An fsync for each write takes a fifth of a
+/// relay's CPU time.
+const GROUP_CPU_PERCENT: u8 = 30;
+const GROUP_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A kind of disk work, highest priority first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +43,9 @@ pub struct DiskQueue {
     /// Indexed by [`DiskClass`].
     classes: [ClassQueue; 3],
     ready: VecDeque<DiskRequest>,
+    is_grouping: bool,
+    /// When the latest group was started.
+    grouped_at: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +62,10 @@ impl DiskQueue {
         self.classes[class as usize]
             .waiting
             .push_back((request, byte_count));
+    }
+
+    pub fn record_cpu_load(&mut self, percent: u8) {
+        self.is_grouping = percent >= GROUP_CPU_PERCENT;
     }
 
     /// Returns the next request for the store.
@@ -88,14 +100,22 @@ impl DiskQueue {
     pub fn start_requests(&mut self, now: Instant, retention_seconds: u64) {
         let is_saturated = self.measure_save_delay(now) >= SAVE_DELAY_LIMIT;
         let read_limit = if is_saturated { 0 } else { MAX_READ_BYTES };
-        for (class, limit) in self
-            .classes
-            .iter_mut()
-            .zip([u64::MAX, read_limit, read_limit / 4])
-        {
+        let is_group_due = !self.is_grouping || now - self.grouped_at >= GROUP_INTERVAL;
+        let limits = [
+            (u64::MAX, true),
+            (read_limit, false),
+            (read_limit / 4, true),
+        ];
+        for (class, (limit, is_grouped)) in self.classes.iter_mut().zip(limits) {
+            if is_grouped && !is_group_due {
+                continue;
+            }
             while let Some((mut request, byte_count)) =
                 class.waiting.pop_front_if(|_| class.started_bytes <= limit)
             {
+                if is_grouped {
+                    self.grouped_at = now;
+                }
                 let key = match &mut request {
                     DiskRequest::Write {
                         token,
@@ -150,6 +170,22 @@ mod tests {
             _ => unreachable!("the tests queue only reads and writes"),
         };
         std::iter::from_fn(|| queue.pop()).map(get_token).collect()
+    }
+
+    #[test]
+    fn a_busy_relay_starts_groups_of_requests_and_delays_no_reader() {
+        let (mut queue, start) = (DiskQueue::default(), Instant::from_micros(1_000_000));
+        queue.record_cpu_load(GROUP_CPU_PERCENT);
+        push_reads(&mut queue, DiskClass::Current, 0..1);
+        assert_eq!(start_tokens(&mut queue, start), [0]);
+        push_reads(&mut queue, DiskClass::Current, 1..3);
+        push_reads(&mut queue, DiskClass::Read, 3..4);
+        push_reads(&mut queue, DiskClass::Background, 4..5);
+        assert_eq!(start_tokens(&mut queue, start + GROUP_INTERVAL / 2), [3]);
+        assert_eq!(start_tokens(&mut queue, start + GROUP_INTERVAL), [1, 2, 4]);
+        queue.record_cpu_load(GROUP_CPU_PERCENT - 1);
+        push_reads(&mut queue, DiskClass::Current, 5..6);
+        assert_eq!(start_tokens(&mut queue, start + GROUP_INTERVAL), [5]);
     }
 
     #[test]

@@ -79,6 +79,8 @@ pub struct Archive {
     /// The time of the latest call.
     now: Instant,
     next_tick_at: Instant,
+    /// The CPU load at the latest call.
+    cpu_percent: u8,
 }
 
 #[derive(Debug)]
@@ -133,6 +135,7 @@ impl Archive {
             events: VecDeque::new(),
             now: now.instant,
             next_tick_at: now.instant + TICK_INTERVAL,
+            cpu_percent: 0,
             catalog,
         };
         let channels = [
@@ -380,7 +383,7 @@ impl Archive {
 
     /// Returns the next request for the store.
     pub fn poll_disk_request(&mut self) -> Option<DiskRequest> {
-        self.catalog.poll_disk_request(self.now)
+        self.catalog.poll_disk_request(self.now, self.cpu_percent)
     }
 
     /// Processes a response from the store.
@@ -400,7 +403,7 @@ impl Archive {
         context: &mut ArchiveContext,
         step: impl FnOnce(&mut Protocols, &mut Environment),
     ) {
-        self.now = context.now.instant;
+        (self.now, self.cpu_percent) = (context.now.instant, context.budgets.cpu_percent());
         let mut environment = Environment {
             now: context.now,
             outbox: context.outbox,

@@ -1,7 +1,6 @@
 //! The publisher's side of the archive: from live parts and uploads to receipts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelVerifier, Part, Rejection, SecretKey, Signed,
@@ -13,14 +12,10 @@ use super::assembly::{Assembler, DISCARD_TIMEOUT, is_linked};
 use super::catalog::{Origin, is_backlog};
 use super::disk::measure_part;
 use super::environment::Environment;
-use crate::WorkClass;
 
-/// Beyond the budget, all backlogs together get one operation in this time: two typical segments a second.
-const PAUSE_PER_OPERATION: Duration = Duration::from_millis(50);
 /// The lowest limit on assembly. Past it every channel loses parts, and its incomplete segments keep the limit
 /// exceeded. The newest parts are also in the live cache, so they usually take no memory of their own.
 const MIN_ASSEMBLY_BYTES: u64 = 32 << 20;
-const MAX_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct Saves {
@@ -31,8 +26,6 @@ pub(super) struct Saves {
     published_channels: BTreeMap<ConnectionId, Vec<ChannelId>>,
     uploads: BTreeMap<ConnectionId, Upload>,
     upload_bytes: u64,
-    /// When the publisher that was paused last may resume its backlog.
-    paused_until: Instant,
 }
 
 /// The segment that a connection is sending by `Store`.
@@ -53,7 +46,6 @@ impl Saves {
             published_channels: BTreeMap::new(),
             uploads: BTreeMap::new(),
             upload_bytes: 0,
-            paused_until: Instant::default(),
         }
     }
 
@@ -173,7 +165,7 @@ impl Saves {
         upload.updated_at = now.instant;
         if is_final {
             if is_backlog(now, position.sequence) {
-                self.charge_backlog(environment, connection, &upload);
+                charge_backlog(environment, connection, &upload);
             }
             environment.catalog.write_segment(now, upload.parts, origin);
         } else {
@@ -233,31 +225,6 @@ impl Saves {
         }
     }
 
-    /// An upload that has arrived is always stored. Beyond the budget, its publisher gets a turn
-    /// behind the others that wait.
-    fn charge_backlog(
-        &mut self,
-        environment: &mut Environment,
-        connection: ConnectionId,
-        upload: &Upload,
-    ) {
-        let (now, operation_count) = (
-            environment.now.instant,
-            upload.parts.len() as u64 + upload.byte_count / 50_000,
-        );
-        if !environment
-            .budgets
-            .try_acquire(now, WorkClass::Backlog, operation_count)
-        {
-            let turn_at = self.paused_until.max(now) + PAUSE_PER_OPERATION * operation_count as u32;
-            self.paused_until = turn_at.min(now + MAX_PAUSE);
-            let delay_ms = (self.paused_until - now).as_millis() as u16;
-            environment
-                .outbox
-                .send_control(connection, ArchiveMessage::PauseBacklog { delay_ms });
-        }
-    }
-
     fn take_upload(&mut self, connection: ConnectionId) -> Option<Upload> {
         self.uploads
             .remove(&connection)
@@ -279,6 +246,15 @@ impl Saves {
             }
         }
         recipients
+    }
+}
+
+/// An upload that has arrived is always stored. Beyond the budget, its publisher gets a turn behind the others that wait.
+fn charge_backlog(environment: &mut Environment, connection: ConnectionId, upload: &Upload) {
+    let (now, part_count) = (environment.now.instant, upload.parts.len() as u64);
+    let pause = (environment.budgets).charge_backlog(now, part_count, upload.byte_count);
+    if let delay_ms @ 1.. = pause.as_millis() as u16 {
+        (environment.outbox).send_control(connection, ArchiveMessage::PauseBacklog { delay_ms });
     }
 }
 
