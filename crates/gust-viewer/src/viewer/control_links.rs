@@ -162,6 +162,11 @@ impl ControlLinks {
         (self.introduction.iter_mut()).for_each(|introduction| introduction.record_crowd());
     }
 
+    /// Allows the next paced dial at `instant`, unless it is due earlier.
+    pub fn advance_next_dial(&mut self, instant: Instant) {
+        self.next_dial_at = self.next_dial_at.min(instant);
+    }
+
     pub fn take_rejoin(&mut self) -> bool {
         std::mem::take(&mut self.has_rejoined)
     }
@@ -303,6 +308,7 @@ impl Pool {
             return self.cancel_dials(now.instant, now.instant);
         }
         self.renew_links(now);
+        self.redial_busy_relay(now);
         while let Some(address) = self.select_untried(now.instant, target, trial_count) {
             self.dial_candidate(now, address);
         }
@@ -440,6 +446,22 @@ impl Pool {
             )
         });
         best.map(|entry| entry.address)
+    }
+
+    /// Dials the relay that last refused, if no other has answered since. Its next refusal has the channel's records.
+    fn redial_busy_relay(&mut self, now: Now) {
+        let (state, instant) = (&self.control_links, now.instant);
+        if let Some(address) = self.find_last_busy_relay(instant, REDIAL_PERIOD)
+            && instant >= state.next_dial_at
+            && self.is_isolated(instant)
+            && (state.candidates.iter()).any(|entry| {
+                entry.address == address
+                    && entry.is_due(instant, REDIAL_PERIOD)
+                    && self.is_available(instant, &entry.contact)
+            })
+        {
+            self.dial_candidate(now, address);
+        }
     }
 
     /// Dials the bootstrap relay or earlier source that has waited longest. In a partition, every third dial

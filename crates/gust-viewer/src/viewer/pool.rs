@@ -220,7 +220,18 @@ impl Pool {
         let is_excused = is_isolated || self.local_health.is_late(now);
         let timeout =
             (REPLY_TIMEOUT * (1 + u32::from(is_excused))).max(self.handshake_duration * 2);
+        // Repeated SYNs of dozens of probes would all arrive at the end of an outage.
+        let probe_timeout = if is_isolated {
+            self.get_hedge_delay()
+        } else {
+            timeout
+        };
         let is_overdue = |link: &Link| {
+            let timeout = if link.is_probe {
+                probe_timeout
+            } else {
+                timeout
+            };
             link.is_silent_for(now, timeout)
                 && (!link.is_connected()
                     || !is_isolated && now - self.resumed_at >= REPLY_TIMEOUT / 2)
@@ -420,12 +431,24 @@ impl Pool {
 
     /// Closes the dial at `index`, which its relay refused as busy.
     pub fn close_refused_link(&mut self, now: Instant, index: usize, retry_after: Duration) {
+        // A relay that was silent for so long has only just resumed, and refuses the dial for its age.
+        if self.links[index].is_silent_for(now, HEDGE_DELAY) {
+            self.control_links
+                .advance_next_dial(now + REDIAL_DELAY.mul_f64(self.rng.f64()));
+            return self.close_link(now, index, REDIAL_DELAY);
+        }
         let address = self.links[index].address;
         self.busy_relays.retain(|&(other, _)| other != address);
         self.busy_relays.push((address, now));
         self.handle_refusal(now);
         let backoff = self.draw_retry_delay(retry_after);
         self.close_link(now, index, backoff);
+    }
+
+    /// Returns the relay that last refused a dial, if that was at least `age` ago.
+    pub fn find_last_busy_relay(&self, now: Instant, age: Duration) -> Option<AddressKey> {
+        let &(address, refused_at) = self.busy_relays.last()?;
+        (now - refused_at >= age).then_some(address)
     }
 
     pub fn count_busy_relays(&self) -> usize {
