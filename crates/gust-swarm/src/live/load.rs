@@ -32,9 +32,10 @@ const FEED_WORK: usize = 8;
 /// With fewer viewers, or feeds as a home, a busy CPU has another cause, which refusing them would
 /// not relieve.
 const MIN_COUNT: usize = 16;
-/// The CPU load up to which channels are added while they are most of the work. The rest is left to
-/// their viewers, and half of it to channels that another home has admitted.
-const NEW_CHANNEL_PERCENT: u64 = 86;
+/// The CPU load up to which channels are added while they are most of the work. The rest is left to their viewers.
+const NEW_CHANNEL_PERCENT: u64 = 78;
+/// Further load for a channel that a subscriber needs. Channels alone must not reach [`NEW_CLIENT_PERCENT`].
+const REQUESTED_CHANNEL_PERCENT: u64 = 7;
 /// Share of each direction's bandwidth that channels may take. Their keyframes, their repair and
 /// the homes that a publisher pushes to are not spread evenly.
 const CHANNEL_BANDWIDTH_PERCENT: u64 = 60;
@@ -206,7 +207,7 @@ impl Load {
         let total = &self.total;
         let feed_count = total.active_feed_count + total.starting_feed_count;
         let work = total.count_active_work() + FEED_WORK * total.starting_feed_count;
-        let extra_percent = u64::from(is_requested) * (100 - NEW_CHANNEL_PERCENT) / 2;
+        let extra_percent = u64::from(is_requested) * REQUESTED_CHANNEL_PERCENT;
         let cpu_limit = if FEED_WORK * feed_count * 2 > work {
             NEW_CHANNEL_PERCENT + extra_percent
         } else {
