@@ -14,7 +14,7 @@ use super::format::{TrackFormat, VIDEO_TRACK_ID, encode_formats};
 use super::fragmenter::Cut;
 use super::picture::{Picture, PictureKind, TimedPicture};
 use super::report::{TransmuxWarning, Warnings};
-use super::timing::VideoClock;
+use super::timing::{MAX_FRAME_DURATION_MS, VideoClock};
 use crate::mp4::{Run, Sample, encode_fragment};
 
 /// A cut is published without a track that is this late.
@@ -103,8 +103,7 @@ pub(super) struct RenditionMuxer {
     waiting_since: Option<Instant>,
     /// `None` is the default.
     timeout: Option<Duration>,
-    /// Presentation minus decode time at the main track's last sync picture.
-    main_delay_ms: i32,
+    main_delay: ReorderDelay,
     /// The renditions of the manifest in `init`, with their own inits.
     members: Vec<(Member, Bytes)>,
     init: Bytes,
@@ -128,7 +127,7 @@ enum Member {
 #[derive(Debug, Default)]
 struct SecondaryTrack {
     clock: VideoClock,
-    delay_ms: i32,
+    delay: ReorderDelay,
     pending: VecDeque<PendingPicture>,
     pending_size: usize,
     /// The order time of the newest picture.
@@ -254,12 +253,13 @@ impl RenditionMuxer {
     pub fn encode_cuts(&mut self, now: Option<Instant>, warnings: &mut Warnings) {
         while let Some((cut, due_at)) = self.cuts.front() {
             if let Some(run) = cut.video.as_ref().filter(|run| run.samples[0].is_sync) {
-                self.main_delay_ms = run.samples[0].composition_offset;
+                self.main_delay
+                    .record_keyframe(run.start, run.samples[0].composition_offset);
             }
             let span = cut
                 .video
                 .as_ref()
-                .map(|run| Span::new(run, self.main_delay_ms));
+                .map(|run| Span::new(run, self.main_delay.duration_ms));
             if let Some((span, now)) = span.zip(now) {
                 let waited = now.saturating_duration_since(*self.waiting_since.get_or_insert(now));
                 // A track that is slower than real time keeps no single cut waiting for long.
@@ -270,10 +270,15 @@ impl RenditionMuxer {
                 let allowance = self.startup_delay.max(reorder_delay.min(timeout));
                 let waited = waited.max(lateness.saturating_sub(allowance));
                 let is_full = self.measure_waiting_duration() >= MAX_WAITING_DURATION;
+                let still_ms = self.find_still_ms();
+                let is_awaited = |track: &SecondaryTrack| {
+                    track.is_awaited(span)
+                        && !still_ms.is_some_and(|still_ms| track.has_reached(still_ms, MARGIN_MS))
+                };
                 for (source, track) in self
                     .tracks
                     .iter_mut()
-                    .filter(|(_, track)| track.is_awaited(span))
+                    .filter(|(_, track)| is_awaited(track))
                 {
                     let is_starting =
                         cut.sequence_number == 1 && matches!(source, TrackSource::Transcoder(_));
@@ -319,13 +324,21 @@ impl RenditionMuxer {
         }
     }
 
+    /// Returns the decode time of the first waiting picture that is a still. A transcoder holds those that are
+    /// presented later until the still ends.
+    fn find_still_ms(&self) -> Option<u64> {
+        let mut runs = self.cuts.iter().filter_map(|(cut, _)| cut.video.as_ref());
+        runs.find_map(|run| Some(Span::new(run, 0)).filter(|span| span.is_still))
+            .map(|span| span.last_ms)
+    }
+
     /// Decides which tracks are late at `cut`, and emits the deferred fragments of the others.
     fn update_late_tracks(&mut self, cut: &Cut) {
         let Some(span) = self.last_span else {
             return;
         };
         let margin_ms = if span.is_still {
-            STILL_MARGIN_MS
+            STILL_MARGIN_MS.max(self.main_delay.duration_ms.max(0) as u64 + MARGIN_MS)
         } else {
             MARGIN_MS
         };
@@ -608,6 +621,27 @@ impl TrackSource {
     }
 }
 
+/// Presentation minus decode time at a track's keyframes.
+#[derive(Debug, Default)]
+struct ReorderDelay {
+    duration_ms: i32,
+    /// The decode time and the offset of the last one.
+    last_keyframe: Option<(u64, i32)>,
+}
+
+impl ReorderDelay {
+    /// Ignores a single long offset: with B-frames, the keyframe that ends a still is decoded at its start.
+    fn record_keyframe(&mut self, time_ms: u64, offset_ms: i32) {
+        let is_usual = |(last_ms, last_offset_ms): (u64, i32)| {
+            last_ms != time_ms && offset_ms.abs_diff(last_offset_ms) <= MAX_FRAME_DURATION_MS as u32
+        };
+        let last_keyframe = self.last_keyframe.replace((time_ms, offset_ms));
+        if last_keyframe.is_none_or(is_usual) || offset_ms < self.duration_ms {
+            self.duration_ms = offset_ms;
+        }
+    }
+}
+
 /// The order times of a cut's first and last picture, and of its end.
 #[derive(Debug, Clone, Copy)]
 struct Span {
@@ -658,7 +692,7 @@ impl SecondaryTrack {
             _ => None,
         };
         if format.is_some() {
-            self.delay_ms = composition_offset;
+            self.delay.record_keyframe(decode_time, composition_offset);
         }
         if let Some(previous) = self.pending.back_mut() {
             previous.sample.duration = (decode_time - previous.decode_time)
@@ -674,7 +708,7 @@ impl SecondaryTrack {
         };
         let order_time_ms = *self
             .progress_ms
-            .insert(decode_time.saturating_add_signed(self.delay_ms.into()));
+            .insert(decode_time.saturating_add_signed(self.delay.duration_ms.into()));
         self.pending.push_back(PendingPicture {
             sample,
             decode_time,

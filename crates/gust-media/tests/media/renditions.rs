@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use gust_log::Manifest;
 use gust_media::PlayedPart;
-use gust_media::transmux::{MediaChunk, Tag, TrackKind, TransmuxWarning, Transmuxer};
+use gust_media::transmux::{
+    DEFAULT_RENDITION_TIMEOUT, MediaChunk, Tag, TrackKind, TransmuxWarning, Transmuxer, parse_tag,
+};
 
 use crate::server::{STREAM_KEY, Server};
 use crate::support::*;
@@ -409,6 +411,59 @@ fn a_track_that_holds_its_last_pictures_through_a_still_keeps_its_sound() {
     assert_eq!(list_omitted_ms(&chunks), [0; 0]);
     let expected = decode_frames(&encode_clip(&format!("-s 80x46 {options}")));
     assert!(decode_frames(&play_renditions(&chunks, |_| "46p")) == expected);
+}
+
+#[test]
+fn a_transcode_of_b_frames_survives_a_still() {
+    for keyframe_interval in [30, 60, 999] {
+        let options =
+            format!("-t 12 -g {keyframe_interval} -vf select='not(between(t,2,7))' -vsync vfr");
+        let clip = encode_clip(&format!("{options} -x264-params bframes=3:b-adapt=0"));
+        let transcode = encode_clip(&format!("{options} -an -bf 0 -s 64x36"));
+        let tags = read_tags(&clip);
+        // The transcode has the source's presentation times, and a picture appears once they have been decoded.
+        let first = tags
+            .iter()
+            .find(|tag| tag.kind == TrackKind::Video && tag.body[1] == 1);
+        let delay_ms = u32::from(first.unwrap().body[4]);
+        let mut outputs = (read_tags(&transcode).into_iter())
+            .flat_map(|tag| {
+                parse_tag(&Tag {
+                    timestamp_ms: tag.timestamp_ms + delay_ms,
+                    ..tag
+                })
+                .unwrap()
+            })
+            .peekable();
+        let (mut transmuxer, start) = (Transmuxer::new(Duration::from_millis(50)), Instant::now());
+        transmuxer.configure_renditions(&[36], DEFAULT_RENDITION_TIMEOUT);
+        for tag in tags {
+            let now = start + Duration::from_millis(tag.timestamp_ms.into());
+            transmuxer.push_tag(tag, now).unwrap();
+            while let Some(picture) = transmuxer.poll_source_picture() {
+                while let Some(frame) =
+                    outputs.next_if(|it| u64::from(it.timestamp_ms) <= picture.time_ms + 2)
+                {
+                    transmuxer.push_transcoded(36, Ok((frame, Default::default())), now);
+                }
+            }
+        }
+        for frame in outputs {
+            transmuxer.push_transcoded(36, Ok((frame, Default::default())), start);
+        }
+        transmuxer.flush();
+        assert_eq!(transmuxer.poll_warning(), None, "{keyframe_interval}");
+        let chunks = Vec::from_iter(std::iter::from_fn(|| transmuxer.poll_chunk()));
+        let frames = decode_frames(&play_renditions(&chunks, |_| "36p"));
+        assert!(
+            frames.video == decode_frames(&transcode).video,
+            "{keyframe_interval}"
+        );
+        assert!(
+            frames.audio == decode_frames(&clip).audio,
+            "{keyframe_interval}"
+        );
+    }
 }
 
 #[test]
