@@ -34,6 +34,8 @@ pub struct Fetcher {
     unconfirmed_show: Option<BroadcastId>,
     /// A wait for relays has timed out, so what they could only confirm is not waited for again.
     has_timed_out: bool,
+    /// The range has been shortened by a last segment that was still open.
+    has_open_end: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +68,7 @@ impl Fetcher {
             needs_quorum: false,
             unconfirmed_show: None,
             has_timed_out: false,
+            has_open_end: false,
         }
     }
 
@@ -141,7 +144,8 @@ impl Fetcher {
         Selector {
             shows: (self.range.broadcasts()).list_shows(self.range.control().floor()),
             start_sequences: self.range.estimate_start_sequences(),
-            unsaved_sequence: self.range.estimate_last_sequence(),
+            // An end marker or a pause closes a segment before its second is over.
+            unsaved_sequence: self.range.estimate_last_sequence() + 1,
         }
     }
 
@@ -209,8 +213,9 @@ impl Fetcher {
             .and_then(|id| selector.find_show(id))
             .zip(self.sequences.clone())
             && let last_sequence =
-                (selector.unsaved_sequence).min(*selector.compute_range(show).end())
+                (selector.unsaved_sequence - 1).min(*selector.compute_range(show).end())
             && last_sequence > *sequences.end()
+            && !self.has_open_end
         {
             self.range.extend_to(now, &mut self.outbox, last_sequence);
             self.sequences = Some(*sequences.start()..=last_sequence);
@@ -235,6 +240,22 @@ impl Fetcher {
 
     fn take_item(&mut self, now: Now) -> Option<FetchItem> {
         let defect = self.range.peek_item(now, &mut self.outbox)?.get_defect();
+        // The second in which the fetch began belongs to an open show only if its segment is already closed.
+        let cursor = self.range.get_cursor();
+        if defect == Some(MissingReason::Unclosed)
+            && cursor >= self.range.estimate_last_sequence()
+            && matches!(
+                self.range.config().bounds,
+                Some([_, Bound::LastBroadcast | Bound::Show(_)])
+            )
+            && let Some(sequences) =
+                (self.sequences.as_mut()).filter(|range| *range.start() < cursor)
+        {
+            *sequences = *sequences.start()..=cursor - 1;
+            self.range.take_item(now, &mut self.outbox);
+            self.has_open_end = true;
+            return None;
+        }
         let reaction = select_reaction(defect, OutputKind::Fetch);
         if let Some((wait, reason)) = reaction.wait.zip(defect) {
             let awaits_relays = wait == WaitFor::Relays

@@ -85,3 +85,13 @@ fn recording_with_a_broadcast_of_another_show_is_no_whole_show() {
         assert_eq!(writer.write_show_end(show, &records).unwrap(), is_whole);
     }
 }
+
+#[test]
+fn fetch_of_an_open_show_has_a_segment_that_is_saved_in_its_first_second() {
+    let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 3591, 10, true));
+    let (counted, last) = parts.split_at(9 * PARTS_PER_SEGMENT);
+    add_show(&mut relays, &get_identity_key(), counted, Open, 0..5);
+    (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(last));
+    let (exit_code, fetched, _) = judge_fetch(&mut start_fetch(&relays, LAST_SHOW));
+    assert_eq!((exit_code, fetched), (0, parts));
+}
