@@ -477,3 +477,24 @@ fn own_broadcast_resumes_in_a_recording_only_after_an_explicitly_vouched_rival()
         assert_eq!(read_recording(&bytes, get_channel()).is_ok(), expected);
     }
 }
+
+#[test]
+fn a_conflict_proof_discredits_only_its_own_keys() {
+    let [first, second] = [(2, 0), (4, 1)]
+        .map(|(serial, variant)| sign_stream(serial, START + 9..=START + 9, variant).remove(0));
+    let proof = gust_log::ConflictProof {
+        first: first.header,
+        second: second.header,
+    };
+    for (serial, is_trusted) in [(1, true), (2, false), (3, true), (4, false), (5, true)] {
+        let bytes = write_recording(&sign_stream(serial, START..=START + 2, 0));
+        let mut contents = read_contents(&bytes).unwrap();
+        let record = gust_log::ControlRecord::Conflict(proof.clone());
+        assert_eq!(contents.control.apply_record(&record), Ok(true));
+        assert_eq!(
+            contents.check_trust().is_ok(),
+            is_trusted,
+            "serial {serial}"
+        );
+    }
+}

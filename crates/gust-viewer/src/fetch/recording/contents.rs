@@ -136,11 +136,16 @@ impl RecordingContents {
             .control
             .proof()
             .filter(|proof| proof.lower_serial() >= floor);
-        let floor = proof.map_or(floor, |proof| {
-            proof.first.serial().max(proof.second.serial()) + 1
-        });
+        let is_trusted = move |serial: u64| {
+            serial >= floor
+                && proof.is_none_or(|proof| {
+                    serial != proof.first.serial() && serial != proof.second.serial()
+                })
+        };
         self.segments.iter().filter(move |id| {
-            id.serial < floor && self.statements.find_vouch(id.link(), floor).is_none()
+            let voucher = || self.statements.find_vouch(id.link(), floor);
+            !is_trusted(id.serial)
+                && !voucher().is_some_and(|vouch| is_trusted(vouch.precedence().0))
         })
     }
 
