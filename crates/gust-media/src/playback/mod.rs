@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use gust_log::{Hash, Manifest, VerifiedPart};
+use gust_log::{BroadcastId, Hash, Manifest, VerifiedPart};
 use gust_viewer::Play;
 
 use crate::mp4::boxes::BoxBody;
@@ -44,6 +44,8 @@ pub struct PlayedPart {
     pub header_hash: Option<Hash>,
     /// The hash of the header that it links to.
     pub previous_hash: Option<Hash>,
+    /// The broadcast that it belongs to.
+    pub broadcast: Option<BroadcastId>,
 }
 
 impl PlayedPart {
@@ -66,6 +68,7 @@ impl PlayedPart {
             init,
             header_hash: Some(part.header.hash()),
             previous_hash: part.header.previous.map(|link| link.hash),
+            broadcast: Some(part.header.broadcast),
         }
     }
 }
@@ -167,6 +170,7 @@ pub struct FragmentAssembler {
     is_discontinuity_pending: bool,
     last_sequence_number: u32,
     last_header_hash: Option<Hash>,
+    last_broadcast: Option<BroadcastId>,
     /// Positions were skipped since the last part.
     is_gap_pending: bool,
     splicer: Splicer,
@@ -176,6 +180,9 @@ impl FragmentAssembler {
     /// Adds a part and returns the fragments that it completes. An error acts like a gap.
     pub fn push_part(&mut self, part: PlayedPart) -> Result<Vec<Fragment>, Mp4Error> {
         self.pushed_size += part.payload.len() as u64;
+        // After a vouched rival, a broadcast resumes at the next sequence, possibly between its keyframes.
+        let last_broadcast = std::mem::replace(&mut self.last_broadcast, part.broadcast);
+        self.is_gap_pending |= last_broadcast.is_some() && last_broadcast != part.broadcast;
         if std::mem::take(&mut self.is_gap_pending) && !self.is_continued_by(&part) {
             self.restart_at_keyframe();
         }

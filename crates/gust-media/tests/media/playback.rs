@@ -178,3 +178,28 @@ fn an_encoder_that_takes_the_channel_back_resumes_at_its_next_keyframe() {
         );
     }
 }
+
+#[test]
+fn another_broadcast_without_a_link_or_a_gap_starts_at_its_next_keyframe() {
+    let (mut parts, frames) = create_stream();
+    let keyframe_indexes = list_keyframe_indexes(&parts);
+    for (index, part) in parts.iter_mut().enumerate() {
+        part.broadcast = Some(gust_log::BroadcastId {
+            first_sequence: 1,
+            nonce: u32::from(index >= keyframe_indexes[1]),
+        });
+    }
+    // The second broadcast lacks the whole fragment of its keyframe.
+    let mut assembler = FragmentAssembler::default();
+    let is_fragment_end =
+        |part: &PlayedPart| !assembler.push_part(part.clone()).unwrap().is_empty();
+    let length = parts[keyframe_indexes[1]..]
+        .iter()
+        .position(is_fragment_end);
+    parts.drain(keyframe_indexes[1]..=keyframe_indexes[1] + length.unwrap());
+    let output = write_parts(&mut OutputAssembler::default(), &parts);
+    assert_eq!(
+        decode_frames(&output).video,
+        [&frames[..30], &frames[60..]].concat()
+    );
+}
