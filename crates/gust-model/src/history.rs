@@ -211,6 +211,25 @@ impl RelayHistory {
             && 2 * registrars.iter().filter(is_helpful).count() <= registrars.len()
     }
 
+    /// Returns whether colluders span a partition at `time_ms`, and each honest relay on `side` loses its disk before
+    /// that partition ends. Only colluders then have what was registered there.
+    pub fn is_side_lost(&self, side: Side, time_ms: u64) -> bool {
+        let Some(state) = self.iter_states(&(time_ms..=time_ms)).next() else {
+            return false;
+        };
+        let healed_ms = (self.states.iter())
+            .find(|(state_ms, later)| *state_ms > time_ms && later.partition != state.partition)
+            .map_or(u64::MAX, |(state_ms, _)| *state_ms);
+        state.partition.as_ref().is_some_and(|partition| {
+            let mut honest = (0..state.relay_count).filter(|index| {
+                !self.colluders.contains(index)
+                    && partition.other_relays.contains(index) == (side == Side::Other)
+            });
+            partition.cut == Cut::SpannedByColluders
+                && honest.all(|index| self.has_lost_disk(index, &(time_ms..=healed_ms)))
+        })
+    }
+
     pub fn has_lost_disk(&self, index: usize, times: &RangeInclusive<u64>) -> bool {
         (self.disk_losses.iter()).any(|(time_ms, relay)| *relay == index && times.contains(time_ms))
     }

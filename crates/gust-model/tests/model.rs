@@ -112,3 +112,13 @@ fn known_issue_rewind_or_status_stays_unconfirmed_after_recovery() {
         ],
     );
 }
+
+/// A show ends in the second in which a fetch starts, a tail follows a vouched rival, a segment stays pending for good,
+/// and only a colluder keeps a record.
+#[test]
+fn seeds_with_rare_ends_of_a_show_have_no_violation() {
+    for seed in [9_100_508, 9_100_384, 9_100_476, 47_110_153] {
+        let report = run_seeds(seed..seed + 1, None);
+        assert!(report.list_seeds_by_class().is_empty(), "{report}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use gust_log::{BroadcastId, Hash, Part, Position};
+use gust_log::{BroadcastId, Hash, Part, Position, SignedHeader};
 use gust_publisher::PublisherEvent;
 
 use crate::history::{History, Run};
@@ -267,6 +267,36 @@ impl<'a> ChannelLog<'a> {
         }
         let mut rivals = self.iter_rivals(segment.run_index);
         rivals.all(|rival| has_identity && self.is_revoked_thief(rival, *times.start()))
+    }
+
+    /// Returns whether `segment` outlasts a vouch for the run at `winner_index`: the identity key's encoder signed it after
+    /// all that the winner saved, in a broadcast that began first or against an exported key.
+    pub fn is_kept_tail(&self, segment: &Segment, winner_index: usize) -> bool {
+        let first_sequence = segment.parts[0].1.header.broadcast.first_sequence;
+        let is_exported = self.get_run(winner_index).key_kind != KeyKind::Identity;
+        let mut vouched = (self.segments.iter())
+            .filter(|own| own.run_index == winner_index && own.save.is_some());
+        self.get_run(segment.run_index).key_kind == KeyKind::Identity
+            && vouched.all(|own| {
+                own.sequence < segment.sequence && (is_exported || first_sequence < own.sequence)
+            })
+    }
+
+    /// Returns whether `next` starts such a tail after the vouched `previous`, and so cannot link to it.
+    pub fn is_vouched_junction(&self, previous: &SignedHeader, next: &SignedHeader) -> bool {
+        let [winner, tail] = [previous, next]
+            .map(|header| Some(&self.segments[*self.segment_indices.get(&header.hash())?]));
+        winner.zip(tail).is_some_and(|(winner, tail)| {
+            !self.history.vouch_times.is_empty()
+                && self.get_run(winner.run_index).role == Role::Streamer
+                && next.position.part == 0
+                && self.is_kept_tail(tail, winner.run_index)
+        })
+    }
+
+    /// Returns when a publisher first reported `show` as registered.
+    pub fn find_registration_ms(&self, show: BroadcastId) -> Option<u64> {
+        self.registration_times.get(&show).copied()
     }
 
     /// Returns whether the run is a thief's whose key every node knows to be revoked at `time_ms`.

@@ -9,7 +9,7 @@ mod shows;
 mod status;
 mod watch;
 
-use gust_publisher::PublisherEvent;
+use gust_publisher::{AbandonReason, PublisherEvent};
 
 use self::log::ChannelLog;
 use self::read::ReadCheck;
@@ -48,12 +48,13 @@ pub fn judge_history(history: &History) -> Verdict {
     verdict
 }
 
-/// Returns whether the streamer signed a segment that nobody has saved or abandoned.
+/// Returns whether the streamer signed a segment that nobody has saved or stated as abandoned.
 pub fn has_pending_video(history: &History) -> bool {
     let events = history.runs.iter().flat_map(|run| &run.events);
     let is_abandoned = |expected: u64| {
         events.clone().any(|(_, event)| {
-            matches!(event, PublisherEvent::Abandoned { sequence, .. } if *sequence == expected)
+            matches!(event, PublisherEvent::Abandoned { sequence, reason }
+                if *sequence == expected && *reason != AbandonReason::Unconfirmed)
         })
     };
     let log = ChannelLog::new(history, 0);

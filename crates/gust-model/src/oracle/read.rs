@@ -155,11 +155,13 @@ impl<'a> ReadCheck<'a> {
             .iter()
             .filter(|other| other.run_index == segment.run_index);
         let broadcast = segment.parts[0].1.header.broadcast;
-        if branch.any(|other| {
-            other.sequence <= segment.sequence
-                && other.parts[0].1.header.broadcast == broadcast
-                && is_saved(other.sequence)
-        }) {
+        if !log.is_kept_tail(segment, winner)
+            && branch.any(|other| {
+                other.sequence <= segment.sequence
+                    && other.parts[0].1.header.broadcast == broadcast
+                    && is_saved(other.sequence)
+            })
+        {
             self.report(
                 Class::LosingBranch,
                 None,

@@ -4,7 +4,7 @@ use gust_log::Show;
 use gust_net::client::ShowListing;
 
 use super::read::ReadCheck;
-use crate::finding::{Class, Metric};
+use crate::finding::{Class, Limit, Metric};
 use crate::scenario::{Phase, Role};
 
 pub fn check_shows(check: &mut ReadCheck, result: &Result<ShowListing, String>) {
@@ -67,7 +67,11 @@ fn check_completeness(check: &mut ReadCheck, listing: &ShowListing) {
             .verdict
             .add_coverage("registered shows owed by a list", 1);
         if listing.shows.iter().all(|show| show.id() != id) {
-            let limit = check.find_hiding_limit(check.read.ended_ms);
+            let side = log.get_run(start.run_index).machine.side;
+            let is_lost = (log.find_registration_ms(id))
+                .is_some_and(|time_ms| log.history.relays.is_side_lost(side, time_ms));
+            let limit = (check.find_hiding_limit(check.read.ended_ms))
+                .or(is_lost.then_some(Limit::ColludersSpanPartition));
             check.report(
                 Class::ShowsOmitsRegisteredShow,
                 limit,
