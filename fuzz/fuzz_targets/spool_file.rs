@@ -12,6 +12,9 @@ mod state_directory;
 #[path = "../../crates/gust-net/src/client/journal_files.rs"]
 mod journal_files;
 
+#[path = "../../crates/gust-net/src/client/spread_directory.rs"]
+mod spread_directory;
+
 #[path = "../../crates/gust-net/src/client/sync_thread.rs"]
 mod sync_thread;
 

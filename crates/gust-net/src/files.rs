@@ -42,6 +42,15 @@ pub trait TomlFile: Serialize + DeserializeOwned {
         write_toml(self, path, Overwrite::Refuse)
     }
 
+    /// Returns the content of a file.
+    fn encode_text(&self) -> io::Result<String> {
+        let body = toml::to_string_pretty(self).map_err(io::Error::other)?;
+        let (format, version) = (Self::FORMAT, Self::VERSION);
+        Ok(format!(
+            "format = \"{format}\"\nversion = {version}\n{body}"
+        ))
+    }
+
     /// Parses the content of a file.
     fn parse_text(text: &str) -> Result<Self, FileErrorKind> {
         let mut table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
@@ -135,13 +144,23 @@ pub fn write_atomically(
     mode: u32,
     overwrite: Overwrite,
 ) -> io::Result<()> {
+    write_atomically_with(path, mode, overwrite, |file| file.write_all(bytes))
+}
+
+/// Like [`write_atomically`], with the content that `write_content` writes to the new file.
+pub fn write_atomically_with(
+    path: &Path,
+    mode: u32,
+    overwrite: Overwrite,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     gust_platform::create_directory(directory, 0o777)?;
     let mut file = tempfile::Builder::new()
         .permissions(gust_platform::convert_mode(mode))
         .tempfile_in(directory)?;
-    file.write_all(bytes)?;
+    write_content(file.as_file_mut())?;
     file.as_file().sync_all()?;
     match overwrite {
         Overwrite::Allow => file.persist(&path)?,
@@ -161,15 +180,8 @@ fn read_text(path: &Path, max_length: u64) -> Result<String, FileErrorKind> {
 
 fn write_toml<T: TomlFile>(value: &T, path: &Path, overwrite: Overwrite) -> Result<(), FileError> {
     let mode = if T::IS_SECRET { 0o600 } else { 0o644 };
-    toml::to_string_pretty(value)
-        .map_err(io::Error::other)
-        .map(|body| {
-            format!(
-                "format = \"{}\"\nversion = {}\n{body}",
-                T::FORMAT,
-                T::VERSION
-            )
-        })
+    value
+        .encode_text()
         .and_then(|text| write_atomically(path, text.as_bytes(), mode, overwrite))
         .map_err(|error| FileError::new::<T>("write", path, error.into()))
 }

@@ -48,6 +48,12 @@ pub fn convert_mode(mode: u32) -> Permissions {
     Permissions::from_mode(mode)
 }
 
+/// Returns the bytes that this user can still write to the file system of `path`.
+pub fn measure_free_space(path: &Path) -> io::Result<u64> {
+    let statistics = rustix::fs::statvfs(path)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+}
+
 /// Makes the content of the existing file or directory at `path` durable.
 pub fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{BroadcastId, BroadcastRecord, Link, Part, SaveState};
+use gust_log::{BroadcastId, BroadcastRecord, Link, Part, RelayId, SaveState};
 use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,23 @@ pub struct PublisherState {
     /// What is known of the broadcasts whose last record is not yet registered. The next run finishes them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsettled_broadcasts: Vec<BroadcastRecord>,
+    /// The relays on which another copy of this state may have continued those broadcasts. See [`Self::mark_copied`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub possible_holders: Vec<RelayId>,
+    /// The creation time of the file that this state was written to. A copy of that file has another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_created_at_ns: Option<i64>,
+}
+
+/// Describes the file of a spread segment, which is kept beside the spool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpreadFile {
+    /// The segment.
+    pub sequence: u64,
+    /// A Unix time by which it was saved.
+    pub saved_at_seconds: u64,
+    /// The spool bytes that its parts are charged.
+    pub byte_count: u64,
 }
 
 /// Describes one segment in the spool.
@@ -62,6 +79,8 @@ pub struct StoredState {
     pub failed_sequences: Vec<u64>,
     /// The record of signed segments.
     pub journal: Journal,
+    /// The files of [`DiskRequest::KeepSpread`].
+    pub spread_files: Vec<SpreadFile>,
 }
 
 /// An output of [`crate::Publisher::poll_disk_request`]. Appends and reads are executed in order,
@@ -82,9 +101,15 @@ pub enum DiskRequest {
     SetAside(Vec<u64>),
     /// Appends to the record of signed segments. It need not survive power loss.
     AppendJournal(JournalEntry),
+    /// Keeps a segment's file beyond the `RemoveSegment` that follows. It need not survive power loss.
+    KeepSpread(SpreadFile),
+    /// Reads such a file. Answered by a [`DiskResponse`].
+    ReadSpread(SpreadFile),
+    /// Deletes such a file.
+    RemoveSpread(SpreadFile),
 }
 
-/// The answer to [`DiskRequest::ReadSegment`].
+/// The answer to [`DiskRequest::ReadSegment`] or [`DiskRequest::ReadSpread`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DiskResponse {
     /// The segment.
@@ -102,9 +127,22 @@ pub struct MemoryDisk {
     segments: BTreeMap<u64, Vec<Part>>,
     journal: Journal,
     set_aside: Vec<Part>,
+    spread_files: BTreeMap<u64, (SpreadFile, Vec<Part>)>,
 }
 
 impl PublisherState {
+    /// Notes that this state is a copy, such as a restored backup. The original may have saved further video on any of
+    /// `relays`, without a record that names them.
+    pub fn mark_copied(&mut self) {
+        if self.possible_holders.is_empty() {
+            self.possible_holders = self.list_relay_ids();
+        }
+    }
+
+    pub(crate) fn list_relay_ids(&self) -> Vec<RelayId> {
+        self.relays.iter().filter_map(|relay| relay.id).collect()
+    }
+
     /// Returns whether a publisher can have written these sequences. Version 0.4.0 has no
     /// `completed_sequence`.
     pub fn is_consistent(&self) -> bool {
@@ -189,8 +227,26 @@ impl MemoryDisk {
                 self.journal
                     .remove_vouched(oldest_spooled.unwrap_or(u64::MAX));
             }
+            DiskRequest::KeepSpread(file) => {
+                let parts = self.segments.get(&file.sequence)?.clone();
+                self.spread_files.insert(file.sequence, (file, parts));
+            }
+            DiskRequest::ReadSpread(SpreadFile { sequence, .. }) => {
+                let parts = self.spread_files.get(&sequence).map(|(_, parts)| parts);
+                return Some(DiskResponse {
+                    sequence,
+                    parts: parts.cloned().unwrap_or_default(),
+                    has_failed: false,
+                });
+            }
+            DiskRequest::RemoveSpread(file) => drop(self.spread_files.remove(&file.sequence)),
         }
         None
+    }
+
+    /// See [`PublisherState::mark_copied`].
+    pub fn mark_copied(&mut self) {
+        self.state.mark_copied();
     }
 
     /// Removes every journal entry.
@@ -211,6 +267,7 @@ impl MemoryDisk {
             journal: self.journal.clone(),
             unreadable_sequences: Vec::new(),
             failed_sequences: Vec::new(),
+            spread_files: self.spread_files.values().map(|(file, _)| *file).collect(),
             segments: segments
                 .filter_map(|parts| SpooledSegment::from_parts(parts))
                 .collect(),

@@ -124,6 +124,8 @@ pub enum PublisherWarning {
         "while another encoder has the channel, live input that is older than its newest part is discarded"
     )]
     InputSuperseded,
+    #[error("the input ended before its first byte, so this run publishes no show")]
+    EmptyInput,
     #[error(
         "a newer key has set the name and title that viewers see; change them with `gust profile --identity`"
     )]

@@ -159,6 +159,10 @@ impl Journal {
         self.records.contains_key(&broadcast)
     }
 
+    pub(crate) fn iter_records(&self) -> impl Iterator<Item = &BroadcastRecord> {
+        self.records.values()
+    }
+
     pub(crate) fn find_record(&self, broadcast: BroadcastId) -> Option<&BroadcastRecord> {
         self.records.get(&broadcast)
     }

@@ -24,7 +24,7 @@ pub use config::{
 };
 pub use discovery::AnsweringRelay;
 pub use disk::{
-    DiskRequest, DiskResponse, MemoryDisk, PublisherState, SpooledSegment, StoredState,
+    DiskRequest, DiskResponse, MemoryDisk, PublisherState, SpooledSegment, SpreadFile, StoredState,
 };
 pub use event::{
     AbandonReason, PublishError, PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning,

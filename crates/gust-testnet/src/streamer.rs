@@ -47,6 +47,14 @@ impl Spool {
         }
     }
 
+    /// Returns a copy of the files, which a publisher recognizes as one. It takes a clone, like a snapshot of the
+    /// disk, for the original.
+    pub fn copy_files(&self) -> Self {
+        let mut copy = self.clone();
+        copy.disk.mark_copied();
+        copy
+    }
+
     /// Removes the journal, as if a full disk had refused it.
     pub fn remove_journal(&mut self) {
         self.disk.clear_journal();

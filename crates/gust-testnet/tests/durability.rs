@@ -13,7 +13,10 @@ use gust_testnet::{
     Behaviour, Client, NetworkConfig, Spool, Streamer, TestNetwork, create_channel, run_fetch,
 };
 use gust_viewer::fetch::Bound;
-use gust_wire::{ArchiveMessage, LiveMessage, Message, ShardMessage};
+use gust_wire::{
+    ArchiveMessage, BroadcastMessage, LiveMessage, Message, RelayQuery, SessionMessage,
+    ShardMessage,
+};
 
 /// A network, and a channel with its storage order.
 struct Setup {
@@ -716,4 +719,151 @@ fn a_first_run_among_colluders_keeps_its_files_if_the_bootstrap_list_names_more_
         matches!(result, Err(PublishError::NotSpread { .. })),
         "{result:?}"
     );
+}
+
+/// Starts a first run that knows and reaches only the four colluders among 20 relays, and lets it save for 20 s.
+fn start_among_colluders(seed: u64) -> (Setup, Client<Streamer>) {
+    let mut setup = Setup::start_with(NetworkConfig {
+        seed,
+        relay_count: 20,
+        bootstrap_count: 5,
+        ..NetworkConfig::default()
+    });
+    let colluders = [0, 1, 2, 3];
+    (setup.network).start_attack(
+        &colluders,
+        &[
+            Behaviour::Lure,
+            Behaviour::AckAndDrop,
+            Behaviour::HideSegments,
+        ],
+    );
+    let ids = colluders.map(|index| setup.network.get_contact(index).id.unwrap());
+    for index in colluders {
+        setup.network.set_message_filter(index, move |_, message| {
+            if let Message::Broadcast(BroadcastMessage::Registered(answer)) = message {
+                answer.registrars = ids.to_vec();
+            }
+            Some(Duration::ZERO)
+        });
+    }
+    let zone = setup.network.partition_hosts(colluders);
+    let mut network = setup.network.get_network().clone();
+    network.bootstrap.truncate(colluders.len());
+    let config = PublisherConfig::new(network, Credentials::Identity(setup.identity.clone()));
+    let publisher = setup.network.start_publisher_with(config, Spool::default());
+    setup.network.set_zone(publisher, zone);
+    setup.network.run_for_seconds(20);
+    (setup, publisher)
+}
+
+#[test]
+fn video_that_only_colluders_have_acknowledged_is_uploaded_by_a_run_that_finds_the_network() {
+    for seed in 17..20 {
+        let (mut setup, publisher) = start_among_colluders(seed);
+        let first = setup.wait_for_exit(publisher);
+        // Nothing tells it from a healthy network of four relays.
+        assert_eq!((first.result, setup.count_files(publisher)), (Ok(()), 0));
+        setup.network.heal_partitions();
+        setup.network.run_for_seconds(30);
+
+        // An empty input publishes no show, so the last one is that of the first run.
+        let mut finishing = publisher;
+        for is_upload_expected in [true, false] {
+            finishing = setup.restart_publisher(finishing);
+            let now = setup.network.now();
+            (setup.network).update_client(finishing, |streamer, _| streamer.finish_input(now));
+            assert_eq!(setup.wait_for_exit(finishing).result, Ok(()));
+            let streamer = setup.network.get_client(finishing);
+            assert_eq!(streamer.list_parts(), []);
+            let saved_sequences = streamer.list_saved_sequences();
+            assert_eq!(!saved_sequences.is_empty(), is_upload_expected);
+        }
+        let config = setup.network.configure_viewer();
+        let fetch = run_fetch(config, setup.channel, Bound::LastBroadcast, None);
+        let outcome = setup.network.run_task(fetch);
+        let parts = setup.network.get_client(publisher).list_parts();
+        assert_eq!((outcome.exit_code, outcome.list_parts()), (0, parts));
+    }
+}
+
+#[test]
+fn a_run_that_learns_of_the_network_uploads_what_only_colluders_have_acknowledged() {
+    let (mut setup, publisher) = start_among_colluders(17);
+    setup.network.heal_partitions();
+    // One of them now lists the whole roster.
+    (setup.network).start_attack(&[0], &[Behaviour::AckAndDrop]);
+    setup.network.run_for_seconds(200);
+    let exit = setup.wait_for_exit(publisher);
+    assert_eq!(exit.result, Ok(()));
+    setup.assert_fetchable(&exit);
+}
+
+#[test]
+fn files_of_spread_segments_stay_within_the_spool_size() {
+    let mut setup = Setup::start(5, 18);
+    let credentials = Credentials::Identity(setup.identity.clone());
+    let mut config = PublisherConfig::new(setup.network.get_network().clone(), credentials);
+    config.max_spool_bytes = 40_000;
+    let publisher = setup.network.start_publisher_with(config, Spool::default());
+    setup.network.run_for_seconds(60);
+    let exit = setup.wait_for_exit(publisher);
+    assert_eq!((exit.result, exit.warnings), (Ok(()), Vec::new()));
+    let streamer = setup.network.get_client(publisher);
+    let files = streamer.get_spool().load_state().spread_files;
+    let byte_count: u64 = files.iter().map(|file| file.byte_count).sum();
+    assert!((30_000..=40_000).contains(&byte_count), "{byte_count}");
+    let last_sequence = streamer.list_saved_sequences().into_iter().max();
+    assert_eq!(files.last().map(|file| file.sequence), last_sequence);
+}
+
+#[test]
+fn a_block_is_spread_if_repair_gives_the_spare_relays_its_missing_shards_first() {
+    for seed in 20..23 {
+        let mut setup = Setup::start(36, seed);
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.run_for_seconds(15);
+        setup.remove_spare_relays(11);
+        let saved_sequences = setup.network.get_client(publisher).list_saved_sequences();
+        setup.network.set_message_filter(publisher, |_, message| {
+            (!matches!(message, Message::Shard(ShardMessage::Put(_)))).then_some(Duration::ZERO)
+        });
+        setup.network.run_for_seconds(240);
+        setup.network.remove_message_filter(publisher);
+        setup.network.run_for_seconds(120);
+        let spread = setup.list_spread(publisher);
+        for sequence in saved_sequences {
+            let is_spread = spread.iter().any(|&(other, _)| other == sequence);
+            assert!(is_spread, "seed {seed}, sequence {sequence}");
+        }
+    }
+}
+
+#[test]
+fn every_shortage_of_shard_holders_refreshes_the_storage_order() {
+    let mut setup = Setup::start(70, 23);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.run_for_seconds(5);
+    setup.remove_spare_relays(9);
+    setup.network.run_for_seconds(150);
+    let lookup_count = Rc::new(Cell::new(0));
+    let counter = lookup_count.clone();
+    setup
+        .network
+        .set_message_filter(publisher, move |_, message| {
+            let is_wide_lookup = matches!(
+                message,
+                Message::Session(SessionMessage::GetRelays {
+                    query: RelayQuery::StorageOrder { .. },
+                    count: 39..,
+                })
+            );
+            counter.set(counter.get() + usize::from(is_wide_lookup));
+            Some(Duration::ZERO)
+        });
+    setup.network.run_for_seconds(60);
+    assert_eq!(lookup_count.get(), 0);
+    setup.remove_spare_relays(17);
+    setup.network.run_for_seconds(60);
+    assert!((1..=12).contains(&lookup_count.get()), "{lookup_count:?}");
 }

@@ -101,7 +101,14 @@ impl DiskThread {
             }
             DiskRequest::RemoveSegment(sequence) => self.unwritten_sequences.remove(sequence),
             DiskRequest::WriteState(_) => self.is_hanging(),
-            DiskRequest::AppendJournal(_) | DiskRequest::SetAside(_) => false,
+            DiskRequest::KeepSpread(file) if self.unwritten_sequences.contains(&file.sequence) => {
+                return None;
+            }
+            DiskRequest::AppendJournal(_)
+            | DiskRequest::SetAside(_)
+            | DiskRequest::KeepSpread(_)
+            | DiskRequest::ReadSpread(_)
+            | DiskRequest::RemoveSpread(_) => false,
         };
         if (is_unwritten || self.pending_count >= WARNING_REQUEST_COUNT)
             && !std::mem::replace(&mut self.has_warned, true)

@@ -18,6 +18,7 @@ mod revocations;
 mod roster_sample;
 mod shows;
 mod silent_relays;
+mod spread_directory;
 mod state_directory;
 mod status;
 mod submit;

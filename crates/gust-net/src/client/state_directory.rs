@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 use gust_log::{ChannelId, ChannelVerifier, NetworkId, Part, Position};
 use gust_publisher::{
     DiskRequest, DiskResponse, JournalEntry, MemoryDisk, PublisherState, SpooledSegment,
-    StoredState,
+    SpreadFile, StoredState,
 };
 use gust_viewer::fetch::RecordingWriter;
 use gust_wire::Network;
 
 use super::journal_files::{JournalWriter, read_journal};
-use super::sync_thread::{SyncRequest, SyncThread};
+use super::spread_directory::SpreadDirectory;
+use super::sync_thread::{SyncRequest, SyncThread, read_creation_time};
 use crate::files::{FileErrorKind, TomlFile};
 
 /// A segment file is this magic, the version, and the postcard encoding of each part. Signatures
@@ -64,6 +65,7 @@ pub(super) struct StateDirectory {
     channel: ChannelId,
     state_path: PathBuf,
     spool_directory: PathBuf,
+    spread_directory: SpreadDirectory,
     journal: JournalWriter,
     sync_thread: SyncThread,
     /// Holds the parts that could not be written, so that a full disk loses nothing.
@@ -96,12 +98,15 @@ impl StateDirectory {
         })?;
         let journal = read_journal(root, channel, network.id()).map_err(create_error)?;
         gust_platform::create_directory(&spool_directory, 0o700).map_err(create_error)?;
+        let spread_path = channel_directory.join(format!("spread-{:.16}", network.id()));
+        gust_platform::create_directory(&spread_path, 0o700).map_err(create_error)?;
         let state_path = channel_directory.join("state.toml");
         let directory = Self {
             channel,
             sync_thread: SyncThread::spawn(state_path.clone()),
             state_path,
             spool_directory,
+            spread_directory: SpreadDirectory(spread_path),
             journal: JournalWriter::new(root, channel, network.id()),
             unwritten: MemoryDisk::default(),
             unwritten_entries: VecDeque::new(),
@@ -114,6 +119,7 @@ impl StateDirectory {
         let stored = StoredState {
             state: directory.read_state().map_err(create_error)?,
             journal,
+            spread_files: (directory.spread_directory.list_files()).map_err(create_error)?,
             ..directory.scan_spool().map_err(create_error)?
         };
         Ok((directory, stored))
@@ -147,6 +153,19 @@ impl StateDirectory {
                 Ok(Some(SyncRequest::SyncPaths(paths)))
             }
             DiskRequest::ReadSegment(sequence) => return self.create_response(sequence),
+            DiskRequest::KeepSpread(file) => {
+                let spool_path = self.get_segment_path(file.sequence);
+                if let Err(error) = self.spread_directory.link_file(file, &spool_path) {
+                    tracing::debug!(%error, "cannot keep the spread segment {}", file.sequence);
+                }
+                Ok(None)
+            }
+            DiskRequest::ReadSpread(file) => return Some(self.read_spread_file(file)),
+            DiskRequest::RemoveSpread(file) => {
+                // A file that remains is removed by the next run.
+                let _ = fs::remove_file(self.spread_directory.get_path(file));
+                Ok(None)
+            }
             DiskRequest::SetAside(sequences) => {
                 self.set_aside(&sequences);
                 Ok(None)
@@ -258,9 +277,19 @@ impl StateDirectory {
         Some(response)
     }
 
+    fn read_spread_file(&self, file: SpreadFile) -> DiskResponse {
+        let result = self.decode_segment(&self.spread_directory.get_path(file), file.sequence);
+        DiskResponse {
+            sequence: file.sequence,
+            has_failed: (result.as_ref())
+                .is_err_and(|error| error.kind() != io::ErrorKind::NotFound),
+            parts: result.map(|(parts, _)| parts).unwrap_or_default(),
+        }
+    }
+
     /// Returns the default only for a missing or damaged file. After any other error it would replace a good one.
     fn read_state(&self) -> io::Result<PublisherState> {
-        let state = match PublisherState::read_file(&self.state_path) {
+        let mut state = match PublisherState::read_file(&self.state_path) {
             Ok(state) => state,
             Err(error) if error.is_not_found() => PublisherState::default(),
             Err(error) if is_damage(&error.kind) => {
@@ -269,6 +298,11 @@ impl StateDirectory {
             }
             Err(error) => return Err(io::Error::other(error)),
         };
+        if let Some(created_at_ns) = state.file_created_at_ns.take()
+            && read_creation_time(&File::open(&self.state_path)?) != Some(created_at_ns)
+        {
+            state.mark_copied();
+        }
         if state.is_consistent() {
             return Ok(state);
         }
@@ -311,9 +345,9 @@ impl StateDirectory {
 
     /// Describes the file of `sequence`, and cuts it after its last valid part, so that downloaded parts can follow.
     fn recover_segment(&self, sequence: u64) -> io::Result<Option<SpooledSegment>> {
-        let (parts, torn_offset) = self.decode_segment(sequence)?;
+        let path = self.get_segment_path(sequence);
+        let (parts, torn_offset) = self.decode_segment(&path, sequence)?;
         if let Some(length) = torn_offset {
-            let path = self.get_segment_path(sequence);
             File::options().write(true).open(path)?.set_len(length)?;
         }
         Ok(SpooledSegment::from_parts(&parts))
@@ -350,13 +384,12 @@ impl StateDirectory {
 
     /// Returns the parts that precede the first torn or corrupt one.
     fn read_segment(&self, sequence: u64) -> io::Result<Vec<Part>> {
-        Ok(self.decode_segment(sequence)?.0)
+        Ok((self.decode_segment(&self.get_segment_path(sequence), sequence))?.0)
     }
 
     /// Also returns the offset of the bytes that follow those parts, if there are any.
-    fn decode_segment(&self, sequence: u64) -> io::Result<(Vec<Part>, Option<u64>)> {
-        let path = self.get_segment_path(sequence);
-        let bytes = fs::read(&path)?;
+    fn decode_segment(&self, path: &Path, sequence: u64) -> io::Result<(Vec<Part>, Option<u64>)> {
+        let bytes = fs::read(path)?;
         let mut remaining = match bytes.strip_prefix(SEGMENT_MAGIC) {
             Some([SEGMENT_VERSION, records @ ..]) => records,
             Some([version, ..]) => {

@@ -3,15 +3,15 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use gust_publisher::PublisherState;
 
-use crate::files::TomlFile;
+use crate::files::{Overwrite, TomlFile, write_atomically_with};
 
 /// A round that takes longer is reported.
 const SLOW_ROUND_DURATION: Duration = Duration::from_secs(3);
@@ -49,6 +49,25 @@ impl SyncThread {
     }
 }
 
+/// Returns the Unix time in nanoseconds at which `file` was created, if its file system records that.
+pub(super) fn read_creation_time(file: &File) -> Option<i64> {
+    let created_at = file.metadata().ok()?.created().ok()?;
+    let since_epoch = created_at.duration_since(UNIX_EPOCH).ok()?;
+    since_epoch.as_nanos().try_into().ok()
+}
+
+/// Writes `state` with the creation time of its file, unless a copy of that could not close any broadcast.
+fn write_state(state: PublisherState, path: &Path) -> io::Result<()> {
+    let has_unsettled = !state.unsettled_broadcasts.is_empty();
+    write_atomically_with(path, 0o644, Overwrite::Allow, |file| {
+        let state = PublisherState {
+            file_created_at_ns: read_creation_time(file).filter(|_| has_unsettled),
+            ..state
+        };
+        file.write_all(state.encode_text()?.as_bytes())
+    })
+}
+
 fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
     let directory = state_path.parent().unwrap_or(&state_path).display();
     let (mut has_reported_failure, mut has_reported_delay) = (false, false);
@@ -64,9 +83,7 @@ fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
                 SyncRequest::RemoveFile(path) => removed.extend([path]),
             }
         }
-        let writes = state
-            .iter()
-            .map(|state| state.write_file(&state_path).map_err(io::Error::other));
+        let writes = (state.into_iter()).map(|state| write_state(state, &state_path));
         let syncs = synced
             .difference(&removed)
             .map(|path| File::open(path)?.sync_all());

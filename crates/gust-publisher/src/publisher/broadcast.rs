@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use gust_log::{BroadcastId, Link, LogWriter, PartDraft};
-use gust_wire::{Contact, Instant, Now};
+use gust_wire::{Instant, Now};
 
 use super::claims::Claims;
 use super::segmenter::Step;
 use super::startup::{MAX_PAUSE, StartPlan, Startup};
 use super::{Phase, Publisher};
 use crate::clock::BroadcastClock;
-use crate::discovery::LONG_QUERY_LENGTH;
 use crate::{PublishError, PublisherEvent, PublisherState, PublisherWarning};
 
 /// A forward jump of the wall clock by this much may be a suspend, which the monotonic clock does
@@ -65,6 +64,20 @@ impl Publisher {
             &self.state,
             &mut self.output,
         );
+        if self.head.is_none() && self.segmenter.has_empty_input() {
+            if let Some(plan) =
+                plan.filter(|_| self.discovery.is_confirmed() && self.gate.is_open())
+            {
+                self.output.emit_warning(PublisherWarning::EmptyInput);
+                self.phase = Phase::Saving {
+                    clock: Some(plan.clock),
+                    ended_at: now.instant,
+                    result: Ok(()),
+                };
+                self.registration.set_clock(plan.clock);
+            }
+            return;
+        }
         let plan = plan.filter(|_| !self.spool.is_full() && self.gate.is_open());
         self.fencing
             .prepare_start(startup.is_head_still(now.instant), plan.is_some());
@@ -311,12 +324,6 @@ impl Publisher {
         (self.spool).add_part(now, &part, is_withheld, &mut self.output);
         let header = &part.header;
         self.record_header(now, header);
-        let relays = self
-            .discovery
-            .directory
-            .order()
-            .iter()
-            .take(LONG_QUERY_LENGTH);
         let state = PublisherState {
             // One ahead, so that the mark holds while the next segment's write is in progress.
             high_water_sequence: header.position.sequence + u64::from(!header.flags.is_end),
@@ -326,12 +333,11 @@ impl Publisher {
             },
             key_serial: self.state.key_serial.max(header.serial()),
             broadcast: Some(header.broadcast),
-            relays: match self.homes.is_order_short() && !self.state.relays.is_empty() {
-                true => self.state.relays.clone(),
-                false => relays.map(|relay| Contact::from_relay(relay)).collect(),
-            },
+            relays: self.list_known_relays(),
             paired_at_seconds: self.state.paired_at_seconds,
             unsettled_broadcasts: self.state.unsettled_broadcasts.clone(),
+            possible_holders: self.state.possible_holders.clone(),
+            file_created_at_ns: None,
         };
         if self.state != state {
             self.state = state;

@@ -4,6 +4,7 @@ use gust_wire::{Contact, MAX_CONTACT_COUNT};
 
 use super::Publisher;
 use crate::AnsweringRelay;
+use crate::discovery::LONG_QUERY_LENGTH;
 
 impl Publisher {
     /// Returns the relays that have answered a lookup or accepted the channel.
@@ -18,6 +19,18 @@ impl Publisher {
             }
         }
         relays
+    }
+
+    /// Returns the relays for the next run's state.
+    pub(super) fn list_known_relays(&self) -> Vec<Contact> {
+        if self.homes.is_order_short() && !self.state.relays.is_empty()
+            || self.spool.needs_earlier_order()
+        {
+            return self.state.relays.clone();
+        }
+        let relays = self.discovery.directory.order().iter();
+        let first = relays.take(LONG_QUERY_LENGTH);
+        first.map(|relay| Contact::from_relay(relay)).collect()
     }
 
     /// Returns whether each relay of the first search has answered or failed.

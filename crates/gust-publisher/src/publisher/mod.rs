@@ -450,7 +450,8 @@ impl Publisher {
                 || self.homes.iter_responsive(now).next().is_some()
                 || (self.homes.iter_failures()).any(|failure| failure == LinkFailure::NotAdmitted));
         let needs_relays = needs_relays
-            || self.spreading.needs_candidates() && self.discovery.is_order_truncated();
+            || self.spreading.needs_candidates() && self.discovery.is_order_truncated()
+            || self.spreading.needs_current_order() && order.len() >= LONG_QUERY_LENGTH;
         if needs_relays {
             let responsive = self.homes.iter_responsive(now).map(|home| &home.relay);
             self.discovery.select_responder(responsive);
@@ -492,6 +493,9 @@ impl Publisher {
                     && order.iter().all(|relay| relay.id() != id)
             };
             (self.spool).check_recovered(now, records, has_left, &self.homes, &mut self.output);
+            if self.spool.check_spread_order(now, order) {
+                self.registration.repeat_registrations(now);
+            }
         }
         // A copy of the state directory that is still running shows a head above the mark within seconds.
         let mark = self
@@ -504,6 +508,9 @@ impl Publisher {
         {
             let (records, floor) = (self.known_broadcasts.to_set(), self.control.floor());
             (self.registration).merge_recovered(now, &findings, &records, floor);
+        }
+        if !self.spool.is_recovering() {
+            self.state.possible_holders.clear();
         }
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool
@@ -664,7 +671,7 @@ impl Publisher {
             return None;
         };
         let idle_duration = now - ended_at.max(self.spool.last_receipt_at());
-        let is_waiting = self.spool.count_unspread() > 0
+        let is_waiting = (self.spool.count_unspread() > 0 || self.spool.needs_earlier_order())
             && now - ended_at.max(self.spool.progress_at()) < SPREAD_TIMEOUT
             || !self.spool.is_empty()
                 && (idle_duration < FINAL_COPY_TIMEOUT
@@ -716,7 +723,12 @@ impl Publisher {
         self.segmenter.finish_input();
         (self.spool).flush_indexes(now, &self.homes, &mut self.output);
         self.close_connections(now);
-        if !self.state.unsettled_broadcasts.is_empty() {
+        // A run without a part has written no state, and may have uploaded the spread files again.
+        let has_new_order = self.head.is_none() && self.state.broadcast.is_some() && result.is_ok();
+        if has_new_order {
+            self.state.relays = self.list_known_relays();
+        }
+        if has_new_order || !self.state.unsettled_broadcasts.is_empty() {
             self.write_state();
         }
         self.spool.close_files(now, &mut self.output);

@@ -127,6 +127,11 @@ impl Registration {
         self.log.add_part(now, header);
     }
 
+    /// See [`ShowLog::repeat_registrations`].
+    pub fn repeat_registrations(&mut self, now: Instant) {
+        self.log.repeat_registrations(now);
+    }
+
     /// See [`ShowLog::abort_show`].
     pub fn abort_show(&mut self, now: Instant, successor: BroadcastId) {
         self.log.abort_show(now, successor);

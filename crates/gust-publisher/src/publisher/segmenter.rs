@@ -93,6 +93,11 @@ impl Segmenter {
             && self.chunks.len() < MAX_QUEUED_CHUNKS
     }
 
+    /// Returns whether the input has ended before its first chunk.
+    pub fn has_empty_input(&self) -> bool {
+        self.is_finishing && self.is_byte_stream.is_none()
+    }
+
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
     }

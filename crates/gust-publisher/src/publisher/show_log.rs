@@ -32,6 +32,8 @@ pub(super) struct ShowLog {
     title: String,
     listing: Option<DirectoryListing>,
     entries: VecDeque<Entry>,
+    /// The last versions of the newest broadcasts that have left `entries` as registered, in this run or an earlier one.
+    settled: VecDeque<BroadcastRecord>,
     /// The highest key serial of an earlier run.
     recovered_serial: u64,
     /// See [`crate::Journal::find_vouch_end`]. It grows with the recovered segments that this run journals and saves.
@@ -157,11 +159,17 @@ impl ShowLog {
                     .iter()
                     .any(|segment| segment.broadcast == id)
         });
-        let entries = (countersigned.into_iter())
+        let entries: VecDeque<_> = (countersigned.into_iter())
             .map(|content| Entry::new(content, Some(Instant::default())))
             .chain(contents.into_iter().map(recover_entry))
             .collect();
+        let settled = stored.journal.iter_records().filter(|record| {
+            let sequences = record.broadcast.compute_sequences(&record.progress);
+            (stored.spread_files.iter()).any(|file| sequences.contains(&file.sequence))
+                && (entries.iter()).all(|entry| entry.content.broadcast != record.broadcast)
+        });
         Self {
+            settled: settled.cloned().collect(),
             vouch_end: stored.journal.find_vouch_end(&key),
             key,
             network,
@@ -419,8 +427,23 @@ impl ShowLog {
             entry
                 .unregistered
                 .take_if(|record| records.contains(record));
-            entry.unregistered.is_some() || !entry.is_settled
+            let is_kept = entry.unregistered.is_some() || !entry.is_settled;
+            (self.settled).extend((!is_kept).then(|| entry.content.clone()));
+            is_kept
         });
+        (self.settled).drain(..self.settled.len().saturating_sub(MAX_ENTRY_COUNT));
+    }
+
+    /// Registers every broadcast again, since its registrars may have been colluders.
+    pub fn repeat_registrations(&mut self, now: Instant) {
+        for content in std::mem::take(&mut self.settled).into_iter().rev() {
+            self.entries.push_front(Entry::new(content, None));
+        }
+        (self.entries).drain(..self.entries.len().saturating_sub(MAX_ENTRY_COUNT));
+        for entry in self.entries.iter_mut().filter(|entry| !entry.is_recovered) {
+            entry.is_settled = false;
+            entry.schedule_version(now);
+        }
     }
 
     fn open_broadcast(&mut self, now: Instant, header: &SignedHeader) {

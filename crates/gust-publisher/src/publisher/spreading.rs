@@ -88,6 +88,8 @@ struct PendingBlock {
     holders: Vec<RelayId>,
     /// Its missing holders and their replacements have been probed.
     is_probed: bool,
+    /// Too few of its holders have been available.
+    needs_spares: bool,
     /// Bit `i` is set if shard `i` has a receipt.
     receipt_mask: u32,
     receipts: Vec<Signed<ShardReceipt>>,
@@ -127,6 +129,7 @@ impl PendingBlock {
             block,
             holders,
             is_probed: false,
+            needs_spares: false,
             created_at: now,
             receipt_mask: receipts.iter().map(|receipt| 1 << receipt.index).sum(),
             receipts,
@@ -164,6 +167,17 @@ impl PendingBlock {
         let mut spares = list_candidates(order);
         spares.retain(|relay| !self.holders.contains(relay) && !unavailable.contains_key(relay));
         spares
+    }
+
+    /// Makes `holder` that of the shard with `index`, and returns true, if neither shard has a receipt.
+    fn swap_holder(&mut self, holder: RelayId, index: usize) -> bool {
+        let is_missing =
+            |index: usize| index < self.holders.len() && self.receipt_mask & (1 << index) == 0;
+        let own_index = (self.holders.iter().position(|&other| other == holder))
+            .filter(|&own_index| is_missing(own_index) && is_missing(index));
+        own_index
+            .inspect(|&own_index| self.holders.swap(own_index, index))
+            .is_some()
     }
 
     /// Gives the shards of unavailable holders to spare candidates, which only the publisher can supply.
@@ -212,6 +226,12 @@ impl Spreading {
     /// Returns whether a block may need holders from further ranks.
     pub fn needs_candidates(&self) -> bool {
         self.blocks.iter().any(|pending| pending.is_probed)
+    }
+
+    /// Returns whether a block has needed spare holders. The known ones may be stale, or colluders beyond the ranks
+    /// that take shards.
+    pub fn needs_current_order(&self) -> bool {
+        self.blocks.iter().any(|pending| pending.needs_spares)
     }
 
     /// Returns the manifests of the blocks that are not spread yet.
@@ -466,6 +486,16 @@ impl Spreading {
                 ..
             } => {
                 upload.deadline = now;
+                // Repair may have given a spare holder another of the missing shards.
+                if let Some((hash, index)) = &mut upload.shard
+                    && let Some(pending) =
+                        self.blocks.iter_mut().find(|other| other.hash() == *hash)
+                    && let [receipt] = &receipts[..]
+                    && receipt.block == *hash
+                    && pending.swap_holder(upload.holder, usize::from(receipt.index))
+                {
+                    *index = usize::from(receipt.index);
+                }
                 self.handle_receipts(now, connection, block, &receipts);
             }
             Input::Closed { .. } => (upload.is_waiting, upload.deadline) = (false, now),
@@ -660,6 +690,7 @@ impl Spreading {
         while let Some(pending) = self.blocks.get_mut(index) {
             let receipt_count = pending.count_receipts();
             if receipt_count + pending.iter_missing(&self.unavailable).count() < min_shard_count {
+                pending.needs_spares = true;
                 pending.replace_holders(order, &self.unavailable);
             }
             let missing_count = pending.iter_missing(&self.unavailable).count();

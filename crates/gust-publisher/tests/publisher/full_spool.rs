@@ -93,3 +93,31 @@ fn a_failed_read_for_a_block_is_repeated() {
     }
     assert!((encoder.parts.iter()).all(|part| sequences.contains(&part.header.position.sequence)));
 }
+
+#[test]
+fn relays_that_answer_late_behind_a_slow_upload_do_not_make_a_full_spool_drop_a_segment() {
+    for bytes_per_second in [60_000, 300_000, 1_000_000] {
+        for early_count in [1, 2] {
+            let mut encoder = Encoder::start_with(TestNetwork::new(5, 5), |config| {
+                config.max_spool_bytes = 2_000_000
+            });
+            encoder.stream_for(4);
+            encoder.network.set_behaviour(0..5, Behaviour::Silent);
+            encoder.stream_for(15);
+            encoder.network.uplink_bytes_per_second = bytes_per_second;
+            encoder
+                .network
+                .set_behaviour(0..early_count, Behaviour::Honest);
+            encoder.run_for(Duration::from_secs(15));
+            encoder.network.set_behaviour(0..5, Behaviour::Honest);
+            encoder.run_for(Duration::from_secs(90));
+            encoder.network.uplink_bytes_per_second = 10_000_000;
+            encoder.run_for(Duration::from_secs(60));
+            assert_eq!(
+                encoder.finish_stream(),
+                Some(Ok(())),
+                "{bytes_per_second} B/s, {early_count} relays"
+            );
+        }
+    }
+}

@@ -13,6 +13,7 @@ mod publishing;
 mod reading;
 mod relays;
 mod restarts;
+mod restored_state;
 mod rounds;
 mod takeover;
 

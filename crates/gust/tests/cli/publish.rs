@@ -85,6 +85,7 @@ fn list_spool_files(cluster: &Cluster) -> BTreeSet<PathBuf> {
     list_paths(cluster.path("state/gust"))
         .flat_map(list_paths)
         .filter(|directory| !directory.to_string_lossy().contains("/journal-"))
+        .filter(|directory| !directory.to_string_lossy().contains("/spread-"))
         .flat_map(list_paths)
         .collect()
 }

@@ -263,3 +263,75 @@ fn a_file_without_a_valid_part_outlasts_a_start_and_takes_a_download() {
     }
     assert!(directory.read_segment(5).unwrap() == create_parts());
 }
+
+#[test]
+fn a_spread_file_outlasts_its_segment_and_a_restart_until_it_is_removed() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    for part in create_parts() {
+        directory.execute_request(DiskRequest::AppendPart(part));
+    }
+    let file = SpreadFile {
+        sequence: 5,
+        saved_at_seconds: 7,
+        byte_count: 9,
+    };
+    directory.execute_request(DiskRequest::KeepSpread(file));
+    directory.execute_request(DiskRequest::RemoveSegment(5));
+    directory.close();
+    let (mut directory, stored) = open_directory(root.path(), 0);
+    assert_eq!((stored.segments, stored.spread_files), (vec![], vec![file]));
+    let response = directory.execute_request(DiskRequest::ReadSpread(file));
+    assert_eq!(response.unwrap().parts, create_parts());
+    directory.execute_request(DiskRequest::RemoveSpread(file));
+    let response = directory.execute_request(DiskRequest::ReadSpread(file));
+    assert!(response.is_some_and(|response| response.parts.is_empty() && !response.has_failed));
+}
+
+#[test]
+fn a_copy_of_the_state_file_is_recognized() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    let (path, relay) = (directory.state_path.clone(), gust_log::RelayId([1; 32]));
+    let key = create_session_key(&derive_key("identity", 0), 1, 5..=5);
+    let broadcast = create_parts()[0].header.broadcast;
+    let record = gust_log::BroadcastRecord {
+        channel: directory.channel,
+        delegation_hash: key.delegation.hash(),
+        delegated_sequence: 5,
+        network: NetworkId([0; 32]),
+        broadcast,
+        show: broadcast,
+        previous: None,
+        signed_at_ms: 5000,
+        state: gust_log::BroadcastState::Open,
+        progress: Default::default(),
+        holders: Vec::new(),
+        former_holders: Vec::new(),
+        title: String::new(),
+        listing: None,
+    };
+    directory.execute_request(DiskRequest::WriteState(PublisherState {
+        relays: vec![gust_wire::Contact {
+            id: Some(relay),
+            address: "relay.example:4100".into(),
+        }],
+        unsettled_broadcasts: vec![record],
+        ..PublisherState::default()
+    }));
+    directory.close();
+    let (directory, stored) = open_directory(root.path(), 0);
+    assert_eq!(stored.state.possible_holders, []);
+
+    // Creation times have the resolution of the kernel's tick.
+    let get_time = |path: &Path| read_creation_time(&File::open(path).unwrap());
+    let copy_path = path.with_extension("copy");
+    while get_time(&path).is_some() {
+        fs::copy(&path, &copy_path).unwrap();
+        if get_time(&copy_path) != get_time(&path) {
+            fs::rename(&copy_path, &path).unwrap();
+            return assert_eq!(directory.read_state().unwrap().possible_holders, [relay]);
+        }
+        fs::remove_file(&copy_path).unwrap();
+    }
+}

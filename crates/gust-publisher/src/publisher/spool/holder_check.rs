@@ -1,7 +1,7 @@
 //! Asks the homes what they hold of an earlier run, whose last writes may not have reached the disk.
 //!
 //! Any one holder may be the only honest one that has a later part, so no timeout replaces its answer. Only among
-//! under ten relays does a fifth leave room for one silent holder.
+//! under ten relays does a fifth leave room for one silent holder. A copy of a state directory may not know all holders.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -27,6 +27,8 @@ const QUORUM_QUERY_COUNT: u32 = 4;
 /// Relays that are no holders, and claims without a proof, delay the result by at most this many queries. An exit waits
 /// as long for the holders.
 const MAX_QUERY_COUNT: u32 = 20;
+/// Among this many relays, a fifth is one, so one holder may be silent.
+const MAX_SMALL_RELAY_COUNT: usize = 9;
 
 #[derive(Debug)]
 pub(super) struct HolderCheck {
@@ -49,6 +51,10 @@ pub(super) struct HolderCheck {
     holders: BTreeMap<BroadcastId, BTreeSet<RelayId>>,
     /// Those of them that received the last segments.
     last_holders: BTreeMap<BroadcastId, BTreeSet<RelayId>>,
+    /// The relays that the last run knew, any of which could have become a holder after the state was written.
+    possible_holders: Vec<RelayId>,
+    /// The state is a copy, whose original may have run on.
+    is_copied: bool,
     /// The broadcasts whose end, or one of whose segments, only the holders can confirm.
     doubtful_broadcasts: BTreeSet<BroadcastId>,
     /// Their holders that have yet to answer.
@@ -139,6 +145,11 @@ impl HolderCheck {
             stored_progress: BTreeMap::new(),
             holders: BTreeMap::new(),
             last_holders: BTreeMap::new(),
+            possible_holders: match state.possible_holders.is_empty() {
+                true => state.list_relay_ids(),
+                false => state.possible_holders.clone(),
+            },
+            is_copied: !state.possible_holders.is_empty(),
             doubtful_broadcasts: (records.clone().filter(|record| {
                 Some(record.broadcast) <= last_broadcast && is_doubtful(record, stored)
             }))
@@ -179,7 +190,8 @@ impl HolderCheck {
 
     /// Finds the holders that have yet to answer for the doubtful broadcasts and `doubtful_sequences`. The homes answer
     /// for one that `has_left`, unless three last holders are silent: beyond a partition they could have saved video that
-    /// no home has repaired. None is asked for a broadcast that is older at `unix_ms` than any record or copy lasts.
+    /// no home has repaired. So could any three relays, if the state is a copy. A small network, where a holder may be
+    /// silent, assumes a copy once one is. None is asked for a broadcast that is older at `unix_ms` than any record or copy lasts.
     pub fn update_awaited_holders(
         &mut self,
         doubtful_sequences: impl Iterator<Item = u64>,
@@ -205,6 +217,15 @@ impl HolderCheck {
                 awaited.extend(
                     holders.filter(|&relay| silent_count >= SAVED_DOMAIN_COUNT || !has_left(relay)),
                 );
+                if self.is_copied
+                    || silent_count > 0 && self.possible_holders.len() <= MAX_SMALL_RELAY_COUNT
+                {
+                    let possible = self.possible_holders.iter().chain(&self.holders[id]);
+                    let silent = BTreeSet::from_iter(possible.copied().filter(is_silent));
+                    if silent.len() >= SAVED_DOMAIN_COUNT {
+                        awaited.extend(silent);
+                    }
+                }
             }
         }
         self.awaited_holders = Vec::from_iter(awaited);
@@ -221,6 +242,7 @@ impl HolderCheck {
             })
         };
         let holders = (self.doubtful_broadcasts.iter()).flat_map(|id| &self.holders[id]);
+        let holders = holders.chain(&self.awaited_holders);
         let unknown = BTreeSet::from_iter(holders.filter(|relay| !is_conclusive(relay)));
         unknown.len() + relay_count / 5 < SAVED_DOMAIN_COUNT
     }

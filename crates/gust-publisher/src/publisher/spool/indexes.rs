@@ -118,6 +118,15 @@ impl IndexLog {
         self.raise_state(content, SaveState::Pending);
     }
 
+    /// Records a saved segment that goes to other relays, which need its indexes again.
+    pub fn restore_segment(&mut self, content: &SpooledSegment) {
+        match self.find_batch_mut(content.last.position.sequence) {
+            Some(batch) => _ = batch.partial_indexes.get_or_insert_default(),
+            None => self.add_segment(content),
+        }
+        self.raise_state(content, SaveState::Saved);
+    }
+
     /// Records that a segment is saved or abandoned.
     pub fn resolve_segment(&mut self, content: &SpooledSegment, state: SaveState) {
         if self.find_batch(content.last.position.sequence).is_none() {

@@ -6,6 +6,7 @@ mod offers;
 mod recovery;
 mod removal;
 mod segment;
+mod spread_files;
 mod vouches;
 mod withheld;
 
@@ -26,6 +27,7 @@ use self::offers::Offers;
 use self::recovery::Loss;
 pub(super) use self::removal::SPREAD_TIMEOUT;
 use self::segment::Segment;
+use self::spread_files::SpreadFiles;
 use self::vouches::VouchQueue;
 use super::copy_target::Redundancy;
 use super::homes::{Home, Homes};
@@ -67,6 +69,7 @@ pub(super) struct Spool {
     /// The saved segments that have their plain copies, and wait for shards.
     retained: BTreeMap<u64, Segment>,
     retained_bytes: u64,
+    spread_files: SpreadFiles,
     offers: Offers,
     vouches: VouchQueue,
     indexes: IndexLog,
@@ -96,6 +99,9 @@ pub(super) struct Spool {
     upload_receipt_at: Instant,
     /// When no relay was last in reach.
     unreachable_at: Instant,
+    /// The relays that answered at the last check for room, and the start of the wait for the others.
+    answering_count: usize,
+    reach_changed_at: Instant,
     /// When offers last had a turn.
     offered_at: Instant,
     has_warned: bool,
@@ -120,6 +126,7 @@ impl Spool {
             holder_check: None,
             retained: BTreeMap::new(),
             retained_bytes: 0,
+            spread_files: SpreadFiles::new(stored),
             offers: Offers::new(rng),
             vouches: VouchQueue::new(&config.credentials, &stored.journal),
             indexes: IndexLog::new(config, stored),
@@ -139,6 +146,8 @@ impl Spool {
             spread_at: now,
             upload_receipt_at: now,
             unreachable_at: now,
+            answering_count: 0,
+            reach_changed_at: now,
             offered_at: now,
             has_warned: false,
             refusal_count: 0,
@@ -428,11 +437,14 @@ impl Spool {
         response: DiskResponse,
         output: &mut Output,
     ) {
-        let DiskResponse {
+        let Some(DiskResponse {
             sequence,
             parts,
             has_failed,
-        } = response;
+        }) = self.restore_segment(now, response, output)
+        else {
+            return;
+        };
         let Some(segment) = (self.segments.get_mut(&sequence)).or(self.retained.get_mut(&sequence))
         else {
             return;
@@ -558,6 +570,7 @@ impl Spool {
     ) {
         self.vouches.send_statements(now, self.floor, homes, output);
         self.send_indexes(now, 1, homes, output);
+        self.request_restore(now, output);
         // While every home refuses, live segments show at no cost whether a new one stores.
         for home in homes.iter_accepted_holders_mut() {
             if self.refusal_count >= HOME_COUNT as u32 && home.is_joining(now) {
@@ -644,6 +657,13 @@ impl Spool {
             // A relay refuses a statement by not answering.
             self.refusal_count += u32::from(!segment.waiting_receipts.is_empty());
         }
+    }
+
+    fn has_segment(&self, sequence: u64) -> bool {
+        self.segments.contains_key(&sequence)
+            || self.retained.contains_key(&sequence)
+            || self.lost.contains_key(&sequence)
+            || (self.unchecked.iter()).any(|content| content.last.position.sequence == sequence)
     }
 
     fn iter_unsaved(&self) -> impl Iterator<Item = (u64, &Segment)> {

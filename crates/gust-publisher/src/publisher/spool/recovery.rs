@@ -285,7 +285,7 @@ impl Spool {
         });
     }
 
-    fn insert_segment(&mut self, segment: Segment) {
+    pub(super) fn insert_segment(&mut self, segment: Segment) {
         self.byte_count += segment.content.byte_count;
         (self.segments).insert(segment.content.last.position.sequence, segment);
     }

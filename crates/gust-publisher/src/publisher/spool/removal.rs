@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gust_log::{SAVED_DOMAIN_COUNT, SaveState, count_domains};
+use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT, SaveState, count_domains};
 use gust_wire::Instant;
 
 use super::segment::{Segment, ShardState};
@@ -13,7 +13,7 @@ use crate::publisher::copy_target::CopyBacklog;
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
 use crate::publisher::spreading::{MAX_SEGMENT_AGE, Spreading};
-use crate::{AbandonReason, DiskRequest, PublisherEvent, PublisherWarning};
+use crate::{AbandonReason, DiskRequest, PublisherEvent, PublisherWarning, SpreadFile};
 
 /// Time without progress after which an exit or a full spool no longer waits for saved segments to be spread. It
 /// covers a redial of every substitute.
@@ -25,7 +25,7 @@ const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
 impl Spool {
     /// Returns the number of saved segments that are in the spool and not spread.
     pub fn count_unspread(&self) -> usize {
-        self.iter_unspread().count() + self.unread_count
+        self.iter_unspread().count() + self.unread_count + self.spread_files.count_queued()
     }
 
     /// Returns the number of saved segments that left the spool before they were spread.
@@ -147,10 +147,12 @@ impl Spool {
         if homes.iter_holders(now).next().is_none() {
             self.unreachable_at = now;
         }
+        let is_reach_known = self.update_reach(now, homes);
         if self.is_full() {
             self.remove_spread(now, output);
         }
-        while self.is_full() {
+        self.trim_spread_files(output);
+        while self.is_full() && is_reach_known {
             let get_sequence = |segment: &Segment| segment.content.last.position.sequence;
             let saved = self
                 .iter_unspread()
@@ -163,6 +165,19 @@ impl Spool {
             };
             self.abandon_segment(now, sequence, AbandonReason::SpoolFull, output);
         }
+    }
+
+    /// Returns whether the relays that do not answer are out of reach. On a slow uplink the publisher's own uploads silence
+    /// them, so that takes [`SPREAD_TIMEOUT`] without a receipt for an upload. It then holds until the relays in reach change.
+    fn update_reach(&mut self, now: Instant, homes: &Homes) -> bool {
+        let answering_count = iter_answering(now, homes).count();
+        if std::mem::replace(&mut self.answering_count, answering_count) != answering_count {
+            self.reach_changed_at = now;
+        } else if now - self.reach_changed_at < SPREAD_TIMEOUT {
+            self.reach_changed_at = self.reach_changed_at.max(self.upload_receipt_at);
+        }
+        answering_count >= HOME_COUNT.min(homes.count_known_relays())
+            || now - self.reach_changed_at >= SPREAD_TIMEOUT
     }
 
     /// Returns whether nothing suggests that the saved `segment` will be spread.
@@ -223,6 +238,17 @@ impl Spool {
             let is_done = segment.is_spread(self.redundancy)
                 || segment.is_past_retention(now, self.expiry_time_ms);
             self.dropped_count += usize::from(segment.is_reported_saved() && !is_done);
+            if segment.is_spread(self.redundancy)
+                && let Some(saved_at) = segment.saved_at
+            {
+                let saved_at_seconds = (self.relay_time_ms / 1000).max(sequence) + 1;
+                let file = SpreadFile {
+                    sequence,
+                    saved_at_seconds: saved_at_seconds.saturating_sub((now - saved_at).as_secs()),
+                    byte_count: segment.content.byte_count,
+                };
+                self.spread_files.add_file(file, output);
+            }
             output.request_disk(DiskRequest::RemoveSegment(sequence));
         }
     }
@@ -240,9 +266,10 @@ impl Spool {
 /// Returns the relays in reach that have not themselves refused to store. An upload that times out, or that delays
 /// their answers, shows only a slow uplink or disk.
 fn iter_storing(now: Instant, homes: &Homes) -> impl Iterator<Item = &Home> {
-    homes.iter_accepted_holders().filter(move |home| {
-        home.measure_silence(now) < WARNING_DELAY
-            && home.relay.has_storage()
-            && !home.reputation.has_refused(now)
-    })
+    iter_answering(now, homes)
+        .filter(move |home| home.relay.has_storage() && !home.reputation.has_refused(now))
+}
+
+fn iter_answering(now: Instant, homes: &Homes) -> impl Iterator<Item = &Home> {
+    (homes.iter_accepted_holders()).filter(move |home| home.measure_silence(now) < WARNING_DELAY)
 }

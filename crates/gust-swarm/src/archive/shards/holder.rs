@@ -79,15 +79,16 @@ impl Holder {
             .shards
             .find_entry(channel, summary.block)
             .cloned();
-        if held
-            .as_ref()
-            .is_some_and(|held| held.summary.index == summary.index && !held.is_recovered)
-        {
-            return Ok(Some(vec![self.sign_receipt(&summary)]));
-        }
         // The shard of another relay is a repair, and must not displace this relay's own.
         let is_assigned = shard.manifest.holders.get(usize::from(shard.index))
             == Some(&environment.placement.own_id());
+        // A publisher that looks for a spare holder can count any shard that repair has put here first.
+        if let Some(held) = &held
+            && !held.is_recovered
+            && (held.summary.index == summary.index || !is_assigned && !is_from_relay)
+        {
+            return Ok(Some(vec![self.sign_receipt(&held.summary)]));
+        }
         let is_pending = self
             .writes
             .values()

@@ -1,0 +1,7 @@
+# An empty input published an empty show
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** `gust publish --input /dev/null`, run to finish an earlier run's work, added a show without media to the channel's list.
+- **Cause:** every run started a broadcast, if only for its end marker.
+- **Fix:** if the input has ended without a chunk when the start is due, the run warns, finishes the earlier work, and signs no part. An input that ends later has already begun a show.
+- **Test:** `video_that_only_colluders_have_acknowledged_is_uploaded_by_a_run_that_finds_the_network`.
