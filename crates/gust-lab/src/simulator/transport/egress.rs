@@ -26,8 +26,8 @@ pub(super) const PRIORITIES: [Priority; 4] = [
 ];
 /// How far ahead frames are committed to the kernel, where nothing overtakes them.
 const COMMIT_HORIZON: Time = 3 * MILLISECOND;
-const MAX_VIEWER_BACKLOG: Time = 200 * MILLISECOND;
-const SORT_INTERVAL: Time = 50 * MILLISECOND;
+/// The server writes again while the kernel holds this much, so its CPU time does not idle the uplink.
+const REFILL_LEAD: Time = MILLISECOND;
 /// A TLS record adds 22 bytes to at most 16 KiB.
 const RECORD_OVERHEAD: usize = 22;
 const RECORD_LENGTH: usize = 1 << 14;
@@ -138,11 +138,16 @@ impl Transport {
         }
     }
 
-    /// In a lasting backlog, the real server puts the longest-served viewers first.
+    /// Puts the longest-served viewers first when the real server does.
     fn sort_backlogged_viewers(&mut self, now: Time) {
         let waiting = &mut self.backlog[Priority::Viewer as usize];
-        if !waiting.is_empty() && now >= *self.sort_time.get_or_insert(now + MAX_VIEWER_BACKLOG) {
-            self.sort_time = Some(now + SORT_INTERVAL);
+        let instant = convert_to_instant(now);
+        let list_delays = || {
+            let queues = (waiting.iter()).filter_map(|id| self.connections.get(id)?.queue.as_ref());
+            let delays = queues.map(|queue| queue.measure_viewer_delay(instant));
+            delays.collect()
+        };
+        if !waiting.is_empty() && self.viewer_backlog.is_sort_due(instant, list_delays) {
             let get_start =
                 |id: &ConnectionId| Some(self.connections.get(id)?.get_media_start(now));
             waiting.make_contiguous().sort_by_cached_key(get_start);
@@ -157,15 +162,16 @@ impl Transport {
             let idle_time = self.get_uplink_idle_time();
             if idle_time > scheduler.now + COMMIT_HORIZON {
                 self.is_egress_scheduled = true;
-                scheduler
-                    .schedule_transport(idle_time - MILLISECOND / 10, TransportEvent::EgressReady);
+                let refill_time = (self.egress_idle_time.saturating_sub(REFILL_LEAD))
+                    .max(self.cpu.get_idle_time().saturating_sub(MILLISECOND / 10));
+                scheduler.schedule_transport(refill_time, TransportEvent::EgressReady);
             } else if let Some(id) = self.backlog[index].pop_front() {
                 if let Some(&later) = self.backlog[index].get(1) {
                     self.connections.prefetch_entry(later);
                 }
                 self.serve_connection(scheduler, id, index);
                 if self.backlog[Priority::Viewer as usize].is_empty() {
-                    self.sort_time = None;
+                    self.viewer_backlog.clear();
                 }
             }
         }

@@ -114,8 +114,7 @@ pub(super) struct Transport {
     /// A relay orders media across its connections. A client does so only within each one.
     is_relay: bool,
     is_egress_scheduled: bool,
-    /// When to sort the viewers' backlog, unless it is empty before.
-    sort_time: Option<Time>,
+    viewer_backlog: gust_relay::schedule::ViewerBacklog,
     egress_idle_time: Time,
     downlink: Downlink,
     /// Allocated when input first has to wait.
@@ -160,7 +159,7 @@ impl Transport {
             backlog: Default::default(),
             is_relay,
             is_egress_scheduled: false,
-            sort_time: None,
+            viewer_backlog: Default::default(),
             egress_idle_time: Time::MIN,
             downlink: Downlink::default(),
             receive_queue: None,
