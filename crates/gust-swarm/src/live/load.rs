@@ -23,6 +23,8 @@ const RESERVE_BYTES_PER_SECOND: u64 = 1_500_000;
 /// Limit on that reserve. Bursts end within a second or two, so an urgent subscriber may also queue
 /// behind this much of them.
 const SLACK_PERCENT: u64 = 11;
+/// Limit on the headroom for large segments. More would refuse viewers to save the others a second's delay.
+const MAX_DEVIATION_PERCENT: u64 = 3;
 /// Above this load, live traffic can leave nothing for the archive's readers, which come last. They
 /// then go first in a small share of the capacity.
 const MIN_STARVING_PERCENT: u8 = 85;
@@ -346,7 +348,10 @@ impl Load {
 
     /// Channels peak independently, so a relay with many needs less headroom than one with few.
     fn estimate_egress_peak(&self) -> u64 {
-        self.total.bytes_per_second + self.burst_bytes + self.squared_deviation_sum.isqrt() as u64
+        let deviation = self.squared_deviation_sum.isqrt() as u64;
+        let max_deviation =
+            RESERVE_BYTES_PER_SECOND.max(self.get_capacity_share(MAX_DEVIATION_PERCENT));
+        self.total.bytes_per_second + self.burst_bytes + deviation.min(max_deviation)
     }
 }
 

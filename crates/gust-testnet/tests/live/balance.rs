@@ -58,6 +58,52 @@ fn equally_busy_relays_shed_nothing() {
 }
 
 #[test]
+fn busy_relay_sheds_viewers_to_a_large_relay_that_is_not_its_parent_if_that_delivers() {
+    let create_network = |large_index: usize| {
+        let mut weights_mbit = [1000; 12];
+        weights_mbit[large_index] = 10_000;
+        let network = LiveNetwork::with_weights(&weights_mbit, |_, settings| {
+            settings.bandwidth_mbit = settings.advertisement.weight_mbit()
+        });
+        let large_rank = (network.iter_relays())
+            .position(|relay| relay.advertisement().weight_mbit() == 10_000)?;
+        // Parents have lower ranks.
+        (large_rank > 5).then_some((network, large_rank))
+    };
+    for is_delivering in [true, false] {
+        let (mut network, large_rank) = (0..12).find_map(create_network).unwrap();
+        if !is_delivering {
+            network.set_filter([large_rank], |_| None);
+        }
+        let mut encoder = network.add_encoder(0..5, 0);
+        network.add_viewer(5);
+        network.stream_for(&mut encoder, 2);
+        let viewers: Vec<_> = (0..6)
+            .map(|rank| add_viewers(&mut network, rank, 330))
+            .collect();
+        network.stream_for(&mut encoder, 6);
+        let ranks = get_advised_ranks(&network, &viewers[5]);
+        assert_eq!(ranks.contains(&large_rank), is_delivering, "{ranks:?}");
+    }
+}
+
+#[test]
+fn rate_of_a_channel_does_not_follow_a_run_of_small_segments() {
+    let mut network = LiveNetwork::new(1);
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 50);
+    encoder.payload = Payload::new(vec![0; PART_LENGTH * 85 / 100]);
+    network.stream_for(&mut encoder, 10);
+    let get_percent = |network: &LiveNetwork| {
+        network.get_relay(0).channel_stats()[0].bytes_per_second * 100 / (PART_LENGTH as u64 * 5)
+    };
+    assert!(get_percent(&network) >= 96, "{}%", get_percent(&network));
+    encoder.payload = Payload::new(vec![0; PART_LENGTH / 5]);
+    network.stream_for(&mut encoder, 12);
+    assert!(get_percent(&network) <= 25, "{}%", get_percent(&network));
+}
+
+#[test]
 fn lone_viewer_is_handed_to_a_home_that_delivers() {
     let mut network = LiveNetwork::new(30);
     for rank in 1..5 {

@@ -121,6 +121,14 @@ impl LiveNetwork {
 
     /// `configure` gets the rank and the settings of each relay.
     pub fn with_settings(relay_count: u64, configure: impl Fn(usize, &mut RelaySettings)) -> Self {
+        Self::with_weights(&vec![1000; relay_count as usize], configure)
+    }
+
+    /// `weights_mbit` has the certified bandwidth of each relay, in no order of rank.
+    pub fn with_weights(
+        weights_mbit: &[u32],
+        configure: impl Fn(usize, &mut RelaySettings),
+    ) -> Self {
         let config = NetworkConfig {
             relay_count: 0,
             delays: ONE_WAY_DELAY..=ONE_WAY_DELAY,
@@ -130,13 +138,14 @@ impl LiveNetwork {
         };
         let mut network = TestNetwork::start_with(config, |_| {});
         let (identity, channel) = create_channel(0);
-        let members: Vec<_> = (0..relay_count)
-            .map(|index| {
+        let members: Vec<_> = (0..)
+            .zip(weights_mbit)
+            .map(|(index, &weight_mbit)| {
                 create_relay(
                     network.get_authority(),
                     index,
                     &format!("d{}", index % 7),
-                    1000,
+                    weight_mbit,
                 )
             })
             .collect();

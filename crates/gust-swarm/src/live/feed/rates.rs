@@ -12,11 +12,16 @@ const DEFAULT_BYTES_PER_SECOND: u64 = 250_000;
 const MAX_DEVIATION_PERMILLE: u64 = 220;
 /// The recent rate covers the usual keyframe interval.
 const RECENT_SPAN_MS: u64 = 2000;
+/// Measurements, one each half second, that a window spans, and that the long-term mean does.
+const WINDOW_SAMPLE_COUNT: u64 = 20;
+const MAX_SAMPLE_COUNT: u64 = 120;
 
 #[derive(Debug)]
 pub(in crate::live) struct Rates {
     total: u64,
-    is_measured: bool,
+    /// The mean of the measurements of about the last minute, and their number.
+    long_term_mean: u64,
+    sample_count: u64,
     /// A slowly falling maximum of the excess of the recent rate, in thousandths.
     deviation_permille: u64,
 
@@ -27,7 +32,8 @@ pub(in crate::live) struct Rates {
 impl Rates {
     pub const ASSUMED: Self = Self {
         total: DEFAULT_BYTES_PER_SECOND,
-        is_measured: false,
+        long_term_mean: 0,
+        sample_count: 0,
         deviation_permille: MAX_DEVIATION_PERMILLE,
 
         renditions: Vec::new(),
@@ -48,7 +54,7 @@ impl Rates {
     /// Returns the egress to set aside for subscribers that take `rate`. Nobody who has been admitted
     /// is dropped, so an assumed rate needs a margin, except at a home, whose channel may be offline.
     pub fn compute_reservation(&self, rate: u64, is_home: bool) -> u64 {
-        match self.is_measured || is_home {
+        match self.is_measured() || is_home {
             true => rate,
             false => rate * 5 / 2,
         }
@@ -81,25 +87,23 @@ impl Rates {
     }
 
     pub fn is_measured(&self) -> bool {
-        self.is_measured
+        self.sample_count > 0
     }
 
-    /// A channel counts with at least three quarters of its recent rate, so that a rise takes effect
-    /// at once and ordinary variation does not.
+    /// A channel counts with its long-term mean, since a relay would otherwise fill up whenever the window's
+    /// rate is low by chance. It counts with at least three quarters of its recent rate, so that a rise
+    /// takes effect at once and ordinary variation does not.
     pub(super) fn measure_window(&mut self, window: &Window) {
-        let measure = |renditions| {
-            let recent_rate = window
-                .measure_rate(renditions, RECENT_SPAN_MS)
-                .map(|rate| rate * 3 / 4);
-            window.measure_rate(renditions, u64::MAX).max(recent_rate)
-        };
-        let Some((total, head)) = measure(RenditionSet::ALL).zip(window.head()) else {
+        let measure = |renditions| window.measure_rate(renditions, u64::MAX);
+        let Some((window_rate, head)) = measure(RenditionSet::ALL).zip(window.head()) else {
             return;
         };
-        (self.total, self.is_measured) = (total, true);
         let recent_rate = window
             .measure_rate(RenditionSet::ALL, RECENT_SPAN_MS)
-            .unwrap_or(total);
+            .unwrap_or(window_rate);
+        self.update_mean(window_rate, recent_rate);
+        let total = self.long_term_mean.max(recent_rate * 3 / 4);
+        self.total = total;
         let deviation_permille = recent_rate.abs_diff(total) * 1000 / total.max(1);
         self.deviation_permille =
             deviation_permille.clamp(self.deviation_permille * 49 / 50, MAX_DEVIATION_PERMILLE);
@@ -115,6 +119,20 @@ impl Rates {
                 .pop_if(|rate| Some(*rate) == empty_rate)
                 .is_some()
             {}
+            for rate in &mut self.renditions {
+                *rate = *rate * total / window_rate.max(1);
+            }
         }
+    }
+
+    /// The mean stays near `window_rate`, so that it follows a change of the encoder's setting.
+    fn update_mean(&mut self, window_rate: u64, recent_rate: u64) {
+        self.sample_count = (self.sample_count + 1).min(MAX_SAMPLE_COUNT);
+        self.long_term_mean = if self.sample_count <= WINDOW_SAMPLE_COUNT {
+            window_rate
+        } else {
+            ((self.long_term_mean * (self.sample_count - 1) + recent_rate) / self.sample_count)
+                .clamp(window_rate * 7 / 8, window_rate * 5 / 4)
+        };
     }
 }

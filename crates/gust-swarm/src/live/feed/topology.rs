@@ -8,7 +8,9 @@ use gust_wire::{ConnectionId, Instant, ReferralReason};
 
 use super::upstreams::{Upstream, UpstreamKind, Upstreams};
 use crate::live::load::convert_mbit;
+use crate::live::referral::remove_weighted;
 use crate::live::scope::Scope;
+use crate::live::subscribers::Group;
 
 /// With a fifth of the relays malicious, three upstreams include an honest one 99.2% of the time.
 /// A starved feed holds twice as many.
@@ -30,6 +32,11 @@ const EXCLUSION_DURATION: Duration = Duration::from_secs(20);
 const ROUND_TRIP_STEP_MS: u128 = 40;
 /// With a third of this many streams to spare, a parent sends 2 s of backlog in 100 ms.
 const MIN_PARENT_STREAM_COUNT: u64 = 60;
+/// A feed whose viewers take this share of the uplink, and are this many, has a large peer.
+const LARGE_PEER_MIN_PERCENT: u64 = 25;
+const LARGE_PEER_MIN_VIEWER_COUNT: usize = 40;
+/// Mean time until another one is drawn. It bounds the effect of a false report of load.
+const LARGE_PEER_LIFETIME: Duration = Duration::from_secs(10);
 
 /// What the choice of upstreams depends on.
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +74,9 @@ pub(super) struct Topology {
     starved_at: Instant,
     /// Relays that were dropped or that refused, and when.
     excluded: Vec<(RelayId, Instant)>,
+    /// See [`Self::renew_large_peer`].
+    large_peer: Option<RelayId>,
+    large_peer_expires_at: Instant,
 }
 
 impl Topology {
@@ -100,7 +110,7 @@ impl Topology {
             self.add_homes(scope, upstreams);
         }
         if let Some(parent_tier) = self.tier.checked_sub(1) {
-            while count_active(upstreams) < UPSTREAM_TARGET
+            while self.count_active(upstreams) < UPSTREAM_TARGET
                 && self.add_parent(
                     scope,
                     upstreams,
@@ -112,12 +122,80 @@ impl Topology {
             let own_tier = scope.tier_shape().get_ranks(self.tier);
             let end = own_tier.end.min(scope.placement.own_rank());
             for ranks in [own_tier.start..end.min(own_tier.start * 3 / 2), 0..end] {
-                while count_active(upstreams) < UPSTREAM_TARGET - 1
+                while self.count_active(upstreams) < UPSTREAM_TARGET - 1
                     && self.add_parent(scope, upstreams, status, ranks.clone())
                 {}
             }
         }
         self.is_started = true;
+        self.renew_large_peer(scope, upstreams, status);
+    }
+
+    /// Keeps a further standby among the relays whose weight exceeds what ranks count. They hold much of the
+    /// capacity but are few relays' parents, and viewers are shed only to relays that are seen to deliver.
+    fn renew_large_peer(
+        &mut self,
+        scope: &mut Scope,
+        upstreams: &mut Upstreams,
+        status: FeedStatus,
+    ) {
+        let current = self.large_peer.and_then(|id| upstreams.find_relay(id));
+        if scope.now < self.large_peer_expires_at
+            || current.is_some_and(|upstream| upstreams.source() == Some(upstream.connection))
+        {
+            return;
+        }
+        if let Some(connection) = current.map(|upstream| upstream.connection) {
+            upstreams.remove(scope, connection);
+        }
+        self.large_peer = None;
+        let viewer_count = scope.subscribers.group_size(Group::PushViewers);
+        if status.is_root
+            || self.attempt_count > 0
+            || viewer_count < LARGE_PEER_MIN_VIEWER_COUNT
+            || viewer_count as u64 * status.bytes_per_second
+                < scope.load.get_capacity_share(LARGE_PEER_MIN_PERCENT)
+        {
+            return;
+        }
+        let mut rng = scope.context.rng.fork();
+        self.large_peer_expires_at = scope.now + LARGE_PEER_LIFETIME.mul_f64(0.5 + rng.f64());
+        let min_weight = 2 * scope
+            .own_advertisement()
+            .weight_mbit()
+            .max(MAX_RANK_WEIGHT_MBIT);
+        let links = &scope.context.links;
+        let candidates = scope.roster().relays().iter().filter(|relay| {
+            relay.weight_mbit() >= min_weight
+                && !links.is_suspected(relay.id())
+                && self.is_candidate(scope, upstreams, relay.id(), false)
+        });
+        let mut candidates = candidates
+            .map(|relay| {
+                let capacity = scope.placement.compute_viewer_capacity(relay);
+                (capacity * links.weigh_proximity(relay), relay)
+            })
+            .collect();
+        if let Some(relay) = remove_weighted(&mut rng, &mut candidates).cloned() {
+            let id = relay.id();
+            self.large_peer = self
+                .add_upstream(scope, upstreams, relay, UpstreamKind::Detour)
+                .then_some(id);
+        }
+    }
+
+    /// Returns how many upstreams fetch the channel for this relay, the large peer aside.
+    fn count_active(&self, upstreams: &Upstreams) -> usize {
+        upstreams
+            .iter()
+            .filter(|upstream| {
+                upstream.kind != UpstreamKind::Passive && !self.is_large_peer(upstream)
+            })
+            .count()
+    }
+
+    fn is_large_peer(&self, upstream: &Upstream) -> bool {
+        self.large_peer == Some(upstream.relay.id())
     }
 
     /// Records that the feed is starved, although the relay may be too late to act on it.
@@ -148,7 +226,7 @@ impl Topology {
             return;
         }
         let is_active = |upstream: &Upstream| upstream.kind != UpstreamKind::Passive;
-        if count_active(upstreams) >= UPSTREAM_TARGET * 2
+        if self.count_active(upstreams) >= UPSTREAM_TARGET * 2
             && let Some((worst, _)) = find_worst(scope, upstreams, status, is_active)
         {
             self.remove_upstream(scope, upstreams, worst);
@@ -162,7 +240,7 @@ impl Topology {
                 self.tier - self.attempt_count.min(2) as usize,
                 self.tier - 1,
             ] {
-                if count_active(upstreams) < UPSTREAM_TARGET * 2 {
+                if self.count_active(upstreams) < UPSTREAM_TARGET * 2 {
                     self.add_parent(
                         scope,
                         upstreams,
@@ -226,9 +304,12 @@ impl Topology {
         } else {
             UPSTREAM_TARGET
         };
-        while let Some((worst, cost)) = find_worst(scope, upstreams, status, |_| true) {
+        while let Some((worst, cost)) = find_worst(scope, upstreams, status, |upstream| {
+            !self.is_large_peer(upstream)
+        }) {
             let proven = upstreams
                 .iter()
+                .filter(|upstream| !self.is_large_peer(upstream))
                 .filter_map(|upstream| upstreams.get_head(upstream));
             if cost <= MAX_STANDBY_COST && proven.count() <= target {
                 break;
@@ -391,7 +472,7 @@ impl Topology {
             self.is_candidate(scope, upstreams, relay.id(), false)
                 && !scope.context.links.is_suspected(relay.id())
         };
-        if count_active(upstreams) <= UPSTREAM_TARGET * 2 + 1
+        if self.count_active(upstreams) <= UPSTREAM_TARGET * 2 + 1
             && let Some(relay) = scope.roster().sample_relays(&mut rng, 1, is_eligible).pop()
         {
             self.add_upstream(scope, upstreams, relay, UpstreamKind::Detour);
@@ -473,7 +554,7 @@ impl Topology {
     ) -> bool {
         let is_free = !self.is_started || scope.context.links.is_dialling(relay.id());
         let is_required = scope.is_home(relay.id())
-            || kind != UpstreamKind::Passive && count_active(upstreams) < UPSTREAM_TARGET;
+            || kind != UpstreamKind::Passive && self.count_active(upstreams) < UPSTREAM_TARGET;
         let budgets = &mut scope.context.budgets;
         let is_granted = is_free
             || if is_required {
@@ -516,11 +597,4 @@ fn is_answering(scope: &Scope, upstream: &Upstream) -> bool {
             .context
             .links
             .is_unresponsive(scope.now, upstream.connection)
-}
-
-fn count_active(upstreams: &Upstreams) -> usize {
-    upstreams
-        .iter()
-        .filter(|upstream| upstream.kind != UpstreamKind::Passive)
-        .count()
 }
