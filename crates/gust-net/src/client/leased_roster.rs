@@ -36,7 +36,7 @@ pub async fn query_leased_relays(network: &Network) -> Result<Vec<Advertisement>
         next_tick_at: Instant::default(),
         outbox: Outbox::default(),
     };
-    let mut driver = Driver::new(query, DriverOptions::default());
+    let mut driver = Driver::new(query, DriverOptions::default()).with_priority();
     let started_at = driver.now().instant;
     while !driver.node().requests.is_confirmed(MAX_CONTACT_COUNT) {
         let query = driver.node();

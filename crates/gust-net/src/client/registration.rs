@@ -24,7 +24,7 @@ pub async fn register_records(
             result: None,
             outbox: Outbox::default(),
         };
-        let mut driver = Driver::new(node, options);
+        let mut driver = Driver::new(node, options).with_priority();
         result = result.and(loop {
             match driver.node().result {
                 Some(result) => break result,

@@ -47,7 +47,7 @@ pub async fn query_shows(
         query: RecordQuery::new(options.clock.now().instant, config, channel, rng),
         outbox: Outbox::default(),
     };
-    let mut driver = Driver::new(node, options);
+    let mut driver = Driver::new(node, options).with_priority();
     let confirmation = loop {
         match driver.node().query.result() {
             Some(result) => break result,

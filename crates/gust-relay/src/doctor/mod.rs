@@ -173,7 +173,11 @@ async fn check_reachability(
                 Verdict::Passed,
                 format!("{address} reaches this relay from this host; no other relay could try"),
             ),
-            Err(problem) => (Verdict::Failed, format!("{problem}; {REACHABILITY_ADVICE}")),
+            Err(error) if error.is_busy => (Verdict::Warning, error.detail),
+            Err(error) => (
+                Verdict::Failed,
+                format!("{}; {REACHABILITY_ADVICE}", error.detail),
+            ),
         },
     )
 }
@@ -265,9 +269,18 @@ async fn check_network(identity: &RelayIdentity, own_address: &str) -> (Outcome,
             Verdict::Warning,
             "the network file lists no other relay".into(),
         ),
-        Some(Err(problem)) if offsets.is_empty() => {
-            (Verdict::Failed, format!("no relay answered: {problem}"))
+        Some(_)
+            if offsets.is_empty()
+                && results
+                    .iter()
+                    .any(|it| it.as_ref().is_err_and(|error| error.is_busy)) =>
+        {
+            (Verdict::Warning, "the relays that answered are busy".into())
         }
+        Some(Err(error)) if offsets.is_empty() => (
+            Verdict::Failed,
+            format!("no relay answered: {}", error.detail),
+        ),
         Some(_) => (
             Verdict::Passed,
             format!("{} of {} relays answered", offsets.len(), results.len()),

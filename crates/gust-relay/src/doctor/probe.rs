@@ -18,7 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::browser_tls::build_web_client_config;
-use gust_transport::{Driver, DriverOptions, connect_stream};
+use gust_transport::{Driver, DriverOptions, TransportError, connect_stream};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than a relay waits for the relay that it dials back.
@@ -26,14 +26,30 @@ const DIAL_BACK_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_STATUS_LINE_LENGTH: u64 = 200;
 const MAX_READINESS_LENGTH: u64 = 4096;
 
+/// Why a relay sent no valid `Welcome`.
+pub(super) struct ProbeError {
+    pub detail: String,
+    /// It was reached, and refused the connection.
+    pub is_busy: bool,
+}
+
+impl From<String> for ProbeError {
+    fn from(detail: String) -> Self {
+        Self {
+            detail,
+            is_busy: false,
+        }
+    }
+}
+
 /// Dials a relay of `network`, and returns its ID and the local wall clock minus its own, in
 /// milliseconds. The offset includes one network delay.
 pub(super) async fn measure_clock_offset(
     contact: Contact,
     network: &Network,
-) -> Result<(RelayId, i64), String> {
+) -> Result<(RelayId, i64), ProbeError> {
     let address = contact.address.clone();
-    let mut driver = Driver::new(Probe::default(), DriverOptions::default());
+    let mut driver = Driver::new(Probe::default(), DriverOptions::default()).with_priority();
     driver.node_mut().outbox.connect(contact);
     let receive_welcome = async {
         while driver.node().welcome.is_none() && driver.last_failure().is_none() {
@@ -49,10 +65,11 @@ pub(super) async fn measure_clock_offset(
         ..
     } = driver.node()
     else {
-        return Err(driver
-            .last_failure()
-            .map(ToString::to_string)
-            .unwrap_or_default());
+        let failure = driver.last_failure();
+        return Err(ProbeError {
+            detail: failure.map(ToString::to_string).unwrap_or_default(),
+            is_busy: failure.is_some_and(|it| matches!(it.error, TransportError::Busy { .. })),
+        });
     };
     welcome
         .verify(&network.authorities, *peer)
@@ -67,7 +84,7 @@ pub(super) async fn request_dial_back(
     contact: Contact,
     id: RelayId,
 ) -> Option<(Arc<str>, DialBackOutcome)> {
-    let mut driver = Driver::new(Probe::default(), DriverOptions::default());
+    let mut driver = Driver::new(Probe::default(), DriverOptions::default()).with_priority();
     let outbox = &mut driver.node_mut().outbox;
     let connection = outbox.connect(contact);
     outbox.send_control(connection, ControlMessage::RequestDialBack(id));

@@ -26,7 +26,11 @@ const JPEG: &[u8] = b"\xff\xd8\xff picture";
 
 /// What a running `gust directory serve` shows.
 #[derive(Clone, Default)]
-struct Directory(Rc<RefCell<BTreeMap<ChannelId, LiveChannel>>>);
+struct Directory(
+    Rc<RefCell<BTreeMap<ChannelId, LiveChannel>>>,
+    /// Every other change.
+    Rc<RefCell<Vec<ChannelChange>>>,
+);
 
 impl Directory {
     fn start(network: &mut TestNetwork) -> Self {
@@ -35,10 +39,17 @@ impl Directory {
 
     fn start_task(network: &mut TestNetwork) -> (Self, gust_testnet::Host) {
         let (directory, config) = (Self::default(), network.get_network().clone());
-        let channels = directory.0.clone();
+        let Self(channels, changes) = directory.clone();
         let apply_change = move |change| match change {
             ChannelChange::Live(live) => channels.borrow_mut().insert(live.channel(), *live),
-            ChannelChange::Offline(channel) => channels.borrow_mut().remove(&channel),
+            ChannelChange::Offline(channel) | ChannelChange::Unknown(channel) => {
+                changes.borrow_mut().push(change);
+                channels.borrow_mut().remove(&channel)
+            }
+            ChannelChange::Sources { .. } => {
+                changes.borrow_mut().push(change);
+                None
+            }
         };
         let apply_changes = move |changes: Vec<_>| {
             changes.into_iter().map(&apply_change).for_each(drop);
@@ -469,6 +480,48 @@ fn a_show_has_its_own_title_under_an_older_key_and_none_once_that_is_cleared() {
     assert_eq!(directory.find(0).unwrap().title(), Some("Speedrun"));
     set_title(&mut network, "");
     assert_eq!(directory.find(0).unwrap().title(), None);
+}
+
+#[test]
+fn a_directory_ends_a_show_only_on_an_answer_of_its_homes() {
+    use ChannelChange::{Offline, Sources, Unknown};
+    let mut network = start_network(RELAY_COUNT, 0);
+    let (directory, task) = Directory::start_task(&mut network);
+    let publisher = start_listed(&mut network, 0);
+    directory.wait_for(&mut network, 0, true, 10 * SECOND);
+    network.partition_hosts([task]);
+    directory.wait_for(&mut network, 0, false, 60 * SECOND);
+    let changes = directory.1.take();
+    assert!(
+        matches!(
+            changes[..],
+            [
+                Sources {
+                    are_sufficient: false
+                },
+                Unknown(_)
+            ]
+        ),
+        "{changes:?}"
+    );
+
+    network.heal_partitions();
+    directory.wait_for(&mut network, 0, true, 30 * SECOND);
+    network.pause_process(task);
+    network.run_for_seconds(70);
+    network.resume_process(task);
+    network.run_for_seconds(30);
+    assert!(directory.find(0).is_some());
+    let changes = directory.1.take();
+    assert!(
+        !changes.iter().any(|it| matches!(it, Offline(_))),
+        "{changes:?}"
+    );
+
+    network.kill_process(publisher);
+    directory.wait_for(&mut network, 0, false, 60 * SECOND);
+    let changes = directory.1.take();
+    assert!(matches!(changes[..], [Offline(_)]), "{changes:?}");
 }
 
 #[test]

@@ -17,6 +17,8 @@ use super::survey::{Roster, SurveyResult, SurveyTarget};
 const MAX_HEAD_AGE_MS: u64 = 50_000;
 /// A head that is less than this ahead of the verified one is not worth its signature checks.
 const MIN_HEAD_ADVANCE_MS: u64 = 5_000;
+/// An answer this long after a head shows that no media has followed it.
+const MIN_SILENCE_MS: u64 = 3 * MIN_HEAD_ADVANCE_MS;
 /// A live show's head reaches the sequence of a profile that is set during it within this many seconds.
 pub(super) const PROFILE_WAIT_SECONDS: u64 = 5;
 /// A closed show is remembered until no head of it can count.
@@ -48,8 +50,17 @@ struct Entry {
     is_wide: bool,
     /// No home or holder answered the last survey.
     is_unobserved: bool,
-    /// What [`Catalog::take_changes`] last reported, if it was live.
-    reported: Option<Fingerprint>,
+    /// When one last reported its head.
+    observed_at_ms: u64,
+    /// What [`Catalog::take_changes`] last reported.
+    reported: Liveness,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Liveness {
+    Offline,
+    Unknown,
+    Live(Fingerprint),
 }
 
 #[derive(Clone, Copy)]
@@ -113,7 +124,8 @@ impl Catalog {
             viewer_count: None,
             is_wide: false,
             is_unobserved: false,
-            reported: None,
+            observed_at_ms: 0,
+            reported: Liveness::Offline,
         });
         let has_new_profile = entry.merge_control(&control)?;
         entry.digests.truncate(MAX_VERSION_COUNT - 1);
@@ -133,6 +145,7 @@ impl Catalog {
         let Some(entry) = self.channels.get_mut(&channel) else {
             return;
         };
+        entry.observed_at_ms = now_ms;
         let mut records = report.control_records.iter().take(2);
         if records.all(|record| entry.control.apply_record(record).is_ok())
             && let Some(head) = report.head
@@ -147,15 +160,6 @@ impl Catalog {
             (entry.viewer_count, entry.is_wide) = (result.viewer_count, result.is_wide);
             entry.is_unobserved = !result.has_head_answer;
         }
-    }
-
-    /// Returns whether a channel with an open record is omitted although no relay that has its head has answered.
-    pub fn has_unobserved_channel(&self, now_ms: u64) -> bool {
-        (self.channels.values()).any(|entry| {
-            entry.is_unobserved
-                && entry.is_admitted != Some(false)
-                && entry.find_live_record(now_ms).is_none()
-        })
     }
 
     /// Returns every channel that may be live, in the order of their IDs.
@@ -182,8 +186,7 @@ impl Catalog {
     pub fn create_targets(&self, channels: BTreeSet<ChannelId>) -> Vec<SurveyTarget> {
         let create_target = |channel| {
             let entry = self.channels.get(&channel)?;
-            let open = (entry.records.iter()).filter_map(|it| entry.find_open_record(it.broadcast));
-            let newest = open.max_by_key(|record| record.broadcast)?;
+            let newest = entry.find_newest_open_record()?;
             Some(SurveyTarget {
                 channel,
                 holders: Some(newest.holders.clone()),
@@ -198,18 +201,27 @@ impl Catalog {
         let mut changes = Vec::new();
         self.channels.retain(|&channel, entry| {
             let record = entry.find_live_record(now_ms);
-            let fingerprint = record.map(|record| {
-                let profile_version = entry.control.profile_record().map(|it| it.version());
-                let floor = entry.control.floor();
-                (record.hash(), floor, profile_version, entry.viewer_count)
-            });
-            if fingerprint != entry.reported {
-                changes.push(record.map_or(ChannelChange::Offline(channel), |record| {
-                    ChannelChange::Live(Box::new(entry.describe_show(record, roster)))
-                }));
-                entry.reported = fingerprint;
+            let is_retained = record.is_some() || entry.compute_expiry_ms() > now_ms;
+            let liveness = match record {
+                Some(record) => {
+                    let profile_version = entry.control.profile_record().map(|it| it.version());
+                    let floor = entry.control.floor();
+                    Liveness::Live((record.hash(), floor, profile_version, entry.viewer_count))
+                }
+                None if is_retained && entry.may_be_live() => Liveness::Unknown,
+                None => Liveness::Offline,
+            };
+            if liveness != entry.reported {
+                changes.push(match (record, liveness) {
+                    (Some(record), _) => {
+                        ChannelChange::Live(Box::new(entry.describe_show(record, roster)))
+                    }
+                    (None, Liveness::Unknown) => ChannelChange::Unknown(channel),
+                    (None, _) => ChannelChange::Offline(channel),
+                });
+                entry.reported = liveness;
             }
-            fingerprint.is_some() || entry.compute_expiry_ms() > now_ms
+            is_retained
         });
         changes
     }
@@ -288,6 +300,23 @@ impl Entry {
             .max_by_key(|record| record.get_retention_order())
             .filter(|record| record.state <= BroadcastState::Interrupted)
             .filter(|_| self.ended_broadcast != Some(broadcast))
+    }
+
+    fn find_newest_open_record(&self) -> Option<&VerifiedBroadcastRecord> {
+        let open = (self.records.iter()).filter_map(|it| self.find_open_record(it.broadcast));
+        open.max_by_key(|record| record.broadcast)
+    }
+
+    /// Returns whether only answers are missing to show that it is live. A head also ages while the directory is paused.
+    fn may_be_live(&self) -> bool {
+        let is_head_unchecked = self.find_head().is_some_and(|head| {
+            self.find_open_record(head.broadcast).is_some()
+                && self.observed_at_ms < head.time_ms + MIN_SILENCE_MS
+        });
+        (self.is_unobserved || is_head_unchecked)
+            && self.is_admitted != Some(false)
+            && !self.control.is_compromised()
+            && self.find_newest_open_record().is_some()
     }
 
     fn find_live_record(&self, now_ms: u64) -> Option<&VerifiedBroadcastRecord> {

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_wire::{
-    Command, ConnectionId, Contact, DirectoryMessage, Input, Instant, Message, Node, Now, Outbox,
+    CloseReason, Command, ConnectionId, Contact, DirectoryMessage, Input, Instant, Message, Node,
+    Now, Outbox,
 };
 
 use crate::{Driver, DriverOptions};
@@ -26,16 +27,22 @@ pub(super) enum Received {
 struct InputQueue {
     inputs: VecDeque<Input>,
     deadline: Option<Instant>,
+    has_refusal: bool,
     outbox: Outbox,
 }
 
 impl Connections {
     pub fn new() -> Self {
-        Self(Driver::new(InputQueue::default(), DriverOptions::default()))
+        Self(Driver::new(InputQueue::default(), DriverOptions::default()).with_priority())
     }
 
     pub fn now(&self) -> Instant {
         self.0.now().instant
+    }
+
+    /// Returns whether a relay has refused a connection as busy.
+    pub fn has_refusal(&self) -> bool {
+        self.0.node().has_refusal
     }
 
     pub fn connect(&mut self, contact: Contact) -> ConnectionId {
@@ -84,6 +91,13 @@ impl Connections {
 
 impl Node for InputQueue {
     fn handle_input(&mut self, _: Now, input: Input) {
+        self.has_refusal |= matches!(
+            input,
+            Input::Closed {
+                reason: CloseReason::Busy { .. },
+                ..
+            }
+        );
         self.inputs.push_back(input);
     }
 

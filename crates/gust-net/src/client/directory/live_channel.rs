@@ -29,8 +29,15 @@ pub struct LiveChannel {
 pub enum ChannelChange {
     /// The channel has gone live, or its show, text or audience has changed.
     Live(Box<LiveChannel>),
-    /// It was live, and no longer is.
+    /// It was live or unknown, and now is not live.
     Offline(ChannelId),
+    /// Its show is open, and the relays that could show whether it is live do not answer.
+    Unknown(ChannelId),
+    /// Whether enough relays name their listed channels, so that no new show is missed. They do at first.
+    Sources {
+        /// At least three do, or most of a smaller network.
+        are_sufficient: bool,
+    },
 }
 
 impl LiveChannel {

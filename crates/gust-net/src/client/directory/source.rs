@@ -78,6 +78,11 @@ impl Source {
         }
     }
 
+    /// Returns whether the relay has refused the connection as busy.
+    pub fn is_busy(&self) -> bool {
+        self.connections.has_refusal()
+    }
+
     async fn read_changes(&mut self) -> Option<Vec<(ChannelId, Option<u64>)>> {
         let mut changes = Vec::new();
         for _ in 0..MAX_PAGE_COUNT {

@@ -27,7 +27,7 @@ const SOURCE_COUNT: usize = 5;
 const SOURCE_ROTATION_INTERVAL: Duration = Duration::from_secs(300);
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SOURCE_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The start waits for its sources until this long after the last new channel.
+/// The start waits for its sources until this long after the last new channel. A source counts for as long after its last answer.
 const START_TIMEOUT: Duration = Duration::from_secs(12);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Bounds on the time from one periodic survey's start to the next, which is otherwise twice its duration.
@@ -50,18 +50,19 @@ pub async fn list_channels(network: &Network) -> Result<ChannelList, DeliveryErr
     let tracker = Tracker::new(network)?;
     tracker
         .run_with_sources(async {
-            let is_confirmed = tracker.load_catalog().await?;
+            let mut is_confirmed = tracker.load_catalog().await?;
             let mut targets = tracker.catalog.borrow().list_targets();
             targets.retain(|target| target.is_wide);
             tracker.survey_channels(&targets).await;
             tracker.wait_for_profiles().await;
-            let is_confirmed = is_confirmed
-                && !(tracker.catalog.borrow()).has_unobserved_channel(tracker.get_unix_ms());
-            let changes = tracker.take_changes().into_iter();
-            let mut channels = Vec::from_iter(changes.filter_map(|change| match change {
-                ChannelChange::Live(channel) => Some(*channel),
-                ChannelChange::Offline(_) => None,
-            }));
+            let mut channels = Vec::new();
+            for change in tracker.take_changes() {
+                match change {
+                    ChannelChange::Live(channel) => channels.push(*channel),
+                    ChannelChange::Unknown(_) => is_confirmed = false,
+                    ChannelChange::Offline(_) | ChannelChange::Sources { .. } => {}
+                }
+            }
             channels.sort_by_key(|live| (Reverse(live.viewer_count()), live.channel()));
             Ok(ChannelList {
                 channels,
@@ -128,8 +129,11 @@ struct Tracker<'a> {
     /// The relays that are no source now, in the order in which they become one.
     candidates: RefCell<VecDeque<Contact>>,
     source_addresses: RefCell<BTreeSet<Arc<str>>>,
-    /// The relays that have been a source, and whether their whole list was ever copied.
-    outcomes: RefCell<BTreeMap<Arc<str>, bool>>,
+    /// The relays that have been a source, and when their whole list was last copied.
+    outcomes: RefCell<BTreeMap<Arc<str>, Option<Instant>>>,
+    has_busy_source: Cell<bool>,
+    /// What [`ChannelChange::Sources`] last reported.
+    has_sufficient_sources: Cell<bool>,
     /// This machine's clocks at the last measurement, and the relays' Unix time in milliseconds then.
     time_reference: Cell<(Now, u64)>,
     rng: RefCell<fastrand::Rng>,
@@ -145,6 +149,8 @@ impl<'a> Tracker<'a> {
             candidates: RefCell::new(bootstrap.filter(|it| Transport::Tls.can_dial(it)).collect()),
             source_addresses: RefCell::default(),
             outcomes: RefCell::default(),
+            has_busy_source: Cell::new(false),
+            has_sufficient_sources: Cell::new(true),
             time_reference: Cell::new((now, now.unix_ms)),
             rng: fastrand::Rng::with_seed(generate_short_seed()?).into(),
         })
@@ -169,7 +175,19 @@ impl<'a> Tracker<'a> {
     }
 
     fn take_changes(&self) -> Vec<ChannelChange> {
-        (self.catalog.borrow_mut()).take_changes(&self.get_roster(), self.get_unix_ms())
+        let mut changes =
+            (self.catalog.borrow_mut()).take_changes(&self.get_roster(), self.get_unix_ms());
+        let (now, outcomes) = (get_instant(), self.outcomes.borrow());
+        let current = (outcomes.values().flatten()).filter(|&&it| now - it < START_TIMEOUT);
+        let are_sufficient = self.is_source_majority(current.count());
+        if self.has_sufficient_sources.replace(are_sufficient) != are_sufficient {
+            changes.push(ChannelChange::Sources { are_sufficient });
+        }
+        changes
+    }
+
+    fn is_source_majority(&self, source_count: usize) -> bool {
+        source_count * 2 > self.get_roster().relays().len().min(SOURCE_COUNT)
     }
 
     async fn run_with_sources<T>(&self, future: impl Future<Output = T>) -> T {
@@ -193,7 +211,8 @@ impl<'a> Tracker<'a> {
                     .await)
                     .is_some()
                 {
-                    (self.outcomes.borrow_mut()).insert(contact.address.clone(), true);
+                    (self.outcomes.borrow_mut())
+                        .insert(contact.address.clone(), Some(get_instant()));
                     if get_instant() >= rotation_at {
                         rotation_at =
                             get_instant() + SOURCE_ROTATION_INTERVAL * SOURCE_COUNT as u32;
@@ -201,7 +220,8 @@ impl<'a> Tracker<'a> {
                     }
                     sleep(CHANGE_POLL_INTERVAL).await;
                 }
-                (self.outcomes.borrow_mut().entry(contact.address.clone())).or_insert(false);
+                (self.outcomes.borrow_mut().entry(contact.address.clone())).or_default();
+                (self.has_busy_source).set(self.has_busy_source.get() || source.is_busy());
                 self.source_addresses.borrow_mut().remove(&contact.address);
                 self.candidates.borrow_mut().push_back(contact);
             }
@@ -220,7 +240,7 @@ impl<'a> Tracker<'a> {
     async fn load_catalog(&self) -> Result<bool, DeliveryError> {
         self.load_roster().await?;
         let roster = self.get_roster();
-        let count_complete = || self.outcomes.borrow().values().filter(|&&it| it).count();
+        let count_complete = || self.outcomes.borrow().values().flatten().count();
         let is_tried = |relay: &Advertisement| self.outcomes.borrow().contains_key(&relay.address);
         let (mut channel_count, mut grown_at) = (0, get_instant());
         while count_complete() < SOURCE_COUNT
@@ -234,9 +254,12 @@ impl<'a> Tracker<'a> {
             }
         }
         if count_complete() == 0 {
-            return Err(DeliveryError::Unsynchronized);
+            return Err(match self.has_busy_source.get() {
+                true => DeliveryError::Busy,
+                false => DeliveryError::Unsynchronized,
+            });
         }
-        let is_confirmed = count_complete() * 2 > roster.relays().len().min(SOURCE_COUNT);
+        let is_confirmed = self.is_source_majority(count_complete());
         let targets = self
             .catalog
             .borrow_mut()

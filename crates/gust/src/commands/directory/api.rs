@@ -88,6 +88,11 @@ async fn list_channels(
         )));
     }
     let index = site.get_index();
+    let is_confirmed = index.unknown.is_empty() && !index.lacks_sources;
+    if !is_confirmed && index.entries().is_empty() {
+        let message = "too few relays answer to tell which channels are live";
+        return Err(ApiError(StatusCode::SERVICE_UNAVAILABLE, message.into()));
+    }
     let filter = Filter::new(&query.search, &query.category, &query.language);
     let page = index.find_page(&filter, after, limit);
     let channels = (page.entries.iter()).map(|entry| site.describe_channel(&entry.live));
@@ -96,6 +101,7 @@ async fn list_channels(
         "next": page.next.map(|(Reverse(viewer_count), id)| format!("{viewer_count}.{id}")),
         "total_count": page.total_count,
         "categories": index.categories(),
+        "is_confirmed": is_confirmed,
     })))
 }
 
@@ -108,8 +114,10 @@ async fn get_channel(
     let index = site.get_index();
     let live = (index.entries().get(&channel)).map(|entry| site.describe_channel(&entry.live));
     let link = site.format_link(channel);
+    let is_confirmed =
+        live.is_some() || !index.lacks_sources && !index.unknown.contains_key(&channel);
     Ok(Json(
-        json!({"channel": channel, "link": link, "live": live}),
+        json!({"channel": channel, "link": link, "live": live, "is_confirmed": is_confirmed}),
     ))
 }
 
@@ -177,6 +185,38 @@ fn reject(message: impl Into<String>) -> ApiError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn an_empty_list_is_an_error_while_a_channel_may_be_live() {
+        use gust_net::client::ChannelChange::{Offline, Sources, Unknown};
+        let site = Arc::new(Site::new(gust_wire::Network::default(), None));
+        let channel = ChannelId([1; 32]);
+        for (change, expected) in [
+            (Unknown(channel), StatusCode::SERVICE_UNAVAILABLE),
+            (Offline(channel), StatusCode::OK),
+            (
+                Sources {
+                    are_sufficient: false,
+                },
+                StatusCode::SERVICE_UNAVAILABLE,
+            ),
+            (
+                Sources {
+                    are_sufficient: true,
+                },
+                StatusCode::OK,
+            ),
+        ] {
+            site.apply_changes(vec![change]);
+            let list = list_channels(State(site.clone()), Query(ChannelQuery::default())).await;
+            assert_eq!(list.into_response().status(), expected);
+            let entry = get_channel(State(site.clone()), Path(channel.to_string())).await;
+            assert_eq!(
+                entry.ok().unwrap()["is_confirmed"],
+                expected == StatusCode::OK
+            );
+        }
+    }
 
     #[tokio::test]
     async fn event_streams_beyond_the_limit_are_refused_until_one_ends() {

@@ -24,6 +24,10 @@ pub struct Entry {
 /// An immutable view of the live channels.
 #[derive(Default)]
 pub struct Index {
+    /// The channels of which it is unknown whether they are live, each with its entry if it was.
+    pub unknown: HashMap<ChannelId, Option<Arc<Entry>>>,
+    /// So few relays name their channels that new shows may be missing.
+    pub lacks_sources: bool,
     entries: HashMap<ChannelId, Arc<Entry>>,
     order: Vec<(Cursor, Arc<Entry>)>,
     categories: Vec<Category>,
@@ -121,6 +125,7 @@ impl Index {
             entries,
             order,
             categories,
+            ..Self::default()
         }
     }
 

@@ -102,18 +102,38 @@ impl Site {
 
     /// Replaces the index, then announces the shows that have started, changed or ended. Returns the number of channels.
     pub fn apply_changes(&self, changes: Vec<ChannelChange>) -> usize {
-        let mut entries = self.get_index().entries().clone();
+        let index = self.get_index();
+        let (mut entries, mut unknown) = (index.entries().clone(), index.unknown.clone());
+        let mut lacks_sources = index.lacks_sources;
         let mut events = Vec::new();
         for change in changes {
             let (old, new) = match change {
                 ChannelChange::Live(live) => {
                     let entry = Arc::new(Entry::new(*live));
+                    let earlier = unknown.remove(&entry.live.channel()).flatten();
+                    let ended = earlier.filter(|it| it.live.show() != entry.live.show());
+                    events.extend(ended.map(|entry| ("ended", entry)));
                     (
                         entries.insert(entry.live.channel(), entry.clone()),
                         Some(entry),
                     )
                 }
-                ChannelChange::Offline(channel) => (entries.remove(&channel), None),
+                ChannelChange::Offline(channel) => (
+                    entries
+                        .remove(&channel)
+                        .or(unknown.remove(&channel).flatten()),
+                    None,
+                ),
+                ChannelChange::Unknown(channel) => {
+                    let entry = entries.remove(&channel);
+                    events.extend(entry.clone().map(|entry| ("unknown", entry)));
+                    unknown.insert(channel, entry);
+                    continue;
+                }
+                ChannelChange::Sources { are_sufficient } => {
+                    lacks_sources = !are_sufficient;
+                    continue;
+                }
             };
             match (old, new) {
                 (Some(old), Some(new)) if old.live.show() == new.live.show() => {
@@ -128,7 +148,9 @@ impl Site {
             }
         }
         let channel_count = entries.len();
-        self.index.send_replace(Arc::new(Index::new(entries)));
+        let mut index = Index::new(entries);
+        (index.unknown, index.lacks_sources) = (unknown, lacks_sources);
+        self.index.send_replace(Arc::new(index));
         for (name, entry) in events {
             if self.count_event_streams() > 0 {
                 let data = self.describe_channel(&entry.live).to_string();
