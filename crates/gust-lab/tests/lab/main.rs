@@ -9,6 +9,7 @@ mod known_issues;
 mod long_parts;
 mod lossless_recovery;
 mod renditions;
+mod rewinds;
 mod scenario_file;
 mod simulator;
 mod sweeps;

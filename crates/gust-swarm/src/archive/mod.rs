@@ -19,6 +19,7 @@ mod memory_store;
 mod outage_log;
 mod placement;
 mod proxy;
+mod read_demand;
 mod reads;
 mod rebuild_status;
 mod repair;
@@ -241,6 +242,11 @@ impl Archive {
         self.protocols.readers.update_uplink(uplink);
     }
 
+    /// Returns the bytes a second that readers need of the uplink.
+    pub(crate) fn get_read_demand(&self) -> u64 {
+        self.protocols.readers.get_demand()
+    }
+
     /// Returns whether `connection` awaits a segment.
     pub fn is_reading(&self, connection: ConnectionId) -> bool {
         self.protocols.readers.contains_connection(connection)
@@ -344,7 +350,7 @@ impl Archive {
         self.run_step(context, |protocols, environment| {
             if !was_paused {
                 protocols.saves.handle_tick(environment);
-                protocols.proxy.close_expired(environment);
+                protocols.proxy.handle_tick(environment);
             }
             protocols.shards.handle_tick(environment);
             protocols.readers.handle_tick(environment);
@@ -502,7 +508,10 @@ impl Protocols {
                 self.readers.handle_get(
                     environment,
                     connection,
-                    class,
+                    (
+                        class,
+                        is_repair || self.accepted_peers.contains_key(&connection),
+                    ),
                     Get {
                         request,
                         channel,

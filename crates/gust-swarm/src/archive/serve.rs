@@ -9,6 +9,7 @@ use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priorit
 
 use super::disk_queue::DiskClass;
 use super::environment::{ArchiveEvent, Environment};
+use super::read_demand::ReadDemand;
 use super::reads::ReadPurpose;
 use super::shards::SegmentRequest;
 
@@ -20,8 +21,10 @@ const TARGET_DELAY: Duration = Duration::from_secs(1);
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time that each byte of its oldest segment adds to that, so that a link needs 8 kbit/s.
 const BYTE_DURATION: Duration = Duration::from_millis(1);
-/// The same for the readers in the last quarter of the shared limit, while others wait for it.
-const CONTENDED_READER_TIMEOUT: Duration = Duration::from_secs(2);
+/// While others wait for the shared limit, readers that acknowledge nothing for this long keep only three quarters of it.
+pub(super) const CONTENDED_READER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Near that limit a client also acknowledges each part that follows this many bytes, which shows that it is only slow.
+pub(super) const CHECKPOINT_BYTES: u64 = 32_000;
 /// Bytes of one fetch that go before rewinds: its share of ten segments of 6 Mbit/s on five holders.
 const MAX_EXPEDITED_BYTES: u64 = 1_500_000;
 /// All fetches together then take as much from live viewers as one of them.
@@ -32,16 +35,17 @@ const EXPEDITED_BYTES_PER_SECOND: u64 = 250_000;
 pub(crate) enum Uplink {
     #[default]
     Spare,
-    /// Little. Each reader's oldest segment may overtake live viewers, within this many bytes.
+    /// Little. Clients take turns in this many bytes, which go with those of live viewers. A segment that
+    /// came after them could wait in the send queue for seconds, where it can be neither cancelled nor moved.
     Scarce(u64),
-    /// Nothing, so no segment starts unless it can overtake them. It would wait in the send queue
-    /// for as long as the overload lasts, where it can be neither cancelled nor moved.
+    /// Nothing, so repair takes turns too, and their segments overtake live viewers.
     Full(u64),
 }
 
 #[derive(Debug)]
 pub(super) struct Readers {
     expedite_budget: TokenBucket,
+    demand: ReadDemand,
     connections: BTreeMap<ConnectionId, Reader>,
     /// The readers with no transfer that wait for the shared limit, longest first.
     starved: VecDeque<ConnectionId>,
@@ -49,7 +53,7 @@ pub(super) struct Readers {
     /// Bytes that may overtake live viewers. A segment may overdraw it.
     allowance: i64,
     uplink: Uplink,
-    /// The readers that wait for that allowance on a full uplink, longest first.
+    /// The readers that wait for that allowance, longest first.
     paced: VecDeque<ConnectionId>,
     /// The transfers of segments that must first be rebuilt from shards.
     rebuild_requests: VecDeque<SegmentRequest>,
@@ -62,11 +66,17 @@ struct Reader {
     /// The segments that are being read or sent, oldest first.
     transfers: VecDeque<Transfer>,
     window_bytes: u64,
+    /// The bytes of a client's latest segment, or 0.
+    segment_length: u64,
     /// What is left of [`MAX_EXPEDITED_BYTES`].
     expedited_bytes: u64,
     is_starved: bool,
     /// It is in [`Readers::paced`].
     is_paced: bool,
+    /// It is no relay, whose proxy would take a checkpoint for the end of a segment.
+    takes_checkpoints: bool,
+    /// When it last acknowledged a checkpoint.
+    checkpointed_at: Instant,
     progressed_at: Instant,
     notified_at: Instant,
 }
@@ -77,6 +87,8 @@ struct Transfer {
     length: u64,
     renditions: RenditionSet,
     started_at: Instant,
+    /// The unacknowledged tokens that were sent between its parts.
+    checkpoints: VecDeque<u64>,
     /// Its length has been taken from the allowance.
     is_paced: bool,
 }
@@ -97,9 +109,12 @@ impl Reader {
             queue: VecDeque::new(),
             transfers: VecDeque::new(),
             window_bytes: MAX_WINDOW_BYTES / 8,
+            segment_length: 0,
             expedited_bytes: 0,
             is_starved: false,
             is_paced: false,
+            takes_checkpoints: false,
+            checkpointed_at: Instant::default(),
             progressed_at: now,
             notified_at: now,
         }
@@ -114,6 +129,7 @@ impl Default for Readers {
     fn default() -> Self {
         Self {
             expedite_budget: TokenBucket::new(EXPEDITED_BYTES_PER_SECOND, MAX_EXPEDITED_BYTES),
+            demand: ReadDemand::default(),
             connections: BTreeMap::new(),
             starved: VecDeque::new(),
             unacknowledged_bytes: 0,
@@ -146,6 +162,11 @@ impl Readers {
         self.connections.contains_key(&connection)
     }
 
+    /// Returns the bytes a second that clients need of the uplink.
+    pub fn get_demand(&self) -> u64 {
+        self.demand.get_rate()
+    }
+
     pub fn poll_rebuild_request(&mut self) -> Option<SegmentRequest> {
         self.rebuild_requests.pop_front()
     }
@@ -164,7 +185,7 @@ impl Readers {
         &mut self,
         environment: &mut Environment,
         connection: ConnectionId,
-        class: DiskClass,
+        (class, is_relay): (DiskClass, bool),
         get: Get,
     ) {
         let reader = self
@@ -183,6 +204,14 @@ impl Readers {
                     request: get.request,
                 },
             );
+        }
+        reader.takes_checkpoints = !is_relay;
+        let index = environment.catalog.index();
+        if class == DiskClass::Read
+            && reader.segment_length == 0
+            && let Some(entry) = index.find_entry(get.channel, get.sequence, get.last_hash)
+        {
+            reader.segment_length = entry.location.length.into();
         }
         reader.queue.push_back(get);
         self.start_transfers(environment, connection);
@@ -228,6 +257,15 @@ impl Readers {
             self.unacknowledged_bytes -= length;
             self.resume_starved(environment);
             self.start_transfers(environment, connection);
+        } else if let Some(reader) = self.connections.get_mut(&connection)
+            && (reader.transfers.iter_mut()).any(|transfer| {
+                transfer
+                    .checkpoints
+                    .pop_front_if(|it| *it == token)
+                    .is_some()
+            })
+        {
+            reader.checkpointed_at = now;
         }
     }
 
@@ -245,16 +283,33 @@ impl Readers {
                 .outbox
                 .send_control(connection, ArchiveMessage::NotHeld { request });
             self.handle_received(environment, connection, token);
-        } else if let Some(reader) = self.connections.get(&connection) {
+        } else if let Some(reader) = self.connections.get_mut(&connection) {
             let transfer = reader
                 .transfers
                 .iter()
                 .find(|transfer| transfer.token == token);
             let renditions = transfer.map_or(RenditionSet::ALL, |transfer| transfer.renditions);
             environment.stats.served_count += 1;
+            let parts =
+                (parts.into_iter()).map(|part| part.select_renditions(renditions).unwrap_or(part));
+            let parts = Vec::from_iter(parts);
+            if reader.class == DiskClass::Read {
+                let length = parts.iter().map(|part| part.payload.len() as u64).sum();
+                reader.segment_length = length;
+                (self.demand).record_segment(environment.now.instant, connection, length);
+            }
+            let needs_checkpoints = reader.takes_checkpoints
+                && self.unacknowledged_bytes > environment.catalog.max_read_bytes() / 4;
             let priority = self.choose_priority(environment.now.instant, connection, token);
+            let (mut checkpoints, mut unchecked_bytes) = (VecDeque::new(), 0);
             for part in parts {
-                let part = part.select_renditions(renditions).unwrap_or(part);
+                if needs_checkpoints && unchecked_bytes >= CHECKPOINT_BYTES {
+                    let token = environment.rng.u64(..);
+                    checkpoints.push_back(token);
+                    (environment.outbox).send(connection, ArchiveMessage::Sent { token }, priority);
+                    unchecked_bytes = 0;
+                }
+                unchecked_bytes += part.payload.len() as u64;
                 environment.outbox.send(
                     connection,
                     ArchiveMessage::Data { request, part },
@@ -264,12 +319,18 @@ impl Readers {
             environment
                 .outbox
                 .send(connection, ArchiveMessage::Sent { token }, priority);
+            let mut transfers = (self.connections.get_mut(&connection).into_iter())
+                .flat_map(|reader| &mut reader.transfers);
+            if let Some(transfer) = transfers.find(|transfer| transfer.token == token) {
+                transfer.checkpoints = checkpoints;
+            }
         }
     }
 
     /// Tells waiting readers that the relay is busy, and disconnects unresponsive ones.
     pub fn handle_tick(&mut self, environment: &mut Environment) {
         let now = environment.now.instant;
+        self.demand.handle_tick(now);
         self.connections.retain(|&connection, reader| {
             let length = reader.transfers.front().map_or(0, |oldest| oldest.length);
             let deadline = reader.progressed_at + READER_TIMEOUT + BYTE_DURATION * length as u32;
@@ -285,6 +346,7 @@ impl Readers {
             let has_requests = !reader.queue.is_empty() || !reader.transfers.is_empty();
             if has_requests && now - reader.progressed_at.max(reader.notified_at) >= TARGET_DELAY {
                 reader.notified_at = now;
+                (self.demand).record_segment(now, connection, reader.segment_length);
                 environment
                     .outbox
                     .send_control(connection, ArchiveMessage::Busy);
@@ -297,7 +359,7 @@ impl Readers {
     }
 
     fn is_allowance_awaited(&self) -> bool {
-        matches!(self.uplink, Uplink::Full(_)) && self.allowance <= 0
+        self.uplink != Uplink::Spare && self.allowance <= 0
     }
 
     fn resume_paced(&mut self, environment: &mut Environment) {
@@ -321,7 +383,8 @@ impl Readers {
         let mut silent_readers: Vec<(Instant, ConnectionId, u64)> = (self.connections.iter())
             .filter_map(|(&connection, reader)| {
                 let started_at = reader.transfers.front()?.started_at;
-                (now >= budgets.extend_deadline(started_at + CONTENDED_READER_TIMEOUT))
+                let active_at = started_at.max(reader.checkpointed_at);
+                (now >= budgets.extend_deadline(active_at + CONTENDED_READER_TIMEOUT))
                     .then(|| (started_at, connection, reader.measure_transfers()))
             })
             .collect();
@@ -357,7 +420,10 @@ impl Readers {
         let mut transfers =
             (self.connections.get(&connection).into_iter()).flat_map(|reader| &reader.transfers);
         if transfers.any(|transfer| transfer.token == token && transfer.is_paced) {
-            return Priority::Relay;
+            return match self.uplink {
+                Uplink::Full(_) => Priority::Relay,
+                _ => Priority::Viewer,
+            };
         }
         if let Some(reader) = self.connections.get_mut(&connection)
             && let Some(transfer) = reader
@@ -388,7 +454,11 @@ impl Readers {
         let Some(reader) = self.connections.get_mut(&connection) else {
             return;
         };
-        let is_paced = matches!(self.uplink, Uplink::Full(_));
+        let is_paced = match self.uplink {
+            Uplink::Spare => false,
+            Uplink::Scarce(_) => reader.class == DiskClass::Read,
+            Uplink::Full(_) => true,
+        };
         while !reader.queue.is_empty() {
             if is_paced && reader.transfers.iter().any(|transfer| transfer.is_paced) {
                 return;
@@ -456,6 +526,7 @@ impl Readers {
                 length,
                 renditions,
                 started_at,
+                checkpoints: VecDeque::new(),
                 is_paced,
             });
             self.unacknowledged_bytes += length;
@@ -485,6 +556,7 @@ mod tests {
                     length: 600_000,
                     renditions: RenditionSet::ALL,
                     started_at,
+                    checkpoints: VecDeque::new(),
                     is_paced: false,
                 };
                 readers
@@ -515,6 +587,7 @@ mod tests {
                 length: 100,
                 renditions: RenditionSet::ALL,
                 started_at,
+                checkpoints: VecDeque::new(),
                 is_paced: false,
             })
             .into();

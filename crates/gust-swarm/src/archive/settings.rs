@@ -61,7 +61,7 @@ impl ArchiveSettings {
     }
 
     /// Returns the limit on the segments that readers have yet to acknowledge. It exceeds the other limits on
-    /// a small relay, because slow readers evict one another beyond it.
+    /// a small relay, because slow readers hold it for seconds, while the others wait.
     pub fn max_read_bytes(&self) -> u64 {
         (self.memory_bytes / 2 + EXTRA_READ_BYTES).clamp(MIN_READ_BYTES, MAX_BUFFERED_BYTES)
     }

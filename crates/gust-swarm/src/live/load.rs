@@ -26,9 +26,11 @@ const SLACK_PERCENT: u64 = 11;
 /// Limit on the headroom for large segments. More would refuse viewers to save the others a second's delay.
 const MAX_DEVIATION_PERCENT: u64 = 3;
 /// Above this load, live traffic can leave nothing for the archive's readers, which come last. They
-/// then go first in a small share of the capacity.
+/// then get a small share of the capacity, and as much of their demand as live traffic leaves.
 const MIN_STARVING_PERCENT: u8 = 85;
 const READER_PERCENT: u64 = 3;
+/// Limit on the share of the capacity that live viewers leave to the archive's readers.
+const MAX_READ_DEMAND_PERCENT: u64 = 50;
 /// A feed's signatures, hashes, announcements and writes cost about as much CPU as this many viewers.
 const FEED_WORK: usize = 8;
 /// With fewer viewers, or feeds as a home, a busy CPU has another cause, which refusing them would
@@ -74,6 +76,8 @@ pub(super) struct Load {
     squared_deviation_sum: u128,
     /// Bytes beyond the live rate that were sent in about the last second.
     burst_bytes: u64,
+    /// What the archive's readers need of the uplink.
+    read_bytes_per_second: u64,
     /// Bytes of headers and parts that were received in about the last second.
     received_bytes: u64,
     /// Viewers refused in about the last second, in thousandths.
@@ -135,6 +139,11 @@ impl Load {
     /// Counts bytes that are sent on top of the live rate: backlogs, requested parts and replies.
     pub fn record_burst(&mut self, byte_count: u64) {
         self.burst_bytes += byte_count;
+    }
+
+    /// Sets the bytes a second that the archive's readers need.
+    pub fn set_read_demand(&mut self, rate: u64) {
+        self.read_bytes_per_second = rate.min(self.get_capacity_share(MAX_READ_DEMAND_PERCENT));
     }
 
     pub fn record_refusals(&mut self, viewer_count: usize) {
@@ -299,13 +308,15 @@ impl Load {
 
     /// Returns what is left for the archive's readers in `interval`.
     pub fn compute_reader_allowance(&self, interval: Duration) -> Uplink {
-        let byte_count =
-            self.get_capacity_share(READER_PERCENT) * interval.as_millis() as u64 / 1000;
         let live_rate = self.total.bytes_per_second + self.burst_bytes;
+        let spare_rate = (self.get_capacity_share(MAX_COMMITTED_PERCENT)).saturating_sub(live_rate);
+        let rate =
+            self.get_capacity_share(READER_PERCENT) + self.read_bytes_per_second.min(spare_rate);
+        let byte_count = rate * interval.as_millis() as u64 / 1000;
         // A relay without live capacity has no allowance to wait for, and must still hand its video over.
         if byte_count > 0 && live_rate >= self.get_capacity_share(MAX_COMMITTED_PERCENT) {
             Uplink::Full(byte_count)
-        } else if self.compute_percent() >= MIN_STARVING_PERCENT {
+        } else if byte_count > 0 && self.compute_percent() >= MIN_STARVING_PERCENT {
             Uplink::Scarce(byte_count)
         } else {
             Uplink::Spare
@@ -351,7 +362,8 @@ impl Load {
         let deviation = self.squared_deviation_sum.isqrt() as u64;
         let max_deviation =
             RESERVE_BYTES_PER_SECOND.max(self.get_capacity_share(MAX_DEVIATION_PERCENT));
-        self.total.bytes_per_second + self.burst_bytes + deviation.min(max_deviation)
+        let rate = self.total.bytes_per_second + self.read_bytes_per_second;
+        rate + self.burst_bytes + deviation.min(max_deviation)
     }
 }
 

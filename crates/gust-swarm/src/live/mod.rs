@@ -260,6 +260,7 @@ impl Live {
             .budgets
             .set_spare_downlink(load.compute_spare_downlink());
         context.budgets.set_channel_count(load.total().feed_count);
+        load.set_read_demand(context.archive.get_read_demand());
         context
             .archive
             .grant_reader_allowance(load.compute_reader_allowance(interval));

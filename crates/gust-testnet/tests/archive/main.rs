@@ -9,6 +9,7 @@ mod indexes;
 mod known_issues;
 mod late_end;
 mod limited_relays;
+mod proxy_queue;
 mod recording;
 mod redundancy;
 mod repair;

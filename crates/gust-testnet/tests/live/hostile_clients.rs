@@ -70,6 +70,23 @@ fn request_segment(network: &mut LiveNetwork, encoder: &Encoder) -> Client {
     client
 }
 
+/// Answers each `Sent` that directly follows the first `part_count` parts, as a client does that has read so far.
+fn acknowledge_parts(network: &mut LiveNetwork, client: Client, part_count: usize) {
+    let (mut read_count, mut tokens) = (0, Vec::new());
+    for message in network.get_messages(client) {
+        match *message {
+            Message::Archive(ArchiveMessage::Data { .. }) => read_count += 1,
+            Message::Archive(ArchiveMessage::Sent { token }) if read_count == part_count => {
+                tokens.push(token)
+            }
+            _ => {}
+        }
+    }
+    for token in tokens {
+        network.send_message(client, ArchiveMessage::Received { token });
+    }
+}
+
 fn has_segment(network: &LiveNetwork, client: Client) -> bool {
     let is_sent =
         |message: &Message| matches!(message, Message::Archive(ArchiveMessage::Sent { .. }));
@@ -370,8 +387,7 @@ fn only_a_current_claim_delays_another_encoder() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_readers_that_need_seconds_for_a_segment_lose_it_at_the_limit_on_reads() {
+fn readers_that_need_seconds_for_a_segment_keep_it_at_the_limit_on_reads() {
     let mut network = LiveNetwork::new(3);
     let mut encoder = network.add_encoder(0..3, 0);
     encoder.payload = Payload::new(vec![0; 65_536]);
@@ -385,9 +401,11 @@ fn known_issue_readers_that_need_seconds_for_a_segment_lose_it_at_the_limit_on_r
     );
     assert!(served.len() > 600);
     // A link of 500 kbit/s needs over 5 s for the segment.
-    network.stream_for(&mut encoder, 4);
-    assert!(
-        served.iter().all(|&reader| has_segment(&network, reader)),
-        "known issue"
-    );
+    for read_count in 1..=4 {
+        for &reader in &served {
+            acknowledge_parts(&mut network, reader, read_count);
+        }
+        network.stream_for(&mut encoder, 1);
+    }
+    assert!(served.iter().all(|&reader| has_segment(&network, reader)));
 }

@@ -50,7 +50,8 @@ define_messages! {
         } = 5,
         /// One part of the answer to `Get`.
         Data { request: u32, part: Part } = 6,
-        /// Follows a segment's parts. The receiver returns the random `token` in `Received`.
+        /// Follows a segment's parts, and for a client also single ones while memory is scarce. The receiver
+        /// returns the random `token` in `Received`.
         Sent { token: u64 } = 7,
         /// Proves that a segment has left the relay's send queue, which frees its window.
         Received { token: u64 } = 8,

@@ -22,18 +22,20 @@ use crate::archive::settings::CANDIDATE_TIMEOUT;
 
 /// Holders asked beyond those needed, since a fifth may never answer.
 const EXTRA_REQUEST_COUNT: usize = 3;
-/// A holder that has not answered in this time is replaced, though its answer still counts.
+/// The bounds on the time after which a holder that has not answered is replaced, though its answer
+/// still counts. Between them it is twice the time of the slowest answer, since busy uplinks delay all.
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(6);
 /// Blocks that are being restored, and restored ones that are kept: enough for the largest segment.
 const MAX_BLOCK_COUNT: usize = 16;
-/// A restored block is kept for its other segments.
+/// A restored block is kept for this long after its last use, for its other segments and other readers.
 const CACHE_LIFETIME: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Default)]
 pub struct Rebuilder {
     jobs: BTreeMap<Hash, Job>,
-    /// The outcomes of recent jobs, the oldest first.
+    /// The outcomes of recent jobs, the least recently used first.
     results: VecDeque<(Hash, Option<Block>, Instant)>,
 }
 
@@ -46,6 +48,8 @@ struct Job {
     known: Vec<RelayId>,
     /// When each awaited holder was asked. `None` is this relay's disk.
     pending: BTreeMap<Option<ConnectionId>, Instant>,
+    /// The longest time in which another relay has sent its shard.
+    answer_delay: Option<Duration>,
     deadline: Instant,
     /// What each request is charged to the rate limit of repair, or 0 for a reader.
     charged_bytes: u64,
@@ -76,10 +80,15 @@ impl Rebuilder {
         (channel, block): (ChannelId, Hash),
         class: WorkClass,
     ) -> Progress<Block> {
-        if let Some((_, result, _)) = self.results.iter().find(|result| result.0 == block) {
-            return result.clone().map_or(Progress::Failed, Progress::Done);
-        }
         let now = environment.now.instant;
+        if let Some(index) = self.results.iter().position(|result| result.0 == block) {
+            let Some(restored) = self.results[index].1.clone() else {
+                return Progress::Failed;
+            };
+            self.results.remove(index);
+            (self.results).push_back((block, Some(restored.clone()), now + CACHE_LIFETIME));
+            return Progress::Done(restored);
+        }
         if !self.jobs.contains_key(&block)
             && self.jobs.len() < MAX_BLOCK_COUNT
             && !(class == WorkClass::Repair && environment.repair_rate.is_exhausted(now))
@@ -106,6 +115,7 @@ impl Rebuilder {
                 known: known.chain([environment.placement.own_id()]).collect(),
                 unasked: candidates.into(),
                 pending: is_reading.then_some((None, now)).into_iter().collect(),
+                answer_delay: None,
                 deadline: now + REBUILD_TIMEOUT,
                 charged_bytes,
                 prepaid_count,
@@ -155,11 +165,13 @@ impl Rebuilder {
         shard: Option<Box<Shard>>,
     ) -> Result<(), Rejection> {
         if let Some(job) = self.jobs.get_mut(&block)
-            && job.pending.remove(&holder).is_some()
+            && let Some(asked_at) = job.pending.remove(&holder)
             && let Some(shard) = shard.filter(|shard| shard.manifest.hash() == block)
             && job.shards.iter().all(|other| other.index != shard.index)
         {
             shard.verify(environment.control.network_id())?;
+            let delay = holder.map(|_| environment.now.instant - asked_at);
+            job.answer_delay = job.answer_delay.max(delay);
             // The manifest's holders come first, since the roster may have outgrown their ranks.
             if job.shards.is_empty() {
                 let roster = environment.control.records().roster();
@@ -199,10 +211,13 @@ impl Rebuilder {
                 self.results.push_back((block, result, now + lifetime));
                 return false;
             }
+            let hedge_delay = (job.answer_delay).map_or(MAX_HEDGE_DELAY, |delay| {
+                (2 * delay).clamp(HEDGE_DELAY, MAX_HEDGE_DELAY)
+            });
             let recent = job
                 .pending
                 .values()
-                .filter(|&&asked_at| now - asked_at < HEDGE_DELAY);
+                .filter(|&&asked_at| now - asked_at < hedge_delay);
             for _ in recent.count()..needed_count + EXTRA_REQUEST_COUNT {
                 if let Some(relay) = job.unasked.pop_front() {
                     match job.prepaid_count {

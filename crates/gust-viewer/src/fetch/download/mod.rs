@@ -30,6 +30,8 @@ const MIN_REPEAT_GAIN: Duration = Duration::from_millis(10);
 /// A holder that rebuilds a block is expected to take this long. A plain copy is therefore preferred
 /// until it is overdue, and so is the holder that already rebuilds the neighbouring segments.
 const REBUILD_DELAY: Duration = Duration::from_millis(400);
+/// While a plain copy is on offer, a viewer asks one further holder to rebuild a segment in this time.
+const REBUILD_INTERVAL: Duration = Duration::from_millis(1500);
 /// From this rate of needed parts, the client's own link may be what delays a download: 1 Mbit/s.
 const SATURATION_BYTES_PER_SECOND: u32 = 125_000;
 /// Downloads that together deliver a second of media in this time outpace the stream.
@@ -43,7 +45,6 @@ pub struct Downloads {
     slow_link: SlowLink,
     verifier: ChannelVerifier,
     assumed_interval: Duration,
-    next_request: u32,
     renditions: RenditionSet,
     /// In units of one over [`MAX_WASTED_PARTS`] parts. While it is negative, repeats need a far larger gain.
     waste_allowance: i32,
@@ -86,7 +87,6 @@ impl Downloads {
                 } else {
                     3
                 },
-            next_request: 0,
             renditions: RenditionSet::ALL,
             waste_allowance: MAX_WASTED_PARTS.pow(2),
             saturated_until: Instant::default(),
@@ -204,12 +204,18 @@ impl Downloads {
                 (index as u64).wrapping_add(id.sequence) % holder_count,
             )
         });
-        // Rebuilds have rounds of their own, so that slow plain copies do not start a dozen at once.
         let is_coded = |index: usize| search.holders()[index].is_coded(id.sequence);
-        let pending_rebuilds = (self.pipelines.iter().enumerate()).filter(|&(index, pipeline)| {
-            is_coded(index) && pipeline.find_request_time(id).is_some()
-        });
-        let mut rebuild_slots = 0..2 * pending_rebuilds.count().max(1);
+        // All clients try the rebuilders in the storage order, so that one restored block serves many.
+        let is_untried = |index: usize| {
+            let pipeline = &self.pipelines[index];
+            is_coded(index) && pipeline.is_empty() && pipeline.observed_interval().is_none()
+        };
+        let untried = candidates.iter().filter(|it| is_untried(it.1));
+        let mut untried = Vec::from_iter(untried.map(|it| (search.find_rank(it.1), it.1)));
+        untried.sort_unstable();
+        std::iter::zip(candidates.iter_mut().filter(|it| is_untried(it.1)), untried)
+            .for_each(|(candidate, (_, index))| candidate.1 = index);
+        let mut rebuild_slots = 0..self.count_rebuild_slots(now, search, id);
         candidates.retain(|&(_, index)| {
             urgency == Urgency::LastChance || !is_coded(index) || rebuild_slots.next().is_some()
         });
@@ -226,8 +232,7 @@ impl Downloads {
                     let round_trip = search.holders()[index].round_trip();
                     self.throughput.record_idle(now + round_trip);
                 }
-                let request = self.next_request;
-                self.next_request = request.wrapping_add(1);
+                let request = search.allocate_request();
                 self.pipelines[index].start_download(
                     now,
                     request,
@@ -249,6 +254,25 @@ impl Downloads {
             }
         }
         self.iter_pending(id).next().is_some()
+    }
+
+    /// Returns how many further holders may rebuild segment `id`. Rebuilds have rounds of their own, so that
+    /// slow plain copies do not start a dozen at once.
+    fn count_rebuild_slots(&self, now: Instant, search: &Search, id: SegmentId) -> usize {
+        let request_times = std::iter::zip(&self.pipelines, search.holders())
+            .filter(|(_, holder)| holder.is_coded(id.sequence))
+            .filter_map(|(pipeline, _)| pipeline.find_request_time(id));
+        let has_plain_claim = (search.holders().iter())
+            .any(|holder| holder.can_supply(id) && !holder.is_coded(id.sequence));
+        // A whole audience finds the same homes busy, and its rebuilds would make every relay busy.
+        match has_plain_claim && search.config().mode == FetchMode::Playback {
+            true => usize::from(
+                request_times
+                    .max()
+                    .is_none_or(|it| now - it >= REBUILD_INTERVAL),
+            ),
+            false => 2 * request_times.count().max(1),
+        }
     }
 
     /// Cancels the pending requests for which `is_needed` is false. A relay finishes a segment that it has started,

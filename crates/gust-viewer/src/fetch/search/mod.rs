@@ -67,6 +67,8 @@ pub struct Search {
     redials: RetryBudget,
     rng: fastrand::Rng,
     rejections: VecDeque<(Option<RelayId>, Rejection)>,
+    /// It starts at a random value, since a shared connection may still carry the answers to an earlier fetch.
+    next_request: u32,
     has_changed: bool,
     last_tick_at: Instant,
 }
@@ -94,6 +96,7 @@ impl Search {
             redials: RetryBudget::new(HOME_COUNT as u64, 2 * MAX_RELAYS_PER_MESSAGE as u64),
             rng,
             rejections: VecDeque::new(),
+            next_request: seed as u32,
             has_changed: false,
             last_tick_at: now,
             config,
@@ -263,6 +266,12 @@ impl Search {
         self.fail_holders(outbox, |_| true);
     }
 
+    /// Returns the ID for a `Get`.
+    pub fn allocate_request(&mut self) -> u32 {
+        self.next_request = self.next_request.wrapping_add(1);
+        self.next_request
+    }
+
     pub fn send_message(&mut self, outbox: &mut Outbox, index: usize, message: ArchiveMessage) {
         self.holders[index].send_message(outbox, message);
     }
@@ -329,6 +338,12 @@ impl Search {
     pub fn remove_claim(&mut self, index: usize, id: SegmentId) {
         self.holders[index].remove_claim(id);
         self.has_changed = true;
+    }
+
+    /// Returns the index in the storage order of the holder at `index`, or `usize::MAX`.
+    pub fn find_rank(&self, index: usize) -> usize {
+        let id = self.holders[index].relay().map(|relay| relay.id());
+        (self.order.iter().position(|relay| Some(relay.id()) == id)).unwrap_or(usize::MAX)
     }
 
     /// Returns the index of the holder that was dialled on `connection`.
