@@ -6,6 +6,7 @@ pub mod fetch;
 mod keyframe;
 mod omission;
 mod record_query;
+mod shared_connections;
 mod viewer;
 
 pub use config::{

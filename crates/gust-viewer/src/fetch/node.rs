@@ -13,6 +13,7 @@ use super::reaction::{Action, MissingReason, OutputKind, WaitFor, select_reactio
 use super::selection::Selector;
 use super::types::{Bound, FetchConfig, FetchItem, FetchMode};
 use super::window::LIVE_SEQUENCE_COUNT;
+use crate::shared_connections::SharedConnections;
 
 /// A fetch of an exported key's video that lasts longer reads the revocations again at its end.
 const MAX_READ_AGE: Duration = Duration::from_secs(2);
@@ -22,6 +23,7 @@ const MAX_READ_AGE: Duration = Duration::from_secs(2);
 pub struct Fetcher {
     range: RangeFetcher,
     outbox: Outbox,
+    shared_connections: SharedConnections,
     phase: Phase,
     sequences: Option<RangeInclusive<u64>>,
     history: ReleaseHistory,
@@ -60,6 +62,7 @@ impl Fetcher {
         Self {
             range,
             outbox,
+            shared_connections: SharedConnections::default(),
             phase,
             sequences,
             history: ReleaseHistory::default(),
@@ -290,6 +293,12 @@ impl Fetcher {
         Some(item)
     }
 
+    fn dispatch_shared_inputs(&mut self, now: Now) {
+        while let Some(input) = self.shared_connections.poll_input() {
+            self.range.handle_input(now, &mut self.outbox, input);
+        }
+    }
+
     /// Returns whether the sequence at the cursor may still be on its way to the relays.
     fn is_publisher_expected(&self, now: Instant, reason: MissingReason) -> bool {
         let (start_sequence, range) = (self.range.estimate_start_sequences().1, &self.range);
@@ -335,7 +344,13 @@ impl Fetcher {
 
 impl Node for Fetcher {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.range.handle_input(now, &mut self.outbox, input);
+        let outbox = &mut self.outbox;
+        if let Some(input) =
+            (self.shared_connections).route_input(now.instant, input, outbox, |_| None)
+        {
+            self.range.handle_input(now, outbox, input);
+        }
+        self.dispatch_shared_inputs(now);
     }
 
     fn handle_partial_frame(&mut self, now: Now, connection: ConnectionId, byte_count: usize) {
@@ -359,6 +374,7 @@ impl Node for Fetcher {
     }
 
     fn handle_timeout(&mut self, now: Now) {
+        self.dispatch_shared_inputs(now);
         self.range.handle_timeout(now, &mut self.outbox);
     }
 
@@ -367,6 +383,6 @@ impl Node for Fetcher {
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        self.outbox.poll_command()
+        (self.shared_connections).poll_command(&mut self.outbox, |_| false)
     }
 }

@@ -50,6 +50,7 @@ use gust_log::{
 };
 use gust_wire::{
     CloseReason, Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
+    Transport,
 };
 
 use self::clock::PublisherClock;
@@ -60,6 +61,7 @@ use self::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use self::session::Session;
 pub use self::status::{ChannelState, ChannelStatus, StatusDoubt, StatusQuery};
 use self::timeline::Timeline;
+use crate::shared_connections::{Host, SharedConnections};
 use crate::{
     AvailableRange, RenditionChoice, StallReason, StartAt, ViewerConfig, ViewerEvent, ViewerState,
 };
@@ -70,6 +72,7 @@ use crate::{
 #[derive(Debug)]
 pub struct Viewer {
     pool: Pool,
+    shared_connections: SharedConnections,
     events: EventQueue,
     session: Option<Session>,
     /// The records of channels watched earlier, if they have any.
@@ -89,6 +92,7 @@ impl Viewer {
         let records = std::mem::take(&mut config.records);
         let mut viewer = Self {
             pool: Pool::new(config, rng),
+            shared_connections: SharedConnections::default(),
             events: EventQueue::default(),
             session: None,
             controls: BTreeMap::new(),
@@ -377,6 +381,28 @@ impl Viewer {
     }
 
     /// Applies `update` to the session, and then advances it.
+    fn dispatch_input(&mut self, now: Now, input: Input) {
+        self.update_session(now, |session, context| {
+            let Some(index) = context.pool.find_index(input.connection()) else {
+                return session.handle_fetch_input(context, input);
+            };
+            if let Err(rejection) = handle_link_input(session, context, index, input) {
+                context
+                    .events
+                    .push_rejection(context.pool.links[index].relay(), rejection);
+                if rejection.is_misbehaviour() {
+                    session.ban_link(context, index);
+                }
+            }
+        });
+    }
+
+    fn dispatch_shared_inputs(&mut self, now: Now) {
+        while let Some(input) = self.shared_connections.poll_input() {
+            self.dispatch_input(now, input);
+        }
+    }
+
     fn update_session(&mut self, now: Now, update: impl FnOnce(&mut Session, &mut Context)) {
         if let Self {
             pool,
@@ -465,19 +491,34 @@ fn handle_message(
 
 impl Node for Viewer {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.update_session(now, |session, context| {
-            let Some(index) = context.pool.find_index(input.connection()) else {
-                return session.handle_fetch_input(context, input);
-            };
-            if let Err(rejection) = handle_link_input(session, context, index, input) {
-                context
-                    .events
-                    .push_rejection(context.pool.links[index].relay(), rejection);
-                if rejection.is_misbehaviour() {
-                    session.ban_link(context, index);
-                }
-            }
-        });
+        let Pool {
+            links,
+            outbox,
+            config,
+            ..
+        } = &mut self.pool;
+        let find_link = |address: &str| {
+            let address = link::AddressKey::new(address);
+            let mut links = links.iter().filter(|link| link.address == address);
+            links.find_map(|link| {
+                let advertisement = link.advertisement.clone()?;
+                let unix_ms = now
+                    .unix_ms
+                    .saturating_add_signed(link.get_clock_offset_ms(now)?);
+                Some(Host {
+                    connection: link.connection,
+                    peer: (config.transport == Transport::Tls).then(|| advertisement.id()),
+                    advertisement,
+                    clock: (now.instant, unix_ms),
+                })
+            })
+        };
+        if let Some(input) =
+            (self.shared_connections).route_input(now.instant, input, outbox, find_link)
+        {
+            self.dispatch_input(now, input);
+        }
+        self.dispatch_shared_inputs(now);
     }
 
     fn handle_reachable(&mut self, now: Now, connection: gust_wire::ConnectionId) {
@@ -498,6 +539,7 @@ impl Node for Viewer {
     }
 
     fn handle_timeout(&mut self, now: Now) {
+        self.dispatch_shared_inputs(now);
         self.update_session(now, |_, _| {});
     }
 
@@ -506,6 +548,8 @@ impl Node for Viewer {
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        self.pool.outbox.poll_command()
+        let Pool { links, outbox, .. } = &mut self.pool;
+        let is_link = |connection| links.iter().any(|link| link.connection == connection);
+        self.shared_connections.poll_command(outbox, is_link)
     }
 }

@@ -730,6 +730,25 @@ fn slow_download_from_the_archive_is_a_slow_connection() {
 }
 
 #[test]
+fn recording_gets_a_backlog_from_relays_that_refuse_further_connections() {
+    let mut show = start_recording(25..=50);
+    show.outage_ms = 30_000..40_000;
+    show.run_until(28_000);
+    (show.harness.relays.iter_mut()).for_each(|relay| relay.is_busy = true);
+    show.assert_complete(53_000);
+}
+
+#[test]
+fn rewind_gets_its_quorum_from_relays_that_refuse_further_connections() {
+    let mut show = start_paused_rewind(19);
+    (show.harness.relays.iter_mut()).for_each(|relay| relay.is_busy = true);
+    show.set_paused(false);
+    show.assert_complete(50_000);
+    let warning = ViewerEvent::Warning(gust_viewer::ViewerWarning::Unconfirmed);
+    assert_eq!(show.harness.find_event(&warning), None);
+}
+
+#[test]
 fn return_of_the_publisher_is_not_blamed_on_the_link_or_the_relays() {
     let mut show = start_recording(25..=50);
     show.outage_ms = 30_000..40_000;
