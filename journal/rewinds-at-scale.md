@@ -41,7 +41,7 @@ also kept every later one from using the 3% that may overtake live viewers. The 
 The live share did not change: 91.1 and 93.7% against 91.1 and 93.9%. The relay knows only its configured bandwidth, so one that has less still starves its readers.
 Small networks did not reproduce the fault on seven seeds. In two of them an overload delayed saves beyond 10 s instead, before and after, which was not traced.
 
-## Open: rebuilds feed on themselves
+## Rebuilds feed on themselves
 
 In [the whole target](where-the-time-goes.md) rewinds of popular channels stalled for up to 13.5 s, and one received a segment from seven relays. `known-issues/crowded-rewinds` has 40 relays and 480 viewers, and 60% of its new sessions rewind.
 A busy home looks slow, so the viewer asks two holders of shards, and then four. Each fetches a block of 20 s from eight others. That makes more homes busy.
@@ -55,4 +55,4 @@ A busy home looks slow, so the viewer asks two holders of shards, and then four.
 
 Neither rule was kept. With the first, a colluder that serves slowly could hold a rewind back for ever once the honest plain copies are gone. The second restores the feedback whenever homes are 3 s late.
 
-Untried: all viewers rank a block's holders alike, so that one rebuild serves a crowd and adds capacity; and a relay refuses to rebuild while the holders of the shards are busy.
+The remedy is in [a later entry](rewinds-share-the-uplink.md).

@@ -86,7 +86,7 @@ Mean percentages over the honest relays. The first six columns divide their core
   Lower admission limits would shorten the queues, but the scenario leaves honest relays no capacity for that. A join slower than 800 ms also makes the parts of that time late, whatever the relays do.
 - **The join p99** is distance: [a viewer would have to know the homes](control-links.md#where-a-joins-time-goes) before its first dial.
 - **Rewinds do not scale with the audience.** A channel's recent segments have five plain holders, whatever its size, and their readers get what live viewers leave, or 3% of the uplink. Channel 14 had about 25 rewinding viewers (calculated).
-  A rewind that finds them busy asks the holders of shards, and [their rebuilds can fill every uplink](rewinds-at-scale.md#open-rebuilds-feed-on-themselves).
+  A rewind that finds them busy asks the holders of shards, and [their rebuilds can fill every uplink](rewinds-at-scale.md#rebuilds-feed-on-themselves).
 
 The run took 43 minutes and 11.5 CPU-hours, since the hypervisor took a third of the machine for most of it. With the diagnosis it needed 62.3 GiB and 1.6 GiB of swap.
 
