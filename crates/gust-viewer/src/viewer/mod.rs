@@ -72,7 +72,7 @@ use crate::{
 #[derive(Debug)]
 pub struct Viewer {
     pool: Pool,
-    shared_connections: SharedConnections,
+    shared_connections: Box<SharedConnections>,
     events: EventQueue,
     session: Option<Session>,
     /// The records of channels watched earlier, if they have any.
@@ -92,7 +92,7 @@ impl Viewer {
         let records = std::mem::take(&mut config.records);
         let mut viewer = Self {
             pool: Pool::new(config, rng),
-            shared_connections: SharedConnections::default(),
+            shared_connections: Box::default(),
             events: EventQueue::default(),
             session: None,
             controls: BTreeMap::new(),
