@@ -105,6 +105,7 @@ At 497 KB, with a verifier of 383,080 bytes, these were tried, each by itself:
 | Option | Verifier, bytes | Taken |
 |---|---|---|
 | Encode a frame without measuring it first, which linked every serializer twice | 378,764 | Yes |
+| Omit the four protocols that no viewer speaks | 7,700 fewer | Yes |
 | `wasm-opt -Oz -ocimfs=0 --merge-similar-functions` | 379,964 | No: a further tool for 0.8% |
 | LLVM's inlining thresholds at 0 | 381,188 | No: it would slow verification |
 | `-Zinline-mir=no -Zlocation-detail=none` | 383,020 | No |

@@ -50,12 +50,22 @@ macro_rules! define_messages {
 }
 
 /// Defines [`super::Message`] from one variant for each protocol, numbered like messages.
+///
+/// On a target that a protocol names after `except`, its messages decode as unknown and cannot be
+/// encoded. That keeps the protocols that no viewer speaks out of the player's download.
 macro_rules! define_protocols {
-    ($($(#[$attribute:meta])* $variant:ident($message:ty) = $number:literal,)*) => {
+    ($(
+        $(#[$attribute:meta])*
+        $variant:ident($message:ty) = $number:literal $(except $target:literal)?,
+    )*) => {
         /// The content of one frame.
         #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
         pub enum Message {
-            $($(#[$attribute])* $variant($message),)*
+            $(
+                $(#[$attribute])*
+                $(#[cfg_attr(target_arch = $target, serde(skip_serializing))])?
+                $variant($message),
+            )*
             /// A message from a later version. The receiver ignores it and does not penalize the
             /// sender, but counts it toward the connection's rate limit.
             Unknown,
@@ -84,7 +94,7 @@ macro_rules! define_protocols {
                 enum Index { $($variant),* }
                 let variant = definition::KnownVariant { index: variant_index, fields };
                 let deserializer = serde::de::value::EnumAccessDeserializer::new(variant);
-                $(if protocol_index == Index::$variant as u8 {
+                $(if protocol_index == Index::$variant as u8 $(&& !cfg!(target_arch = $target))? {
                     return serde::Deserialize::deserialize(deserializer).map(Self::$variant);
                 })*
                 Ok(Self::Unknown)

@@ -43,17 +43,17 @@ define_protocols! {
     /// Live delivery.
     Live(LiveMessage) = 2,
     /// A publisher's link to a home.
-    Ingest(IngestMessage) = 3,
+    Ingest(IngestMessage) = 3 except "wasm32",
     /// Saving, fetching and repair.
     Archive(ArchiveMessage) = 4,
     /// Fork detection between relays.
-    Checkpoint(CheckpointMessage) = 5,
+    Checkpoint(CheckpointMessage) = 5 except "wasm32",
     /// Wide storage.
-    Shard(ShardMessage) = 6,
+    Shard(ShardMessage) = 6 except "wasm32",
     /// Broadcast records.
     Broadcast(BroadcastMessage) = 7,
     /// Listed channels, audiences and thumbnails.
-    Directory(DirectoryMessage) = 8,
+    Directory(DirectoryMessage) = 8 except "wasm32",
 }
 
 impl Message {
