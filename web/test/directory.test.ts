@@ -53,10 +53,11 @@ describeSuite("directory", () => {
       const body = (await (await route.fetch()).json()) as { channels: { records: string }[] };
       for (const entry of body.channels)
         entry.records = btoa(atob(entry.records).replace("Games", "Scams"));
-      await route.fulfill({ json: body });
+      await route.fulfill({ json: { ...body, is_confirmed: false } });
     });
     await page.goto(url);
     await page.getByText("1 hidden: verification failed").waitFor();
+    await page.getByText("channels may be missing").waitFor();
     assert.equal(await page.locator(".grid li").count(), 0);
     await page.unrouteAll({ behavior: "ignoreErrors" });
   });

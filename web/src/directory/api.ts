@@ -25,6 +25,8 @@ export interface ChannelPage {
   /** Entries that failed verification. */
   rejectedCount: number;
   categories: string[];
+  /** If false, a live channel may be missing. */
+  isConfirmed: boolean;
 }
 
 export async function loadChannels(parameters: URLSearchParams): Promise<ChannelPage> {
@@ -33,6 +35,7 @@ export async function loadChannels(parameters: URLSearchParams): Promise<Channel
     next: string | null;
     total_count: number;
     categories: { name: string }[];
+    is_confirmed: boolean;
   }>(`api/channels?${parameters}`);
   const results = await Promise.all(page.channels.map(verifyEntry));
   const channels = results.filter((channel) => channel !== undefined);
@@ -42,6 +45,7 @@ export async function loadChannels(parameters: URLSearchParams): Promise<Channel
     totalCount: page.total_count,
     rejectedCount: results.length - channels.length,
     categories: page.categories.map(({ name }) => name),
+    isConfirmed: page.is_confirmed,
   };
 }
 

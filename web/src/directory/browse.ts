@@ -76,6 +76,8 @@ export class BrowseView {
     const summary = [
       count > 0 && `${count.toLocaleString("en")} ${count === 1 ? "channel" : "channels"}`,
       rejectedCount > 0 && `${rejectedCount} hidden: verification failed`,
+      pages.some((page) => !page.isConfirmed) &&
+        "Some relays do not answer, so channels may be missing",
     ];
     setText(section, ".summary", summary.filter(Boolean).join(" · "));
     const isFiltered = this.#filter.search !== "" || this.#filter.category !== "";
