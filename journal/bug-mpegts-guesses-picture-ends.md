@@ -7,6 +7,8 @@
 - **Fix:** the byte stream is split by its NAL units, and a PTS goes to the first access unit that starts in its packet. Other pictures are timed
   by the frame rate and their picture order count. A break in the counter at a PES header is no loss if the timestamps continue, and either
   the table's counter has restarted too or the last picture's end is marked. Video without any PTS is refused.
+- **A wrong first version** took any table with the counter 0 or 1 for a restart. A second model tester found a loss beside such a table, and 13 damaged pictures.
+  The table's counter must now break too, or else the picture's end must be marked.
 - **Tests:** `crates/gust-ingest/tests/ingest/mpegts.rs`, and the last three of `pipe.rs`.
 
 | Option | Why not |

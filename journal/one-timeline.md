@@ -29,6 +29,15 @@ The property test in `crates/gust-media/tests/media/timeline.rs` compares the pu
 | Drop a rule that moved a track which was 10 s behind: it also moved held pictures. Stricter bounds after a join | 8 of 10,200 |
 | A joint reset ends a difference of bases | 0 of 10,002 |
 
+A second model tester then found four faults on real processes, which the generator lacks and which now have tests of their own.
+
+| Input | Fault | Fix |
+|---|---|---|
+| MPEG-TS after a silence | The picture that the demultiplexer had held ended the silence, so a real pause was removed, or removed from one track | The end of a silence holds for both tracks, for a second |
+| A pause of both tracks that B-frames span | Pictures were presented 6 s after their successors | A step that a presentation time spans is a pause |
+| Files whose timestamps continue | Their audio overlaps by its priming frame, which counted as a reset: 0.34 s of skew | 70 ms may overlap at a join |
+| FLV at 0.5 pictures a second with B-frames | The audio starts 4 s after the first decode time, which counted as another base | The first presentation time counts too |
+
 ## Limits
 
 Two cases without a signal were taken out of the generator after they failed, since the timestamps cannot decide them.

@@ -3,7 +3,7 @@
 use bytes::{Buf, BytesMut};
 use gust_media::transmux::{AAC_SAMPLE_RATES, Codec, Frame, TrackKind, get_opus_duration};
 
-use super::packet::{Continuity, convert_to_ms};
+use super::packet::{Continuity, MAX_LOSS_TICKS, convert_to_ms};
 use crate::source::Input;
 
 const TICKS_PER_SECOND: f64 = 90_000.0;
@@ -68,8 +68,10 @@ impl AudioSplitter {
             (Continuity::Restarted, false) => {
                 gap_ticks.is_some_and(|gap| (0.0..=MAX_FRAME_TICKS).contains(&gap))
             }
+            (Continuity::PossiblyRestarted, true) => gap_ticks
+                .is_some_and(|gap| !(MIN_FRAME_TICKS..MAX_LOSS_TICKS as f64).contains(&gap)),
             (Continuity::Broken, true) => gap_ticks.is_some_and(|gap| gap.abs() < MIN_FRAME_TICKS),
-            (Continuity::Broken, false) => false,
+            (_, false) => false,
         };
         if !is_whole {
             self.record_loss();

@@ -13,7 +13,7 @@ mod video;
 use gust_media::transmux::{TransmuxError, TransmuxWarning};
 
 use crate::source::Input;
-use packet::{Continuity, PACKET_SIZE, Packet, SYNC_BYTE};
+use packet::{PACKET_SIZE, Packet, SYNC_BYTE};
 use program::{ASSOCIATION_PID, Format, ProgramReader, Track};
 use stream::{ElementaryStream, TickUnwrapper};
 
@@ -57,6 +57,8 @@ pub struct TransportDemuxer {
     skipped_size: usize,
     unmapped_size: usize,
     program: ProgramReader,
+    /// The last continuity counter of the program association table.
+    table_counter: Option<u8>,
     streams: Vec<ElementaryStream>,
     clock: TickUnwrapper,
 }
@@ -154,9 +156,11 @@ impl TransportDemuxer {
             self.replace_tracks(tracks, inputs)?;
         }
         inputs.extend(warnings.into_iter().map(Input::Warning));
-        if packet.pid == ASSOCIATION_PID {
+        if packet.pid == ASSOCIATION_PID && packet.payload.is_some() {
+            let last_counter = self.table_counter.replace(packet.counter);
+            let is_next = last_counter.is_none_or(|last| packet.counter == (last + 1) % 16);
             for stream in &mut self.streams {
-                stream.record_table_counter(packet.counter);
+                stream.record_table_counter(packet.counter, is_next);
             }
         }
         match (self.streams.iter()).position(|stream| stream.track.pid == packet.pid) {
@@ -176,9 +180,7 @@ impl TransportDemuxer {
         inputs: &mut Vec<Input>,
     ) -> Result<(), DemuxError> {
         let stream = &self.streams[index];
-        if !stream.follows_join
-            && (packet.is_discontinuous || stream.check_continuity(packet) == Continuity::Restarted)
-        {
+        if !stream.follows_join && stream.is_join(packet) {
             self.report_join(inputs);
         }
         let (stream, last_ticks) = (&mut self.streams[index], self.clock.get_last_ticks());

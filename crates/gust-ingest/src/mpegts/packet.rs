@@ -3,12 +3,17 @@
 pub(super) const PACKET_SIZE: usize = 188;
 pub(super) const SYNC_BYTE: u8 = 0x47;
 
+/// A longer step in the timestamps is that of another clock rather than of a loss: 10 s.
+pub(super) const MAX_LOSS_TICKS: i64 = 900_000;
+
 /// What the continuity counter of a packet says.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Continuity {
     Kept,
     /// It has restarted together with that of the program association table, as in the next file or segment.
     Restarted,
+    /// The same, but the counter of the table has merely wrapped, as it also does beside one loss in 128.
+    PossiblyRestarted,
     /// It has another value than the next, for no known reason.
     Broken,
 }

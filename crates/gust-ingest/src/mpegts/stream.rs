@@ -40,8 +40,8 @@ pub(super) struct ElementaryStream {
     /// The continuity counter and payload of the last packet, which may be sent twice.
     last_counter: Option<u8>,
     last_payload: Vec<u8>,
-    /// By value: the initial counters that the program association table has had since that packet.
-    initial_counters: [bool; 2],
+    /// By value: what that counter would mean, if the program association table has had it since that packet.
+    initial_counters: [Option<Continuity>; 2],
     /// Another track has shown since then that a stream has started.
     pub follows_join: bool,
     state: State,
@@ -70,7 +70,7 @@ impl ElementaryStream {
             track,
             last_counter: None,
             last_payload: Vec::new(),
-            initial_counters: [false; 2],
+            initial_counters: [None; 2],
             follows_join: false,
             state: State::AwaitingStart,
             consumer: match track.format {
@@ -112,26 +112,36 @@ impl ElementaryStream {
         }
     }
 
-    /// Records the continuity `counter` of a packet of the program association table.
-    pub fn record_table_counter(&mut self, counter: u8) {
-        if let Some(is_initial) = self.initial_counters.get_mut(usize::from(counter)) {
-            *is_initial = true;
+    /// Records the continuity `counter` of a packet of the program association table, and whether it `is_next`.
+    pub fn record_table_counter(&mut self, counter: u8, is_next: bool) {
+        if let Some(initial) = self.initial_counters.get_mut(usize::from(counter)) {
+            *initial = Some(match is_next {
+                true => initial.unwrap_or(Continuity::PossiblyRestarted),
+                false => Continuity::Restarted,
+            });
         }
     }
 
-    pub fn check_continuity(&self, packet: &Packet) -> Continuity {
+    /// Returns whether `packet` is the first of its track in another stream. Its counter may continue by chance.
+    pub fn is_join(&self, packet: &Packet) -> bool {
+        packet.is_discontinuous
+            || self.find_restart(packet) == Some(Continuity::Restarted)
+            || self.check_continuity(packet) == Continuity::PossiblyRestarted
+    }
+
+    fn find_restart(&self, packet: &Packet) -> Option<Continuity> {
+        (*self.initial_counters.get(usize::from(packet.counter))?).filter(|_| packet.is_unit_start)
+    }
+
+    fn check_continuity(&self, packet: &Packet) -> Continuity {
         let is_next = self.last_counter.is_none_or(|last| {
             packet.counter == (last + 1) % 16
                 || packet.payload.is_none()
                 || self.is_repeated(packet)
         });
-        let is_initial = self.initial_counters.get(usize::from(packet.counter)) == Some(&true);
-        if is_next || packet.is_discontinuous {
-            Continuity::Kept
-        } else if is_initial && packet.is_unit_start {
-            Continuity::Restarted
-        } else {
-            Continuity::Broken
+        match is_next || packet.is_discontinuous {
+            true => Continuity::Kept,
+            false => self.find_restart(packet).unwrap_or(Continuity::Broken),
         }
     }
 
@@ -148,7 +158,7 @@ impl ElementaryStream {
             return Ok(());
         };
         let continuity = self.check_continuity(packet);
-        (self.last_counter, self.initial_counters) = (Some(packet.counter), [false; 2]);
+        (self.last_counter, self.initial_counters) = (Some(packet.counter), [None; 2]);
         self.follows_join = false;
         payload.clone_into(&mut self.last_payload);
         let is_lost = match packet.is_unit_start {

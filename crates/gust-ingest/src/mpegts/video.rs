@@ -9,7 +9,7 @@ use gust_media::transmux::{Codec, Content, Frame, PictureStart, TrackKind, conve
 
 use super::DemuxError;
 use super::access_unit::{AccessUnit, AccessUnitSplitter, PictureTimes};
-use super::packet::{Continuity, convert_to_ms};
+use super::packet::{Continuity, MAX_LOSS_TICKS, convert_to_ms};
 use crate::source::Input;
 
 /// The same as in RTMP.
@@ -79,8 +79,14 @@ impl PictureAssembler {
         match continuity {
             Continuity::Kept => {}
             Continuity::Restarted if is_next_within(steps_ticks.clone().max()) => {}
-            Continuity::Broken if is_next_within(steps_ticks.min()) && self.is_end_marked() => {}
-            Continuity::Restarted => {
+            Continuity::PossiblyRestarted | Continuity::Broken
+                if is_next_within(steps_ticks.clone().min()) && self.is_end_marked() => {}
+            Continuity::PossiblyRestarted
+                if step_ticks.is_none_or(|step| (0..MAX_LOSS_TICKS).contains(&step)) =>
+            {
+                self.record_loss(inputs)
+            }
+            Continuity::Restarted | Continuity::PossiblyRestarted => {
                 self.follows_loss |= self.end_picture(self.is_end_marked(), inputs);
                 (self.follows_restart, self.timestamp_ms) = (true, None);
             }

@@ -147,7 +147,7 @@ async fn segments_that_restart_their_counters_lose_nothing() {
 
 #[test]
 fn every_lost_video_packet_is_reported_and_damages_no_picture() {
-    let stream = convert_to_mpegts(&encode_clip("-an -t 2"), "");
+    let stream = convert_to_mpegts(&encode_clip("-an -t 2"), "-pat_period 0.01");
     let list_frames = |input: &[u8]| {
         let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
         demuxer.push_bytes(input, &mut inputs).unwrap();
@@ -157,8 +157,20 @@ fn every_lost_video_packet_is_reported_and_damages_no_picture() {
             _ => None,
         }))
     };
-    let (expected, packets) = (list_frames(&stream), Vec::from_iter(stream.chunks(188)));
-    for lost_count in [1, 2, 7] {
+    let expected = list_frames(&stream);
+    // Some shift of the counters makes each loss look like their restart.
+    for (lost_count, shift) in [1, 2, 7]
+        .into_iter()
+        .flat_map(|count| (0..16).map(move |shift| (count, shift)))
+    {
+        let mut shifted = stream.clone();
+        for packet in shifted
+            .chunks_mut(188)
+            .filter(|it| get_pid(it) == VIDEO_PID)
+        {
+            packet[3] = packet[3] & 0xf0 | packet[3].wrapping_add(shift) & 0x0f;
+        }
+        let packets = Vec::from_iter(shifted.chunks(188));
         for index in 4..packets.len() - 40 {
             let lost = &packets[index..index + lost_count];
             let actual = list_frames(
@@ -194,4 +206,35 @@ fn the_picture_of_a_still_is_yielded_once_the_audio_has_passed_it() {
     let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
     (demuxer.push_bytes(&convert_to_mpegts(&clip, ""), &mut inputs)).unwrap();
     assert_eq!(count_pictures(&inputs), 15);
+}
+
+#[tokio::test]
+async fn files_whose_timestamps_continue_each_other_keep_their_times() {
+    let encode_file = |index: u32| {
+        let inputs = "-f lavfi -i testsrc2=s=96x64:r=30:d=2 -f lavfi -i sine=r=48000:d=2";
+        let offset_s = 10 + 2 * index;
+        run_ffmpeg(
+            &format!(
+                "{inputs} -c:v libx264 -c:a aac -b:a 24k -output_ts_offset {offset_s} -f mpegts -"
+            ),
+            &[],
+        )
+        .stdout
+    };
+    let (chunks, warnings) = repackage_input(&Vec::from_iter((0..4).flat_map(encode_file)))
+        .await
+        .unwrap();
+    let [video, audio] = decode_timed_chunks(&chunks);
+    assert_eq!((video.len(), &warnings[..]), (240, ""));
+    for track in [video, audio] {
+        assert!(track.is_sorted_by(|first, second| second.0 - first.0 <= 35));
+    }
+}
+
+#[tokio::test]
+async fn a_pause_of_both_tracks_that_b_frames_span_is_kept() {
+    let selection = "'not(between(t,1,7))'";
+    let options = format!("-t 9 -g 999 -vsync vfr -vf select={selection} -af aselect={selection}");
+    let stream = convert_to_mpegts(&encode_clip(&options), "-copyts");
+    assert_repackaged(&stream, &stream).await;
 }

@@ -86,6 +86,7 @@ impl Search {
     /// Returns whether `arrival` ends the search, and plans in `timeline` what it shows.
     fn examine_arrival(&mut self, arrival: &Arrival, timeline: &mut Timeline) -> bool {
         let (kind, timestamp_ms) = (arrival.frame.kind, arrival.frame.timestamp_ms);
+        timeline.record_presentation(&arrival.frame);
         let span_ms = self.spans_ms[kind as usize];
         let is_continuous = || !timeline.is_discontinuous(kind, timestamp_ms, arrival.received_at);
         let is_step = span_ms.map_or(kind != self.kind, |(_, last_ms)| {

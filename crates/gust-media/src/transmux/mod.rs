@@ -540,6 +540,7 @@ impl Transmuxer {
             }
             false => 0,
         };
+        self.timeline.record_presentation(&arrival.frame);
         let pictures = self.video.time_pictures(pictures, time_ms, &arrival.frame);
         self.push_pictures(pictures, now);
         if self.fragmenter.has_picture() {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
-use super::frame::TrackKind;
+use super::frame::{Content, Frame, TrackKind};
 use super::timing::{DEFAULT_FRAME_DURATION_MS, MAX_FRAME_DURATION_MS};
 
 /// A step of all tracks that exceeds the time that has passed by more than this is a reset of the clock.
@@ -22,6 +22,8 @@ pub(super) const MAX_SKEW_MS: i64 = 1_000;
 pub(super) const MAX_JITTER_MS: i64 = 250;
 /// A track may continue after a reset at a time that overlaps its last frames by this much.
 const MAX_OVERLAP_MS: i64 = 40;
+/// The audio of a file starts with frames that precede its nominal start, and so overlap the previous file.
+const MAX_PRIMING_MS: i64 = 70;
 /// The resets by which one track can be behind the other.
 const MAX_OFFSET_COUNT: usize = 8;
 
@@ -48,6 +50,10 @@ pub(super) struct Timeline {
     has_shared_clock: bool,
     /// When messages resumed after seconds without any.
     resumed_at: Option<Instant>,
+    /// The end of the last silence of all tracks, and the time that it had then reached.
+    silence_end: Option<(Instant, i64)>,
+    /// The highest presentation time of a picture.
+    presented_ms: i64,
 }
 
 /// The last frame of a track.
@@ -89,7 +95,7 @@ impl TrackTime {
         let step_ms = measure_step(self.get_timestamp(), timestamp_ms);
         let min_step_ms = match self.join_frame_count {
             0 => -MAX_OVERLAP_MS,
-            _ => self.step_ms / 2,
+            _ => self.step_ms / 2 - MAX_PRIMING_MS,
         };
         (min_step_ms..=2 * self.step_ms + MAX_OVERLAP_MS).contains(&step_ms)
     }
@@ -104,6 +110,26 @@ impl Timeline {
     pub fn declare_join(&mut self) {
         for track in self.tracks.iter_mut().flatten() {
             (track.join_frame_count, self.join_ms) = (2, Some(self.progress_ms));
+        }
+    }
+
+    /// Records when the picture in `frame` is presented. If that is after a step in the decode times, the step is a pause.
+    pub fn record_presentation(&mut self, frame: &Frame) {
+        if let (
+            Content::Coded {
+                composition_offset_ms,
+                ..
+            },
+            [_, Some(video)],
+        ) = (frame.content, self.tracks)
+            && frame.kind == TrackKind::Video
+            && i64::from(composition_offset_ms) > MAX_SKEW_MS
+            && !is_jump(video.get_timestamp(), frame.timestamp_ms)
+        {
+            let time_ms = video.apply_offset(frame.timestamp_ms, video.offset);
+            self.presented_ms = self
+                .presented_ms
+                .max(time_ms + i64::from(composition_offset_ms));
         }
     }
 
@@ -228,14 +254,16 @@ impl Timeline {
             return;
         }
         self.has_different_bases = false;
-        let silence_ms = self.measure_silence(now).filter(|&ms| ms > MAX_SKEW_MS);
+        let silence_ms = self
+            .find_silence_end(now)
+            .map_or(0, |end_ms| end_ms - self.progress_ms);
         // For each track: its step, and the earliest time of the audio frame that it permits.
         let (steps_ms, earliest_times_ms): (Vec<_>, Vec<_>) = (0..2)
             .filter_map(|index| {
                 let track = self.tracks[index]?;
                 let last_ms = last_timestamps_ms[index].unwrap_or(track.get_timestamp());
                 let start_ms =
-                    track.apply_offset(last_ms, track.offset) + silence_ms.unwrap_or(track.step_ms);
+                    track.apply_offset(last_ms, track.offset) + silence_ms.max(track.step_ms);
                 let step_ms = measure_step(last_ms, timestamps_ms[index]);
                 Some((
                     step_ms,
@@ -269,6 +297,9 @@ impl Timeline {
     pub fn map_timestamp(&mut self, kind: TrackKind, timestamp_ms: u32, now: Instant) -> u64 {
         if (self.measure_silence(now)).is_some_and(|silence_ms| silence_ms > MAX_FORWARD_STEP_MS) {
             self.resumed_at = Some(now);
+        }
+        if let Some(silence_ms) = self.measure_silence(now).filter(|&ms| ms > MAX_SKEW_MS) {
+            self.silence_end = Some((now, self.progress_ms + silence_ms));
         }
         let own = self.tracks[kind as usize];
         if self.offsets.is_empty() {
@@ -361,6 +392,16 @@ impl Timeline {
         tracks.map(|last| measure_ms(last.received_at, now)).min()
     }
 
+    /// Returns the time that a silence has reached, if it lasts until `now` or has just ended. The first frames after
+    /// it may be ones that were held through it.
+    fn find_silence_end(&self, now: Instant) -> Option<i64> {
+        let silence_ms = self.measure_silence(now).filter(|&ms| ms > MAX_SKEW_MS);
+        let ended =
+            (self.silence_end).filter(|&(ended_at, _)| measure_ms(ended_at, now) <= MAX_SKEW_MS);
+        (silence_ms.map(|silence_ms| self.progress_ms + silence_ms))
+            .or(ended.map(|(_, end_ms)| end_ms))
+    }
+
     /// Returns the time that the track of `kind` has now, if it lags as usual.
     fn estimate_present_time(&self, kind: TrackKind) -> i64 {
         let lag_ms = match kind {
@@ -379,9 +420,12 @@ impl Timeline {
         let waited_ms = measure_ms(last.received_at, now);
         let earliest_ms = match own {
             None => self.progress_ms + i64::from(self.join_ms.is_some()) * last.step_ms,
-            Some(own) if own.join_frame_count > 0 => self.progress_ms + own.step_ms,
+            Some(own) if own.join_frame_count > 0 => {
+                self.join_ms.unwrap_or(own.time_ms).max(own.time_ms) + own.step_ms
+            }
             Some(own) => own.time_ms + own.step_ms.max(self.progress_ms - own.progress_ms),
         };
+        let earliest_ms = earliest_ms.max(self.find_silence_end(now).unwrap_or(earliest_ms));
         match own.is_none() || waited_ms > MAX_SKEW_MS {
             true => earliest_ms.max(last.time_ms + waited_ms),
             false => earliest_ms,
@@ -404,8 +448,10 @@ impl Timeline {
             true => MAX_PAUSE_MS,
             false => max_step_ms,
         };
-        let latest_ms =
-            (self.progress_ms).max(own.time_ms + measure_ms(own.received_at, now)) + max_step_ms;
+        let latest_ms = (self.progress_ms.max(self.presented_ms))
+            .max(own.time_ms + measure_ms(own.received_at, now))
+            .max(self.find_silence_end(now).unwrap_or(0))
+            + max_step_ms;
         let join_ms = self.join_ms.filter(|_| own.join_frame_count > 0);
         let lag_ms = own.progress_ms - own.time_ms;
         let earliest_ms = (own.time_ms - MAX_OVERLAP_MS)
@@ -415,8 +461,8 @@ impl Timeline {
         let is_contiguous = own.is_contiguous(timestamp_ms);
         let is_own_valid = match join_ms {
             None => (own.time_ms - MAX_SKEW_MS..=latest_ms).contains(&own_ms),
-            Some(_) if own_ms < own.time_ms => false,
             Some(_) if is_contiguous && other.is_none() => true,
+            Some(_) if own_ms < own.time_ms => false,
             Some(_) => (earliest_ms..=latest_ms).contains(&own_ms),
         };
         let own_choice = is_own_valid.then_some((own.offset, own_ms));
@@ -429,9 +475,15 @@ impl Timeline {
             // This track has had no reset where the other had one, so its timestamps were of the new clock already.
             let time_ms = own.apply_offset(timestamp_ms, other.offset);
             let is_overdue = own_ms > other.offset_start_ms + MAX_SKEW_MS;
+            let is_following = match self.is_newer(other.offset, own.offset) {
+                true => is_overdue || time_ms - own_ms <= MAX_JITTER_MS,
+                // This track has removed a step that the other has kept.
+                false => {
+                    other.time_ms > own_ms + MAX_SKEW_MS && time_ms <= other.time_ms + MAX_SKEW_MS
+                }
+            };
             if time_ms > own_ms
-                && self.is_newer(other.offset, own.offset)
-                && (is_overdue || time_ms - own_ms <= MAX_JITTER_MS)
+                && is_following
                 && (time_ms - self.progress_ms).abs() <= MAX_INTERLEAVING_MS
             {
                 return Some((other.offset, time_ms));
@@ -462,8 +514,8 @@ impl Timeline {
             .map_or(self.start_ms - self.get_max_start_skew_ms(), |ms| {
                 ms - MAX_SKEW_MS
             });
-        let latest_ms =
-            other.time_ms + measure_ms(other.received_at, now) + self.get_max_start_skew_ms();
+        let latest_ms = (other.time_ms + measure_ms(other.received_at, now)).max(self.presented_ms)
+            + self.get_max_start_skew_ms();
         (self.offsets.iter())
             .map(|&offset| (offset, other.apply_offset(timestamp_ms, offset)))
             .find(|(_, time_ms)| (earliest_ms..=latest_ms).contains(time_ms))
@@ -557,6 +609,25 @@ mod tests {
             }
         }
         assert!(times[0].abs_diff(times[1]) < 100, "{times:?}");
+    }
+
+    #[test]
+    fn a_picture_that_is_held_through_a_long_silence_does_not_hide_it() {
+        let (mut timeline, start) = (Timeline::default(), Instant::now());
+        timeline.map_timestamp(TrackKind::Video, 0, start);
+        timeline.map_timestamp(TrackKind::Audio, 20, start);
+        let frames = [
+            (TrackKind::Video, 33),
+            (TrackKind::Video, 65_066),
+            (TrackKind::Audio, 65_040),
+        ];
+        for (kind, timestamp_ms) in frames {
+            let now = start + std::time::Duration::from_secs(65);
+            assert_eq!(
+                timeline.map_timestamp(kind, timestamp_ms, now),
+                u64::from(timestamp_ms)
+            );
+        }
     }
 
     #[test]

@@ -543,6 +543,7 @@ fn every_encoder_setting_is_carried() {
     for options in [
         "-r 120 -ar 96000",
         "-r 1 -ar 8000",
+        "-r 0.5 -t 12 -x264-params b-adapt=0 -max_interleave_delta 0",
         "-r 24000/1001 -ar 22050 -ac 6",
         "-r 7.5 -ar 11025 -ac 8",
         "-profile:v baseline -af aformat=channel_layouts=quad",
