@@ -191,6 +191,11 @@ impl ControlLinks {
         }
     }
 
+    /// Records that the relay of `link` has closed it.
+    pub fn record_loss(&mut self, link: &Link) {
+        self.renewal.record_loss(link);
+    }
+
     /// Also discards the undialled substitutes, which may come from that relay.
     pub fn handle_banned(&mut self, link: &Link) {
         self.sources.retain(|&source| source != link.address);

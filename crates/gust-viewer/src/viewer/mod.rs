@@ -444,7 +444,10 @@ fn handle_link_input(
             session.handle_busy_relay(now);
             pool.close_refused_link(now, index, retry_after);
         }
-        Input::Closed { .. } => pool.close_link(now, index, REDIAL_DELAY),
+        Input::Closed { .. } => {
+            pool.control_links.record_loss(&pool.links[index]);
+            pool.close_link(now, index, REDIAL_DELAY)
+        }
         Input::Accepted { .. } | Input::Overflowed { .. } => {}
     }
     session.request_maintenance();

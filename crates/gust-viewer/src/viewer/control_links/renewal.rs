@@ -34,7 +34,7 @@ const MAX_SOURCE_DIAL_COUNT: u8 = 16;
 pub(super) struct Renewal {
     /// That of the introduction, so that a round changes no link unless the roster has changed.
     key: SampleKey,
-    /// The bootstrap links that have closed since the last round.
+    /// The bootstrap links that have closed since the last round, and the others that their relays closed.
     lost: Vec<AddressKey>,
     /// When those cause a round, and when one is due without them.
     loss_due_at: Option<Instant>,
@@ -84,10 +84,14 @@ impl Renewal {
         if let Some(round) = &mut self.round {
             round.awaited.retain(|&awaited| awaited != link.connection);
         }
-        if link.trust == Trust::Bootstrap
-            && link.subscription.has_answered()
-            && !self.lost.contains(&link.address)
-        {
+        if link.trust == Trust::Bootstrap {
+            self.record_loss(link);
+        }
+    }
+
+    /// Any relay that leaves may be one of many, which would take the reserves with them.
+    pub fn record_loss(&mut self, link: &Link) {
+        if link.subscription.has_answered() && !self.lost.contains(&link.address) {
             self.lost.push(link.address);
         }
     }
