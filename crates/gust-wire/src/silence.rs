@@ -10,7 +10,7 @@ use gust_log::RelayId;
 use crate::{CloseReason, Command, ConnectionId, Input, Instant, LocalHealth};
 
 /// Of a longer time without input, only this much counts, since the node's own link may be down.
-/// Neighbours send a digest every second.
+/// A neighbour answers a probe every second.
 const MAX_INPUT_GAP: Duration = Duration::from_millis(1250);
 /// A silence is forgotten once no request has been pending for this long.
 const MEMORY_DURATION: Duration = Duration::from_secs(600);

@@ -138,7 +138,7 @@ impl ControlPlane {
             self.next_tick_at = now.instant;
             // The neighbours were not silent: their messages are still in the socket buffers.
             for link in self.overlay.links.values_mut() {
-                link.last_heard_at = now.instant;
+                link.heartbeat.record_message(now.instant);
             }
             self.begin_catch_up(now, outbox);
         }

@@ -6,6 +6,7 @@
 mod cached_order;
 mod catch_up;
 mod flood;
+mod heartbeat;
 mod lost_ranks;
 mod membership;
 mod neighbour;
@@ -33,7 +34,7 @@ use gust_log::{
     RelayAdvertisement, RelayId, SecretKey, Signed,
 };
 use gust_wire::{
-    Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
+    Admission, ConnectionId, ControlMessage, Digest, Input, Instant, MAX_RECORDS_PER_MESSAGE,
     MAX_RELAYS_PER_MESSAGE, Message, Network, Now, Outbox, Priority, RelayHealth, RelayQuery,
     SessionMessage, TokenBucket, measure_frame,
 };
@@ -59,10 +60,8 @@ use crate::Budgets;
 
 /// Period of link maintenance.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
-/// Period of digests, which also serve as keep-alives.
+/// Period of probes, and of digests on a link whose two sets may differ.
 const DIGEST_INTERVAL: Duration = Duration::from_secs(1);
-/// The same on dormant links. It is long enough for a neighbour that only receives to notice too.
-const DORMANT_DIGEST_INTERVAL: Duration = Duration::from_secs(5);
 /// Period at which other relays' renewals are written to disk.
 const RENEWAL_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 /// Period of certificate expiry checks. Certificates last a year.
@@ -156,7 +155,6 @@ pub struct ControlPlane {
     next_update_at: Option<Instant>,
     next_tick_at: Instant,
     next_digest_at: Instant,
-    next_dormant_digest_at: Instant,
     next_expiry_at: Instant,
     next_renewal_write_at: Instant,
 }
@@ -198,7 +196,6 @@ impl ControlPlane {
             next_update_at: None,
             next_tick_at: now.instant,
             next_digest_at: now.instant,
-            next_dormant_digest_at: now.instant,
             next_expiry_at: now.instant,
             next_renewal_write_at: now.instant,
         };
@@ -455,10 +452,10 @@ impl ControlPlane {
         self.exchange_ungranted_floors(outbox);
         self.update_catch_up(now, outbox, budgets);
         self.maintain_roster(now, outbox, budgets.is_late(now.instant));
+        self.send_digests(now.instant, outbox, budgets.is_late(now.instant));
         if now.instant >= self.next_digest_at {
             self.next_digest_at = now.instant + DIGEST_INTERVAL;
             self.publish_advertisement(now, outbox);
-            self.send_digests(now.instant, outbox);
             self.write_marker();
             self.persist.resume_writes();
             self.flood.reset_attribute_limits();
@@ -507,7 +504,7 @@ impl ControlPlane {
             .get_mut(&connection)
             .filter(|link| link.is_established())
         {
-            (link.last_heard_at, link.is_dormant) = (now.instant, false);
+            link.record_message(now.instant);
             if self.is_isolated {
                 self.begin_catch_up(now, outbox);
             }
@@ -805,19 +802,18 @@ impl ControlPlane {
             .is_some_and(overlay::Link::is_outbound)
     }
 
-    fn send_digests(&mut self, now: Instant, outbox: &mut Outbox) {
-        let connections = if now >= self.next_dormant_digest_at {
-            self.next_dormant_digest_at = now + DORMANT_DIGEST_INTERVAL;
-            self.overlay.established_connections().collect()
-        } else {
-            self.overlay.responsive_connections().collect()
-        };
-        let tree = get_pulled_tree(self.postponed.as_ref(), &self.records);
-        outbox.broadcast(
-            connections,
-            ControlMessage::Digest(tree.root_digest()),
-            Priority::Control,
-        );
+    fn get_pulled_digest(&self) -> Digest {
+        get_pulled_tree(self.postponed.as_ref(), &self.records).root_digest()
+    }
+
+    fn send_digests(&mut self, now: Instant, outbox: &mut Outbox, is_late: bool) {
+        let digest = self.get_pulled_digest();
+        let mut connections = self.overlay.select_probes(now, digest, is_late);
+        if now >= self.next_digest_at {
+            connections.extend(self.overlay.select_unsettled(now, digest));
+        }
+        let message = ControlMessage::Digest(digest);
+        outbox.broadcast(connections.into(), message, Priority::Control);
     }
 
     fn broadcast_message(&self, outbox: &mut Outbox, message: ControlMessage) {

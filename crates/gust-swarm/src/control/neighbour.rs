@@ -85,7 +85,7 @@ impl ControlPlane {
             outbox.send_control(connection, ControlMessage::Records(vec![record]));
         }
         link.domain = Some(member.domain().clone());
-        (link.last_heard_at, link.is_dormant) = (now.instant, false);
+        link.record_message(now.instant);
         self.membership.report_peer_address(outbox, connection);
         self.send_ungranted_floors(outbox, connection);
         if self.is_isolated {
@@ -170,12 +170,15 @@ impl ControlPlane {
         connection: ConnectionId,
         digest: Digest,
     ) {
-        let is_idle = self
-            .overlay
-            .links
-            .get(&connection)
-            .is_some_and(|link| link.is_established() && link.reconciliation.is_none());
-        if is_idle && digest != self.records.digest() {
+        let own_digest = self.get_pulled_digest();
+        let link = self.overlay.links.get_mut(&connection);
+        let Some(link) = link.filter(|link| link.is_established()) else {
+            return;
+        };
+        if link.heartbeat.try_answer(now.instant, digest, own_digest) {
+            outbox.send_control(connection, ControlMessage::Digest(own_digest));
+        }
+        if link.reconciliation.is_none() && digest != self.records.digest() {
             self.begin_reconciliation(now, outbox, connection);
         }
     }

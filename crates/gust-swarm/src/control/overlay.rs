@@ -5,11 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, LeaseDuration, RelayId};
-use gust_wire::{ConnectionId, Contact, ControlMessage, Instant, Outbox, TokenBucket, Transport};
+use gust_wire::{
+    ConnectionId, Contact, ControlMessage, Digest, Instant, Outbox, TokenBucket, Transport,
+};
 
+use super::heartbeat::Heartbeat;
 use super::preferred::PreferredNeighbours;
 use super::reconcile::Reconciliation;
-use super::{Roster, TICK_INTERVAL};
+use super::{DIGEST_INTERVAL, Roster, TICK_INTERVAL};
 use crate::Budgets;
 
 /// Neighbours that a relay dials. As many dial it, which gives a mean degree of 16.
@@ -20,8 +23,6 @@ const MAX_PENDING_DIALS: usize = 64;
 const OWN_DOMAIN_LINK_COUNT: usize = OUTBOUND_COUNT / 2;
 /// Most accepted neighbours. Only a bootstrap relay of a starting network comes near it.
 const MAX_INBOUND_COUNT: usize = 256;
-/// Three missed digests make a link dormant.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A dormant link is closed after this much silence.
 const DORMANT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Established dormant links to one relay in one direction: one, and an abandoned replacement.
@@ -61,7 +62,7 @@ pub(super) struct Link {
     pub contact: Contact,
     /// The certified domain, known once the link is established.
     pub domain: Option<Arc<str>>,
-    pub last_heard_at: Instant,
+    pub heartbeat: Heartbeat,
     /// The link has timed out and is being replaced. It stays open and carries records meanwhile:
     /// between overloaded relays it is slow, but a new handshake is slower.
     pub is_dormant: bool,
@@ -77,7 +78,7 @@ impl Link {
             kind,
             contact,
             domain: None,
-            last_heard_at: now,
+            heartbeat: Heartbeat::new(now),
             is_dormant: false,
             dial_timeout: DIAL_TIMEOUT,
             reconciliation: None,
@@ -93,13 +94,18 @@ impl Link {
         self.is_established() && !self.is_dormant
     }
 
-    fn get_timeout(&self) -> Duration {
+    pub fn record_message(&mut self, now: Instant) {
+        self.heartbeat.record_message(now);
+        self.is_dormant = false;
+    }
+
+    fn has_timed_out(&self, now: Instant) -> bool {
         if self.is_dormant {
-            DORMANT_TIMEOUT
+            self.heartbeat.measure_silence(now) >= DORMANT_TIMEOUT
         } else if self.is_established() {
-            SILENCE_TIMEOUT
+            self.heartbeat.has_missed_probe(now)
         } else {
-            self.dial_timeout
+            self.heartbeat.measure_silence(now) >= self.dial_timeout
         }
     }
 
@@ -122,6 +128,7 @@ pub(super) struct Overlay {
     next_unknown_dial_at: Option<Instant>,
     preferred: PreferredNeighbours,
     next_unranked_dial_at: Instant,
+    next_probe_at: Instant,
     redial_at: BTreeMap<Arc<str>, Instant>,
     banned_at: BTreeMap<RelayId, Instant>,
     /// Failed dials since the relay last had all its outbound links.
@@ -144,6 +151,7 @@ impl Overlay {
             bootstrap,
             preferred: PreferredNeighbours::new(OUTBOUND_COUNT),
             next_unranked_dial_at: Instant::default(),
+            next_probe_at: Instant::default(),
             redial_at: BTreeMap::new(),
             banned_at: BTreeMap::new(),
             failure_count: 0,
@@ -185,12 +193,45 @@ impl Overlay {
             .saturating_sub(self.links.values().filter(is_heard).count())
     }
 
+    /// Returns the links to probe with `digest`: the quietest one each second, and all quiet ones while an
+    /// answer is late, unless this relay `is_late` itself.
+    pub fn select_probes(
+        &mut self,
+        now: Instant,
+        digest: Digest,
+        is_late: bool,
+    ) -> Vec<ConnectionId> {
+        let is_overdue = |link: &Link| link.is_responsive() && link.heartbeat.is_probe_late(now);
+        let probe_count = match !is_late && self.links.values().any(is_overdue) {
+            true => usize::MAX,
+            false => usize::from(now >= self.next_probe_at),
+        };
+        let mut quiet = Vec::from_iter((self.links.iter_mut()).filter(|(_, link)| {
+            probe_count > 0 && link.is_responsive() && link.heartbeat.can_probe(now)
+        }));
+        quiet.sort_by_key(|(_, link)| std::cmp::Reverse(link.heartbeat.measure_silence(now)));
+        let probed = quiet.into_iter().take(probe_count);
+        Vec::from_iter(probed.map(|(&connection, link)| {
+            link.heartbeat.record_probe(now, digest);
+            self.next_probe_at = now + DIGEST_INTERVAL;
+            connection
+        }))
+    }
+
+    /// Returns the links that have not settled on `digest`, and are due it again.
+    pub fn select_unsettled(&mut self, now: Instant, digest: Digest) -> Vec<ConnectionId> {
+        Vec::from_iter(self.links.iter_mut().filter_map(|(&connection, link)| {
+            (link.is_established() && link.heartbeat.try_repeat(now, digest, link.is_dormant))
+                .then_some(connection)
+        }))
+    }
+
     /// Makes the links that have timed out dormant, and returns those to close.
     pub fn expire_links(&mut self, now: Instant) -> Vec<ConnectionId> {
         let mut connections: Vec<_> = self.links.keys().copied().collect();
         connections.retain(|&connection| {
             let link = &self.links[&connection];
-            if now - link.last_heard_at < link.get_timeout() {
+            if !link.has_timed_out(now) {
                 return self.is_needless_replacement(connection, link);
             }
             let is_kept = self.can_become_dormant(link);

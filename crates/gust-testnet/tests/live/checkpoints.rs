@@ -10,7 +10,7 @@ use gust_wire::{
     Node, OfferEntry, OfferedHeader, SessionMessage, is_checkpoint,
 };
 
-use super::fixture::{Encoder, FIRST_SEQUENCE, LiveNetwork};
+use super::fixture::{Encoder, FIRST_SEQUENCE, GOSSIP_RANK, LiveNetwork};
 
 /// Returns a running encoder, and the checkpoints of the first 20 s of a rival branch.
 pub fn start_fork(network: &mut LiveNetwork) -> (Encoder, Vec<SignedHeader>) {
@@ -247,7 +247,9 @@ fn repeated_want_is_answered_once() {
         offers.extend(collect_offers(&mut network, false));
         offers.retain(|offer| offer.0 == link);
         ids.extend(offers.iter().map(|offer| offer.2));
-        whole_counts.push(offers.iter().map(|offer| offer.1.len()).sum::<usize>());
+        // No other witness answers, so the link's relay may also get gossip, as a neighbour.
+        let entries = offers.iter().flat_map(|offer| &offer.1);
+        whole_counts.push(entries.filter(|entry| entry.rank != GOSSIP_RANK).count());
     }
     assert_eq!(whole_counts, [1, 0, 0]);
 }
@@ -318,7 +320,6 @@ fn tip_is_passed_on_only_to_peers_that_hold_later_headers() {
 
 #[test]
 fn gossip_is_passed_on_at_a_bounded_rate() {
-    const GOSSIP_RANK: u8 = 20;
     let mut network = LiveNetwork::new(12);
     let sender = open_connection(&mut network, Some(10));
     let sequences = FIRST_SEQUENCE..=FIRST_SEQUENCE;

@@ -17,8 +17,8 @@ use gust_testnet::{
     Host, HostState, NetworkConfig, Probe, START_SECONDS, TestNetwork, Zone, create_channel,
 };
 use gust_wire::{
-    CheckpointMessage, ConnectionId, IngestMessage, LiveMessage, Message, Now, OfferEntry,
-    ReferralReason, Start, Subscription, SubscriptionMode,
+    CheckpointMessage, ConnectionId, HeaderReference, IngestMessage, LiveMessage, Message, Now,
+    OfferEntry, OfferedHeader, ReferralReason, Start, Subscription, SubscriptionMode,
 };
 
 const STARTUP_SECONDS: u64 = 3;
@@ -30,6 +30,8 @@ const ONE_WAY_DELAY: Duration = Duration::from_millis(10);
 
 /// Decides the extra delay of a relay's outgoing live message, or drops it with `None`.
 pub type Filter = fn(&mut LiveMessage) -> Option<Duration>;
+
+pub const GOSSIP_RANK: u8 = 20;
 
 /// Decides whether two ranks can exchange packets.
 pub type Reachability = fn(usize, usize) -> bool;
@@ -54,6 +56,8 @@ struct Tampering {
     filters: BTreeMap<usize, Filter>,
     /// They acknowledge every offered header and drop it.
     dropping_witnesses: BTreeSet<Host>,
+    /// They drop only gossip and the headers for their own rank, and are honest as contacts.
+    dropping_homes: BTreeSet<usize>,
     /// The ranks that answer pings, and no offer.
     unanswering_ranks: BTreeSet<usize>,
     /// The receivers and entries of the offers so far, if they are recorded.
@@ -105,6 +109,21 @@ impl Tampering {
                 }
                 if self.dropping_witnesses.contains(&receiver) {
                     entries.clear()
+                }
+                if let Host::Relay(home) = receiver
+                    && self.dropping_homes.contains(&home)
+                {
+                    let is_dropped = |entry: &&mut OfferEntry| {
+                        usize::from(entry.rank) == home || entry.rank == GOSSIP_RANK
+                    };
+                    // The answer names entries by index, so each is replaced by one that resolves to nothing.
+                    for entry in entries.iter_mut().filter(is_dropped) {
+                        entry.header = OfferedHeader::Reference(HeaderReference {
+                            channel: ChannelId([0; 32]),
+                            position: Position::default(),
+                            digest: [0; 16],
+                        });
+                    }
                 }
             }
             (Message::Checkpoint(_), _) if self.unanswering_ranks.contains(&rank) => return None,
@@ -225,6 +244,11 @@ impl LiveNetwork {
     /// Makes the relays at `ranks` acknowledge every offered header and drop it.
     pub fn drop_offers(&mut self, ranks: impl IntoIterator<Item = usize>) {
         (self.tampering.borrow_mut().dropping_witnesses).extend(ranks.into_iter().map(Host::Relay));
+    }
+
+    /// The same for gossip and the headers of which they are the witnesses. As contacts they are honest.
+    pub fn drop_witnessed_offers(&mut self, ranks: impl IntoIterator<Item = usize>) {
+        self.tampering.borrow_mut().dropping_homes.extend(ranks);
     }
 
     /// Makes the relays at `ranks` leave every offer unanswered.

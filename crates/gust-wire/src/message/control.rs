@@ -34,7 +34,8 @@ define_messages! {
         } = 5,
         /// First message on a connection that a relay dials for the control overlay.
         JoinOverlay(Advertisement) = 6,
-        /// The digest of the sender's records other than advertisements and leases, sent to each overlay neighbour every second.
+        /// The digest of the sender's records other than advertisements and leases, sent to an overlay neighbour
+        /// after a change, or as a probe. It is answered with one, unless one was sent in the last 750 ms.
         Digest(Digest) = 7,
         /// One step of the requester's reconciliation number `session`.
         Query { session: u32, query: RecordQuery } = 8,

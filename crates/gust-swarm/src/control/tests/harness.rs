@@ -76,6 +76,7 @@ pub struct TestRelay {
     /// The address that the relay reports to its neighbours in place of theirs.
     pub false_report: Option<IpAddr>,
     pub received_bytes: usize,
+    pub digest_count: usize,
     pub dial_count: usize,
     /// How long each input waits in a queue, while the timers run on time.
     pub input_delay: Duration,
@@ -95,6 +96,7 @@ impl TestRelay {
             ip: None,
             false_report: None,
             received_bytes: 0,
+            digest_count: 0,
             dial_count: 0,
             input_delay: Duration::ZERO,
             inbox: VecDeque::new(),
@@ -113,6 +115,10 @@ impl TestRelay {
         {
             if let Input::Message { message, .. } = &mut input {
                 self.received_bytes += measure_frame(message);
+                self.digest_count += usize::from(matches!(
+                    message,
+                    Message::Control(ControlMessage::Digest(_))
+                ));
                 if self.drops_records
                     && let Message::Control(
                         ControlMessage::Records(records)
