@@ -196,12 +196,14 @@ impl Context {
 
     /// Returns the link to `relay`, and dials it if there is none.
     pub fn open_link(&mut self, relay: &Advertisement) -> ConnectionId {
-        self.links.open_link(
+        let connection = self.links.open_link(
             self.now.instant,
             &mut self.outbox,
             self.control.advertisement(),
             relay,
-        )
+        );
+        (self.links).probe_quiet_link(self.now.instant, &mut self.outbox, connection);
+        connection
     }
 
     /// Sends the floor and proof of `channel`, if it has any.

@@ -16,6 +16,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Almost every answer arrives sooner, and is itself the sign of life. A probe that is sent then still exposes a
 /// silent relay within 1.5 s of the request.
 const ANSWER_PROBE_DELAY: Duration = Duration::from_millis(750);
+/// A relay that has answered a probe has received the request too, so a further probe for it can wait this long.
+const MIN_REPROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// A link that carries channels sends a `Ping` at least this often, from which the peer knows that
 /// its subscriber still runs.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
@@ -27,8 +29,9 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(550);
 /// Failover timeouts grow with the round trip, and a relay can inflate its own.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(450);
-/// An unused link stays open this long, since reusing it saves two round trips.
-const UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
+/// An unused link stays open this long, since it costs no message and a dial costs several. Each further
+/// witness is offered a checkpoint every 25 s, and the peer closes an idle connection after 30 s or more.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(28);
 /// Shortest interval between dials of one relay. It bounds recovery after a partition heals.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(750);
 /// How long other candidates are preferred to a relay that failed.
@@ -190,6 +193,21 @@ impl Links {
         })
     }
 
+    /// Probes a link that has been quiet, so that one whose relay has gone shows as early as a dial would.
+    pub fn probe_quiet_link(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+    ) {
+        if let Some(link) = self.links.get_mut(&connection)
+            && link.probed_at.is_none()
+            && now - link.heard_at >= PING_INTERVAL
+        {
+            link.send_ping(now, outbox, connection);
+        }
+    }
+
     pub fn add_channel(&mut self, connection: ConnectionId, channel: ChannelId) {
         if let Some(link) = self.links.get_mut(&connection)
             && let Err(index) = link.channels.binary_search(&channel)
@@ -228,9 +246,11 @@ impl Links {
             return false;
         };
         link.used_at = now;
-        let interval = match queued_at > link.heard_at {
+        let interval = match queued_at > link.heard_at || link.pinged_at <= sent_at {
             true => PING_INTERVAL,
-            false => (link.heard_at - sent_at).clamp(PING_INTERVAL, KEEPALIVE_INTERVAL),
+            false => {
+                ((link.heard_at - sent_at) * 2).clamp(MIN_REPROBE_INTERVAL, KEEPALIVE_INTERVAL)
+            }
         };
         if link.probed_at.is_none()
             && now - link.heard_at >= interval
@@ -419,13 +439,10 @@ mod tests {
 
     #[test]
     fn probes_for_an_unanswered_request_start_late_and_back_off_until_more_work_waits() {
+        assert_eq!(list_probe_times(0), [750, 4750, 14_250, 24_250, 34_250]);
         assert_eq!(
-            list_probe_times(0),
-            [750, 1750, 3500, 7000, 14_000, 24_000, 34_000]
-        );
-        assert_eq!(
-            list_probe_times(20_000)[4..],
-            [14_000, 20_000, 30_000, 40_000]
+            list_probe_times(20_000)[2..],
+            [14_250, 20_000, 30_000, 40_000]
         );
     }
 }

@@ -37,6 +37,9 @@ const URGENT_OFFER_INTERVAL: Duration = Duration::from_millis(125);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A contact that answers pings and no offer is replaced after this long.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(4);
+/// That timeout doubles, up to 16 times, with each this many replacements since any offer was answered. The
+/// cause is then this relay or an overload of all, and further dials would add to it.
+const REPLACEMENTS_PER_DOUBLING: u32 = 12;
 /// The backlog of such a hop is thinned after this long. Offers are a relay's lowest class of work.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A contact is chosen again after this many offers on average, since it may drop them.
@@ -49,6 +52,8 @@ pub(super) struct Routes {
     /// The hop of each unanswered offer, by its ID.
     pending: FxHashMap<u32, HopId>,
     last_offer_id: u32,
+    /// Contacts that have been replaced since any offer was answered.
+    replacement_count: u32,
     answers: Answers,
     /// Headers whose lane has failed at that rank, until [`Self::take_undelivered`].
     undelivered: Vec<(SignedHeader, usize)>,
@@ -90,6 +95,7 @@ impl Routes {
             hops: FxHashMap::default(),
             pending: FxHashMap::default(),
             last_offer_id: 0,
+            replacement_count: 0,
             answers: Answers::default(),
             undelivered: Vec::new(),
             reports: BTreeMap::new(),
@@ -256,6 +262,7 @@ impl Routes {
             return;
         };
         self.pending.remove(&offer_id);
+        self.replacement_count = 0;
         let mut is_wanted = [false; MAX_OFFER_LENGTH];
         for &index in indices {
             if let Some(flag) = is_wanted.get_mut(usize::from(index)) {
@@ -401,8 +408,12 @@ impl Routes {
         let is_cancelled = match id {
             HopId::Relay(_) => !is_open,
             HopId::Group(_) => {
-                is_silent
-                    || has_waited(CONTACT_TIMEOUT) && environment.budgets.try_speculative_retry(now)
+                let doubling_count = (self.replacement_count / REPLACEMENTS_PER_DOUBLING).min(4);
+                let is_replaced = !is_silent
+                    && has_waited(CONTACT_TIMEOUT * (1 << doubling_count))
+                    && environment.budgets.try_speculative_retry(now);
+                self.replacement_count = self.replacement_count.saturating_add(is_replaced.into());
+                is_silent || is_replaced
             }
         };
         if is_cancelled {

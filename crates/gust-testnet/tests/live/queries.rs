@@ -9,10 +9,9 @@ use gust_testnet::Host;
 use gust_wire::{CHECKPOINT_INTERVAL, LiveMessage, OfferEntry, OfferedHeader, is_checkpoint};
 
 use super::checkpoints::{show_header, start_fork};
-use super::fixture::{Encoder, FIRST_SEQUENCE, LiveNetwork};
+use super::fixture::{Encoder, FIRST_SEQUENCE, GOSSIP_RANK, LiveNetwork};
 
 const RELAY_COUNT: usize = 80;
-const GOSSIP_RANK: u8 = 20;
 /// What remains of the 10 s after the longest wait for a checkpoint.
 const DEADLINE_SECONDS: u64 = 5;
 
@@ -146,6 +145,23 @@ fn contacts_that_answer_no_offer_are_replaced_in_time() {
 }
 
 #[test]
+fn contacts_are_replaced_ever_more_rarely_while_no_offer_is_answered() {
+    let mut network = LiveNetwork::new(RELAY_COUNT as u64);
+    let mut encoder = network.add_encoder([], 0);
+    let origin = find_origin(&network);
+    network.withhold_answers(0..RELAY_COUNT);
+    network.drop_offers(0..RELAY_COUNT);
+    let header = encoder.sign_part(network.now()).header;
+    show_header(&mut network, origin, &header);
+    network.run_for(Duration::from_secs(120));
+    network.take_offers();
+    network.run_for(Duration::from_secs(120));
+    // At a constant timeout each of at least three groups would get 30.
+    let offer_count = network.take_offers().len();
+    assert!((1..=30).contains(&offer_count), "{offer_count} offers");
+}
+
+#[test]
 fn homes_that_answer_only_pings_cause_neither_gossip_nor_substitutes() {
     let mut network = LiveNetwork::new(RELAY_COUNT as u64);
     let (mut encoder, _) = start_fork(&mut network);
@@ -210,7 +226,7 @@ fn count_gossip_before_a_fork(absent_ranks: &[usize]) -> usize {
     let other_origin = (0..origin)
         .rfind(|rank| !absent_ranks.contains(rank))
         .unwrap();
-    network.drop_offers((0..HOME_COUNT).filter(|rank| !absent_ranks.contains(rank)));
+    network.drop_witnessed_offers((0..HOME_COUNT).filter(|rank| !absent_ranks.contains(rank)));
     let mut positions = BTreeSet::new();
     for index in 0..650 {
         let headers = (encoders.each_mut()).map(|encoder| encoder.sign_part(network.now()).header);
