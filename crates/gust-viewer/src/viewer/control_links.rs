@@ -25,6 +25,9 @@ use crate::ViewerConfig;
 /// One quiet link is pinged this often, and the others if it does not answer. A partition then shows within
 /// 8 s, even while a colluder supplies media.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// A ping that went with checkpoints waits this much longer for the next ones. Any other comes this much
+/// sooner, and so drifts towards them.
+const CHECKPOINT_JITTER: Duration = Duration::from_millis(300);
 /// Each link is pinged this often while no checkpoints are sent, which would reveal a restarted relay.
 const STARVED_PING_PERIOD: Duration = Duration::from_secs(7);
 /// The same on a compromised channel, where no missing media reveals that the links are dead.
@@ -594,12 +597,24 @@ impl Pool {
         while let Some(index) = self.links.iter().position(|link| is_quiet(link, period)) {
             self.ping_link(now, index);
         }
-        let quiet = self.filter_links(|link| is_quiet(link, PING_INTERVAL));
-        if let Some((index, link)) = quiet.min_by_key(|(_, link)| link.active_at())
-            && now >= self.control_links.next_ping_at
-        {
+        if now >= self.control_links.next_ping_at {
+            self.ping_quietest_link(now, PING_INTERVAL - CHECKPOINT_JITTER);
+        }
+    }
+
+    /// Sends the periodic ping with a round of checkpoints, which has the same period. Its relay then reads both at once.
+    pub fn ping_with_checkpoints(&mut self, now: Instant) {
+        if now + PING_INTERVAL / 2 >= self.control_links.next_ping_at {
+            self.ping_quietest_link(now, PING_INTERVAL + CHECKPOINT_JITTER);
+        }
+    }
+
+    fn ping_quietest_link(&mut self, now: Instant, next_delay: Duration) {
+        let quiet =
+            self.filter_links(|link| link.is_idle() && now - link.active_at() >= PING_INTERVAL);
+        if let Some((index, link)) = quiet.min_by_key(|(_, link)| link.active_at()) {
             self.control_links.pinged_link = Some(link.connection);
-            self.control_links.next_ping_at = now + PING_INTERVAL;
+            self.control_links.next_ping_at = now + next_delay;
             self.ping_link(now, index);
         }
     }

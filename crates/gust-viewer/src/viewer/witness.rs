@@ -161,6 +161,7 @@ impl Witness {
             .collect();
         if !due.is_empty() {
             self.last_shown = due;
+            pool.ping_with_checkpoints(now);
         }
     }
 }
