@@ -68,7 +68,7 @@ fn known_issue_rebuilds_for_many_rewinds_fill_the_uplinks() {
 #[should_panic(expected = "known issue")]
 fn known_issue_recovery_near_cpu_saturation_is_slow() {
     assert_promise("known-issues/pause-saturated", |report| {
-        report.figures.recovery_s.unwrap() <= 5.0
+        report.figures.recovery_s.unwrap() <= 5.0 && !is_violated(report, Property::P4)
     });
 }
 
