@@ -82,7 +82,7 @@ The benchmark's load is unchanged too. **The cause was not found.** Either a mes
 
 Real processes then showed that most of the difference is in the first seconds. With 300 viewers, in the last 12 s of one run each, the new build sent 7% more TCP segments and used 6% more CPU,
 so standbys are thinned. With 1,000 viewers and `--seconds 16`, alternating on an idle Xeon, it costs 0.73, 0.81 and 0.84 CPU-s/GB against 0.71, 0.73 and 0.79.
-The default window of 4 s begins 2 s after the last join, when both builds still cost a fifth to a third more than later. Why the new one cost still more there is not known.
+The default window of 4 s begins 2 s after the last join, when both builds still cost a fifth to a third more than later. Why the new one cost still more there is not known; [viewer-cost.md](viewer-cost.md) counts the messages of that window.
 
 Over 16 s a core serves 2.1 times nginx's viewers (0.83 against 1.73 CPU-s/GB), and the goal of three needs 0.58. One connection per viewer alone cost 0.66 on the EPYC, beside nginx's 2.26.
 [coalescing.md](coalescing.md) has what stands in the way: the small messages on a viewer's other connections.
