@@ -60,3 +60,17 @@ When the allowance was spent, a segment still went to the lowest queue. Letting 
 ## What stands in the way
 
 A channel's rewinds can use half of five homes, and then about twenty rebuilders. The target-like scenario stays below that. An event whose rewinds need more would need further plain copies.
+
+## On unseen seeds
+
+With other changes to placement and recovery, so not this change's gain alone.
+
+| Crowded, seeds 11 to 13 | Violations of P4 | Seconds stalled | Longest stall, s | Overhead |
+|---|---|---|---|---|
+| Before | 11, 8, 9 | 633, 672, 596 | 13.2, 13.9, 15.7 | 1.79, 1.85, 1.64 |
+| After | 0, 0, 0 | 90, 80, 57 | 5.1, 7.8, 5.0 | 1.37, 1.36, 1.31 |
+
+The target-like scenario stalled for 29, 22, 46 and 16 s on seeds 2, 4, 11 and 12, and never for over 3 s.
+
+The first version kept an old limit of 2 MB on the allowance, which is granted four times a second. Once all readers took turns, that was 8 MB/s on any uplink, where the target's top channel needs
+about 13 MB/s of each home (calculated). We found it by reading: the scenario did not reach it, even with `zipf_s = 1.5`. The limit is now one grant, and a rebuilt or thinned segment is charged what was sent.

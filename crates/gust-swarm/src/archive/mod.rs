@@ -339,6 +339,11 @@ impl Archive {
                 protocols.shards.resume_jobs();
             });
         }
+        if self.protocols.readers.can_resume_paced() {
+            self.run_step(context, |protocols, environment| {
+                protocols.readers.resume_paced(environment)
+            });
+        }
         if now < self.next_tick_at {
             return;
         }

@@ -176,7 +176,8 @@ impl Readers {
         self.allowance = match uplink {
             Uplink::Spare => self.allowance.min(0),
             Uplink::Scarce(byte_count) | Uplink::Full(byte_count) => {
-                (self.allowance + byte_count as i64).min(MAX_WINDOW_BYTES as i64 / 4)
+                let limit = byte_count.max(MAX_WINDOW_BYTES / 4);
+                (self.allowance + byte_count as i64).min(limit as i64)
             }
         };
     }
@@ -256,6 +257,7 @@ impl Readers {
             };
             self.unacknowledged_bytes -= length;
             self.resume_starved(environment);
+            self.resume_paced(environment);
             self.start_transfers(environment, connection);
         } else if let Some(reader) = self.connections.get_mut(&connection)
             && (reader.transfers.iter_mut()).any(|transfer| {
@@ -293,8 +295,12 @@ impl Readers {
             let parts =
                 (parts.into_iter()).map(|part| part.select_renditions(renditions).unwrap_or(part));
             let parts = Vec::from_iter(parts);
+            let length = parts.iter().map(|part| part.payload.len() as u64).sum();
+            // The charge was for all renditions, and for a rebuilt segment only an upper bound.
+            if let Some(transfer) = transfer.filter(|transfer| transfer.is_paced) {
+                self.allowance += transfer.length.saturating_sub(length) as i64;
+            }
             if reader.class == DiskClass::Read {
-                let length = parts.iter().map(|part| part.payload.len() as u64).sum();
                 reader.segment_length = length;
                 (self.demand).record_segment(environment.now.instant, connection, length);
             }
@@ -354,7 +360,6 @@ impl Readers {
             has_requests
         });
         self.resume_starved(environment);
-        self.resume_paced(environment);
         self.evict_silent_readers(environment);
     }
 
@@ -362,7 +367,12 @@ impl Readers {
         self.uplink != Uplink::Spare && self.allowance <= 0
     }
 
-    fn resume_paced(&mut self, environment: &mut Environment) {
+    /// Returns whether a reader waits for an allowance that has since been granted.
+    pub fn can_resume_paced(&self) -> bool {
+        !self.paced.is_empty() && !self.is_allowance_awaited()
+    }
+
+    pub fn resume_paced(&mut self, environment: &mut Environment) {
         while !self.is_allowance_awaited()
             && let Some(connection) = self.paced.pop_front()
         {
@@ -575,6 +585,13 @@ mod tests {
                 [Priority::Bulk; 3]
             ]
         );
+    }
+
+    #[test]
+    fn large_uplink_keeps_its_whole_allowance_for_one_tick() {
+        let mut readers = Readers::default();
+        (0..2).for_each(|_| readers.update_uplink(Uplink::Scarce(10_000_000)));
+        assert_eq!(readers.allowance, 10_000_000);
     }
 
     #[test]
