@@ -175,7 +175,8 @@ fn a_substitute_gets_the_push_before_a_withholding_home_gets_it_again() {
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..4, Behaviour::Withhold);
     assert!(measure_stream(&mut encoder, 12).0 < 2000);
-    assert_eq!(encoder.list_push_homes(), [0, 1, 2, 3, 5]);
+    // Home 3 is ruled out as the backup of home 2.
+    assert_eq!(encoder.list_push_homes(), [0, 1, 2, 5]);
 }
 
 #[test]

@@ -236,3 +236,18 @@ fn repeated_requests_from_homes_that_receive_nothing_do_not_return_the_push_to_t
     }
     assert_eq!(encoder.list_push_homes(), expected);
 }
+
+#[test]
+fn the_window_grows_on_a_path_of_700_ms() {
+    let mut network = TestNetwork::new(20, 5);
+    for relay in &mut network.relays {
+        (relay.delay, relay.slow_start_round_trip_count) = (Duration::from_millis(350), 2);
+    }
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.stream_for(10);
+    let first_index = encoder.parts.len();
+    encoder.stream_for(5);
+    let newest = encoder.parts[first_index..].last().unwrap();
+    let lag_ms = encoder.network.now.unix_ms - newest.header.capture_time_ms;
+    assert!(lag_ms <= 500, "lag_ms {lag_ms}");
+}

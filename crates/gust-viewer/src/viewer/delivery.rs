@@ -21,6 +21,10 @@ const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
 const USELESS_DURATION: Duration = Duration::from_millis(800);
 /// With a longer backlog, a slow link has no time for the parts in flight from a cancelled push.
 const MAX_DRAINING_BACKLOG: Duration = Duration::from_secs(2);
+/// A standby that is steadily this much earlier than the source gets a trial.
+const MIN_TRIAL_GAIN: Duration = Duration::from_millis(110);
+/// Time between such trials. It doubles with each, up to 32 times.
+const FIRST_TRIAL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Delivery {
@@ -34,6 +38,9 @@ pub(super) struct Delivery {
     duplicate_sender: Option<ConnectionId>,
     /// When an acceptance last took so long that it had probably queued on the viewer's link.
     queued_at: Instant,
+    /// When an earlier standby may next get a trial, and how many have.
+    next_trial_at: Instant,
+    trial_count: u8,
     /// The renditions to request, unless the stream has only one.
     selection: Option<RenditionSet>,
     /// The parts before their next keyframe would not play.
@@ -51,6 +58,8 @@ impl Delivery {
             received_at: None,
             duplicate_sender: None,
             queued_at: Instant::default(),
+            next_trial_at: Instant::default(),
+            trial_count: 0,
         }
     }
 
@@ -123,6 +132,28 @@ impl Delivery {
         self.send_actions(now.instant, pool, false);
     }
 
+    /// Lets a standby that is steadily earlier than the source race it.
+    pub fn try_earlier_standby(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
+        if now.instant >= self.next_trial_at
+            && is_part_expected(timeline)
+            && !timeline.has_backlog(now)
+            && let Some(connection) = self
+                .scheduler
+                .find_earlier_standby(now.instant, MIN_TRIAL_GAIN)
+            && (pool.find_index(connection))
+                .is_some_and(|index| pool.links[index].is_idle() && pool.links[index].is_carrying())
+            && pool.has_spare_retry(now.instant)
+            && pool.try_retry(now.instant)
+        {
+            self.next_trial_at =
+                now.instant + FIRST_TRIAL_INTERVAL * (1 << self.trial_count.min(5));
+            self.trial_count = self.trial_count.saturating_add(1);
+            let start = find_edge_position(now, timeline);
+            (self.scheduler).start_trial(now.instant, connection, start, Duration::ZERO);
+            self.send_actions(now.instant, pool, false);
+        }
+    }
+
     /// Records a `Subscribed` from `link`, which `has_head` if it holds payloads.
     pub fn record_acceptance(
         &mut self,
@@ -168,6 +199,21 @@ impl Delivery {
                 (true, false) => Coalescing::Imposed,
             });
         }
+    }
+
+    /// Records a `Waiting` from `link`.
+    pub fn record_waiting(&mut self, now: Instant, link: &Link) {
+        if let Some(peer) = self.scheduler.find_peer_mut(link.connection) {
+            peer.record_waiting(now);
+        }
+    }
+
+    /// Returns when a push next counts as silent.
+    pub fn find_silence_deadline(&self, timeline: &Timeline) -> Option<Instant> {
+        (self
+            .scheduler
+            .find_silence_deadline(timeline.pace.part_duration()))
+        .filter(|_| is_part_expected(timeline))
     }
 
     /// Describes how far the pushes are behind `wants`.
@@ -292,6 +338,7 @@ impl Delivery {
             frontier: find_push_start(timeline, now).max(saved_until),
             edge: find_edge_position(now, timeline),
             part_interval: timeline.pace.part_duration(),
+            max_standby_count: is_part_expected(timeline).into(),
             excused_until: excused_until.max(pool.late_until()),
         };
         let (links, budget) = pool.split_budget();
@@ -441,6 +488,15 @@ impl Delivery {
             );
         }
     }
+}
+
+/// Returns whether live play has begun, and the next part is due at the usual pace. During a change of rendition,
+/// one part can fill the link for much longer.
+fn is_part_expected(timeline: &Timeline) -> bool {
+    timeline.has_released()
+        && timeline.renditions.next_index().is_none()
+        && !timeline.is_rewinding()
+        && (timeline.window.head()).is_some_and(|head| !head.header.flags.is_end)
 }
 
 /// Returns the position after the live edge, once play has begun.

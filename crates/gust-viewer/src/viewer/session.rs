@@ -617,6 +617,7 @@ impl Session {
                 let is_requested = context.pool.config.requests_coalescing;
                 (self.supply).record_coalescing(link, is_enabled, is_requested)
             }
+            LiveMessage::Waiting(_) => self.supply.record_waiting(now.instant, link),
             LiveMessage::Manifest { init, .. } => self.timeline.renditions.offer_init(&init),
             LiveMessage::LimitRenditions { first_index, .. } => {
                 self.supply

@@ -2,6 +2,7 @@
 //! freshness proofs.
 
 mod join;
+mod takeover;
 mod thinning;
 
 use std::time::Duration;
@@ -10,6 +11,7 @@ use gust_log::{Advertisement, ChannelId, Position, RenditionSet, VerifiedPart};
 use gust_wire::{ConnectionId, Instant, Now, ReferralReason, SubscriptionMode};
 
 use self::join::Join;
+use self::takeover::Takeover;
 use self::thinning::Thinning;
 use super::adaptation::{Adaptation, KeyframeWait};
 use super::challenge::Challenger;
@@ -30,6 +32,7 @@ pub(super) struct Supply {
     adaptation: Adaptation,
     search: Search,
     challenger: Challenger,
+    takeover: Takeover,
     thinning: Thinning,
     /// The application has been warned that the stream lacks the chosen rendition.
     lacks_choice: bool,
@@ -49,6 +52,7 @@ impl Supply {
             adaptation: Adaptation::default(),
             search: Search::new(&mut context.pool.rng),
             challenger: Challenger::new(context.now.instant),
+            takeover: Takeover::default(),
             thinning: Thinning::new(channel),
             lacks_choice: false,
             is_query,
@@ -98,6 +102,9 @@ impl Supply {
         });
         let mode = match pool.find_source() {
             _ if is_racing => SubscriptionMode::Push,
+            _ if self.delivery.scheduler().is_silent() && self.needs_parts(*now, timeline) => {
+                SubscriptionMode::Push
+            }
             None if !is_likely_refused && self.needs_parts(*now, timeline) => {
                 SubscriptionMode::Push
             }
@@ -135,7 +142,7 @@ impl Supply {
         let pool = &mut *context.pool;
         self.apply_rendition(now, pool, timeline);
         if !is_maintenance_due && timeline.find_awaited(now).is_none() {
-            return None;
+            return self.delivery.find_silence_deadline(timeline);
         }
         if !self.needs_parts(now, timeline) {
             let is_lasting =
@@ -247,6 +254,14 @@ impl Supply {
             let mode = SubscriptionMode::Push;
             (self.delivery).subscribe_link(*now, pool, index, mode, false, timeline);
         }
+        if health != Health::Starved && !self.search.is_regrouping() {
+            self.delivery.try_earlier_standby(*now, pool, timeline);
+        }
+        let health =
+            match (self.takeover).replace_silent_source(*now, pool, &mut self.delivery, timeline) {
+                true => Health::Starved,
+                false => health,
+            };
         let links = &mut Links::new(context, &mut self.delivery, timeline);
         self.search.maintain_links(health, links);
     }
@@ -412,6 +427,11 @@ impl Supply {
     pub fn record_coalescing(&mut self, link: &Link, is_enabled: bool, is_requested: bool) {
         self.delivery
             .record_coalescing(link, is_enabled, is_requested);
+    }
+
+    /// Records a `Waiting` from `link`.
+    pub fn record_waiting(&mut self, now: Instant, link: &Link) {
+        self.delivery.record_waiting(now, link);
     }
 
     /// Counts a replayed part against `link`.

@@ -168,3 +168,13 @@ fn link_that_carries_only_witnesses_is_replaced_if_requests_go_unanswered() {
     harness.run_for(5500);
     assert_eq!(harness.dialled.len(), 2);
 }
+
+#[test]
+fn control_link_takes_over_once_source_and_standby_are_silent() {
+    let mut harness = start_player(5);
+    freeze_relays(&mut harness, 2);
+    harness.run_for(3000);
+    assert_uninterrupted(&harness);
+    let latency_ms = harness.get_max_latency_ms(3000);
+    assert!(latency_ms <= 600, "{latency_ms} ms");
+}

@@ -102,6 +102,12 @@ define_messages! {
         /// relay writes. From a relay: the push does so, as requested or for lack of CPU time. Both last until
         /// the next `Subscribe`. From a home to a publisher: it lacks CPU time, and asks for parts of that length.
         Coalesce { channel: ChannelId, is_enabled: bool } = 40,
+        /// To those that a relay pushes to: it is running, and its own next part is
+        /// [`crate::schedule::WAITING_DELAY`] late. It is sent at most once for each part, and once in
+        /// [`crate::schedule::WAITING_INTERVAL`].
+        Waiting(ChannelId) = 45,
+        /// From a publisher to its other homes: it now uploads to this substitute.
+        Substitute { channel: ChannelId, relay: gust_log::RelayId } = 46,
     }
 }
 
@@ -197,9 +203,11 @@ impl LiveMessage {
             | Self::Unsubscribe(channel)
             | Self::ThinHeaders(channel)
             | Self::Prefetch(channel)
+            | Self::Waiting(channel)
             | Self::NoBroadcast(channel)
             | Self::ResumeHeaders { channel, .. }
             | Self::Coalesce { channel, .. }
+            | Self::Substitute { channel, .. }
             | Self::Cancel(PartRange { channel, .. })
             | Self::Cancelled(PartRange { channel, .. })
             | Self::Subscribed { channel, .. }

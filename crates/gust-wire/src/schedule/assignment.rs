@@ -23,6 +23,8 @@ pub(super) struct Assignment {
     /// When the peer last sent one of them that was missing.
     pub progressed_at: Option<Instant>,
     pub is_overdue: bool,
+    /// The peer of a push has sent neither a part nor any other answer in time.
+    pub is_silent: bool,
     /// A push's held parts before this position have been withdrawn.
     pub trimmed_until: Position,
 }
@@ -58,6 +60,7 @@ impl Assignment {
             asked_at: now,
             progressed_at: None,
             is_overdue: false,
+            is_silent: false,
             trimmed_until: Position::default(),
         }
     }

@@ -50,6 +50,8 @@ pub struct Demand<'a> {
     pub edge: Option<Position>,
     /// The usual time between two parts.
     pub part_interval: Duration,
+    /// How many standbys are asked at once if every push is silent. It is zero if no further part is due.
+    pub max_standby_count: usize,
     /// No deadline passes before this time, because the receiver itself was late.
     pub excused_until: Instant,
 }

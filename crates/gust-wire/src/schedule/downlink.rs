@@ -25,6 +25,9 @@ pub(super) struct Downlink {
     prompt_count: u8,
     /// The interval between the last two parts of such a run: the link's time for one part.
     transfer_time: Duration,
+    /// The highest rate at which a part has followed another, in bytes a second.
+    peak_rate: f32,
+    is_fast: bool,
 }
 
 impl Downlink {
@@ -36,6 +39,12 @@ impl Downlink {
             now + MAX_CREDIT,
         );
         let previous_at = std::mem::replace(&mut self.received_at, now);
+        let length = arrival.length as f32;
+        let interval = (now - previous_at).max(Duration::from_micros(100));
+        self.peak_rate = self.peak_rate.max(length / interval.as_secs_f32());
+        if arrival.length > 0 {
+            self.is_fast = self.peak_rate * arrival.duration.as_secs_f32() > 3.0 * length;
+        }
         if now - previous_at <= get_transfer_limit(arrival.duration) {
             let is_run = std::mem::replace(&mut self.saturated_at, now) == previous_at;
             self.prompt_count =
@@ -54,6 +63,11 @@ impl Downlink {
     /// Returns the link's time for one part, or zero if it has never been full.
     pub fn transfer_time(&self) -> Duration {
         self.transfer_time
+    }
+
+    /// Returns whether some two parts have arrived at over three times the stream's current rate.
+    pub fn is_fast(&self) -> bool {
+        self.is_fast
     }
 
     /// Returns whether parts have lately arrived back to back.

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// A peer can inflate its round trip to earn longer deadlines, so the estimate is capped.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(450);
 /// TCP's initial congestion window. It grows by the bytes delivered.
-const INITIAL_WINDOW_BYTES: u64 = 14_600;
+pub const INITIAL_WINDOW_BYTES: u64 = 14_600;
 /// A window of this size no longer limits a live stream.
 const FULL_WINDOW_BYTES: u64 = 256 << 10;
 /// Each sample of the delivery rate discounts the earlier ones by one part in this many.
@@ -47,6 +47,11 @@ impl PeerEstimate {
         self.sampled_duration -= self.sampled_duration / RATE_SAMPLE_COUNT;
         self.sampled_bytes = self.sampled_bytes.saturating_add(byte_count);
         self.sampled_duration += interval.max(Duration::from_micros(100));
+    }
+
+    /// Returns the bytes that the peer can send in one round trip.
+    pub fn window_bytes(&self) -> u64 {
+        self.window_bytes
     }
 
     /// Returns the smoothed round trip.

@@ -9,6 +9,7 @@ mod demand;
 mod downlink;
 mod estimate;
 mod peer;
+mod standby;
 #[cfg(test)]
 mod tests;
 
@@ -20,8 +21,9 @@ use gust_log::{MAX_PART_LENGTH, Position};
 use self::assignment::{Assignment, Kind, REQUEST_LIFETIME};
 pub use self::demand::{Action, Arrival, Demand, Want};
 use self::downlink::{Downlink, MAX_CREDIT, get_transfer_limit};
-pub use self::estimate::PeerEstimate;
+pub use self::estimate::{INITIAL_WINDOW_BYTES, PeerEstimate};
 pub use self::peer::{Coalescing, Peer};
+pub use self::standby::{WAITING_DELAY, WAITING_INTERVAL};
 use crate::{ConnectionId, Instant, RetryBudget};
 
 /// The end of a push.
@@ -247,7 +249,7 @@ impl Scheduler {
         {
             self.next_hedge_at = now + round_trip + get_transfer_limit(arrival.duration) + SLACK;
         }
-        assignment.first = arrival.next_position;
+        (assignment.first, assignment.is_silent) = (arrival.next_position, false);
         let kind = assignment.kind;
         let is_winner = arrival.is_new
             || matches!(kind, Kind::Trial { tolerance, .. } if now - arrival.announced_at < tolerance);
@@ -260,6 +262,7 @@ impl Scheduler {
         if is_skipped && let Some(index) = self.find_push(connection) {
             self.end_race(now, index, arrival);
         }
+        self.open_standby_windows(now, arrival);
     }
 
     /// Returns whether the push on `connection` had skipped `position`. A relay that fetches a backlog
@@ -321,6 +324,7 @@ impl Scheduler {
             });
         }
         assignment.kind = Kind::Push;
+        self.record_silent_misses(now);
         let is_reliable = self.downlink.is_full(now)
             || self.source().is_some_and(|source| source.miss_count() == 0);
         // The earlier parts of a replaced source that is sending are probably in flight.
@@ -328,6 +332,7 @@ impl Scheduler {
             if (is_reliable || other.asked_at > asked_at)
                 && other.kind == Kind::Push
                 && !other.is_overdue
+                && !other.is_silent
                 && other.first < position
             {
                 let action = Action::Cancel(position..=LAST_POSITION);
@@ -362,6 +367,7 @@ impl Scheduler {
         self.trim_push(demand);
         self.mark_overdue_assignments(now, demand);
         self.assign_pushes(now, demand, &is_idle, budget);
+        let silence_deadline = self.hedge_silent_pushes(now, demand, &is_idle, budget);
         let reorder_deadline = self.assign_requests(now, demand, &is_idle, budget);
         let trial_deadlines =
             self.assignments
@@ -374,6 +380,7 @@ impl Scheduler {
         let deadlines = trial_deadlines
             .chain(reorder_deadline)
             .chain(hedge_deadline)
+            .chain(silence_deadline)
             .min();
         self.mark_overdue_assignments(now, demand)
             .into_iter()
@@ -526,7 +533,7 @@ impl Scheduler {
         if now < self.next_hedge_at
             || self
                 .iter_pushes()
-                .any(|push| !push.is_overdue && !is_overtaken(push))
+                .any(|push| !push.is_overdue && !push.is_silent && !is_overtaken(push))
         {
             return 0;
         }
@@ -612,6 +619,9 @@ impl Scheduler {
         kind: Kind,
     ) {
         let positions = start.unwrap_or_default()..=LAST_POSITION;
+        if let Some(peer) = self.find_peer_mut(connection) {
+            peer.set_waiting(true);
+        }
         self.assignments
             .push(Assignment::new(now, connection, kind, positions));
         self.actions.push_back((connection, Action::Push(start)));

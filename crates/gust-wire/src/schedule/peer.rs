@@ -18,6 +18,8 @@ const MISS_MEMORY: Duration = Duration::from_secs(10);
 /// the peer's own lateness, like a retransmission timeout.
 const MIN_PUSH_TIMEOUT: Duration = Duration::from_millis(120);
 const MAX_PUSH_TIMEOUT: Duration = Duration::from_millis(400);
+/// A peer that was added more recently may only be the loser of a join.
+const MIN_STANDBY_DURATION: Duration = Duration::from_secs(3);
 /// Allowance for the jitter of one part.
 const JITTER: Duration = Duration::from_millis(20);
 
@@ -55,11 +57,19 @@ pub struct Peer {
     deviation: Duration,
     /// The same delay over a longer time, which a queue hardly changes.
     usual_lateness: Duration,
+    /// A minimum of that delay, which rises slowly and falls at once.
+    min_lateness: Duration,
     sample_count: u8,
     miss_count: u8,
     missed_at: Instant,
     /// It has delivered nothing since its latest miss.
     is_overdue: bool,
+    /// It has sent something since its latest part, and since it was last asked to push.
+    is_waiting: bool,
+    /// When it last sent `Waiting`.
+    waiting_at: Instant,
+    /// It has been asked for parts only to open its congestion window.
+    has_window_request: bool,
 }
 
 impl Peer {
@@ -77,16 +87,69 @@ impl Peer {
             lateness: Duration::ZERO,
             usual_lateness: Duration::ZERO,
             deviation: MIN_PUSH_TIMEOUT / 4,
+            min_lateness: Duration::ZERO,
             sample_count: 0,
             miss_count: 0,
             missed_at: Instant::default(),
             is_overdue: false,
+            is_waiting: false,
+            waiting_at: Instant::default(),
+            has_window_request: false,
         }
     }
 
     /// Records the peer's acceptance of a subscription. It `is_warm` if it holds payloads.
     pub fn record_acceptance(&mut self, is_warm: bool) {
         (self.is_warm, self.coalescing) = (is_warm, Coalescing::Off);
+        self.is_waiting = true;
+    }
+
+    /// Records the peer's `Waiting`.
+    pub fn record_waiting(&mut self, now: Instant) {
+        (self.is_waiting, self.waiting_at) = (true, now);
+    }
+
+    pub(super) fn waiting_at(&self) -> Instant {
+        self.waiting_at
+    }
+
+    /// Records whether the peer is known to be running, and to lack the next part.
+    pub(super) fn set_waiting(&mut self, is_waiting: bool) {
+        self.is_waiting = is_waiting;
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    pub(super) fn received_at(&self) -> Instant {
+        self.received_at
+    }
+
+    /// Returns by how much the peer's parts may be further apart than they were when it got them.
+    pub(super) fn estimate_jitter(&self) -> Duration {
+        JITTER
+            + (self.deviation * 4).min(MAX_PUSH_TIMEOUT)
+            + CADENCE_INTERVAL * u32::from(self.coalescing != Coalescing::Off)
+    }
+
+    /// Returns whether the peer is a lasting standby that holds payloads, and whose congestion window is below half a
+    /// round trip of the stream of `arrival`.
+    pub(super) fn needs_window(&self, now: Instant, arrival: &Arrival) -> bool {
+        let part_count = self
+            .estimate
+            .round_trip()
+            .div_duration_f32(arrival.duration);
+        self.is_warm
+            && !self.has_window_request
+            && self.received_at == Instant::default()
+            && now - self.added_at >= MIN_STANDBY_DURATION
+            && self.is_announcing(now)
+            && part_count * arrival.length as f32 > 2.0 * self.estimate.window_bytes() as f32
+    }
+
+    pub(super) fn record_window_request(&mut self) {
+        self.has_window_request = true;
     }
 
     /// Records the peer's notice, which lasts until its next acceptance.
@@ -104,6 +167,7 @@ impl Peer {
         if self.has_announced(position) {
             return;
         }
+        self.is_waiting = true;
         if self.head.replace((position, now)).is_some() && announced_at > self.added_at {
             let due_at = match self.coalescing {
                 Coalescing::Requested => announced_at + CADENCE_INTERVAL,
@@ -113,6 +177,7 @@ impl Peer {
             self.deviation = (self.deviation * 15 + sample.abs_diff(self.lateness)) / 16;
             self.lateness = (self.lateness * weight + sample) / (weight + 1);
             self.usual_lateness = (self.usual_lateness * 31 + sample) / 32;
+            self.min_lateness = sample.min((self.min_lateness * 15 + sample) / 16);
             self.sample_count = self.sample_count.saturating_add(1);
         }
     }
@@ -127,7 +192,7 @@ impl Peer {
         self.estimate
             .record_delivery(arrival.length.into(), was_queued.then_some(interval));
         self.sampled_at = was_queued.then_some(now).or(self.sampled_at);
-        self.is_warm = true;
+        (self.is_warm, self.is_waiting) = (true, false);
         if arrival.is_new {
             (self.delivered_at, self.is_overdue) = (Some(now), false);
         }
@@ -183,6 +248,11 @@ impl Peer {
     /// Returns the smoothed delay of the peer after the earliest one.
     pub fn lateness(&self) -> Duration {
         self.lateness
+    }
+
+    /// Returns the lateness that all recent parts had, unless the peer holds them back for lack of CPU time.
+    pub(super) fn get_steady_lateness(&self) -> Option<Duration> {
+        (self.coalescing != Coalescing::Imposed).then_some(self.min_lateness)
     }
 
     /// Returns the number of recent misses.
@@ -252,14 +322,19 @@ impl Peer {
 
     /// Returns the response time with penalties for risk. The peer with the lowest is asked first.
     pub(super) fn estimate_cost(&self, now: Instant, length: u32) -> Duration {
-        let risk_count = u32::from(self.miss_count)
-            + u32::from(!self.is_delivering(now))
-            + u32::from(!self.is_warm)
-            + 8 * u32::from(self.is_overdue);
         let silence = now - self.head.map_or(Instant::default(), |(_, time)| time);
         self.estimate_response_time(length)
             + self.lateness
             + silence.min(MISS_MEMORY).saturating_sub(COLD_FEED_DELAY / 2) * 2
-            + COLD_FEED_DELAY * risk_count
+            + self.estimate_risk(now)
+    }
+
+    /// Returns the penalty for the peer's misses, and for not having shown that it delivers.
+    pub(super) fn estimate_risk(&self, now: Instant) -> Duration {
+        let risk_count = u32::from(self.miss_count)
+            + u32::from(!self.is_delivering(now))
+            + u32::from(!self.is_warm)
+            + 8 * u32::from(self.is_overdue);
+        COLD_FEED_DELAY * risk_count
     }
 }

@@ -13,6 +13,8 @@ struct Receiver {
     missing: Vec<u16>,
     /// The part after the highest held one, if that is not the first missing one.
     frontier: Option<u16>,
+    max_standby_count: usize,
+    part_length: u32,
 }
 
 fn get_position(part: u16) -> Position {
@@ -35,6 +37,8 @@ impl Receiver {
             announced_at: now,
             missing: vec![0],
             frontier: None,
+            max_standby_count: 0,
+            part_length: 10_000,
         };
         for connection in [SOURCE, STANDBY] {
             let estimate = PeerEstimate::new(Duration::from_millis(20));
@@ -52,12 +56,20 @@ impl Receiver {
         receiver
     }
 
+    /// Creates a receiver whose source has just delivered part 1, and that expects part 2.
+    fn before_silence() -> Self {
+        let mut receiver = Self::after_silence(1, 10);
+        receiver.receive_part(SOURCE, 1);
+        (receiver.frontier, receiver.max_standby_count) = (Some(2), 1);
+        receiver
+    }
+
     fn receive_part(&mut self, connection: ConnectionId, part: u16) {
         let arrival = Arrival {
             position: get_position(part),
             next_position: get_position(part + 1),
             announced_at: self.announced_at,
-            length: 10_000,
+            length: self.part_length,
             duration: PART_DURATION,
             is_new: self.missing.contains(&part),
         };
@@ -81,6 +93,7 @@ impl Receiver {
             frontier: (self.frontier.or(self.missing.first().copied())).map(get_position),
             edge: self.missing.last().map(|part| get_position(part + 1)),
             part_interval: PART_DURATION,
+            max_standby_count: self.max_standby_count,
             excused_until: Instant::default(),
         };
         for _ in 0..duration_ms / 10 {
@@ -238,4 +251,62 @@ fn first_part_of_a_late_hedge_delays_the_next_hedge() {
     assert!(!receiver.scheduler.is_assigned(connection));
     receiver.run_for(100);
     assert!(receiver.scheduler.is_assigned(connection));
+}
+
+#[test]
+fn silent_source_is_hedged_before_any_announcement() {
+    let mut receiver = Receiver::before_silence();
+    assert_eq!(receiver.run_for(300), []);
+    let push = (STANDBY, Action::Push(Some(get_position(2))));
+    assert_eq!(receiver.run_for(150), [push]);
+    receiver.missing = vec![2];
+    receiver.receive_part(STANDBY, 2);
+    assert_eq!(receiver.run_for(10), list_stop_actions(SOURCE, 0));
+    let source = receiver.scheduler.find_peer(SOURCE).unwrap();
+    assert_eq!(source.miss_count(), 1);
+}
+
+#[test]
+fn source_that_is_waiting_for_the_part_is_not_hedged() {
+    let mut receiver = Receiver::before_silence();
+    receiver.run_for(250);
+    let source = receiver.scheduler.find_peer_mut(SOURCE).unwrap();
+    source.record_waiting(receiver.now);
+    assert_eq!(receiver.run_for(2000), []);
+}
+
+#[test]
+fn silent_standby_does_not_add_a_third_push() {
+    let mut receiver = Receiver::before_silence();
+    let (now, third) = (receiver.now, ConnectionId(4));
+    let estimate = PeerEstimate::new(Duration::from_millis(90));
+    receiver.scheduler.add_peer(now, third, estimate);
+    let peer = receiver.scheduler.find_peer_mut(third).unwrap();
+    peer.record_header(now, get_position(1), now);
+    assert_eq!(receiver.run_for(1000).len(), 1);
+    assert!(receiver.scheduler.is_silent());
+}
+
+#[test]
+fn window_of_a_distant_standby_is_opened_once() {
+    for (round_trip_ms, request_count) in [(20, 0), (400, 1)] {
+        let mut receiver = Receiver::after_silence(1, 10);
+        let (now, connection) = (receiver.now, ConnectionId(4));
+        let estimate = PeerEstimate::new(Duration::from_millis(round_trip_ms));
+        receiver.scheduler.add_peer(now, connection, estimate);
+        receiver.part_length = 50_000;
+        let mut actions = Vec::new();
+        for part in 1..30 {
+            let peer = receiver.scheduler.find_peer_mut(connection).unwrap();
+            peer.record_acceptance(true);
+            peer.record_header(receiver.now, get_position(part), receiver.now);
+            receiver.missing = vec![part];
+            receiver.receive_part(SOURCE, part);
+            actions.extend(receiver.run_for(200));
+        }
+        assert_eq!(actions.len(), request_count, "{actions:?}");
+        assert!(actions.iter().all(|(recipient, action)| {
+            *recipient == connection && matches!(action, Action::Request(_))
+        }));
+    }
 }

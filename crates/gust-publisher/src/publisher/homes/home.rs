@@ -14,6 +14,8 @@ const TAKEOVER_DURATION: Duration = Duration::from_millis(1500);
 /// Added to the score for each group of five by which a relay follows the homes. The swarm does
 /// not look for a substitute until it misses parts.
 pub(super) const SUBSTITUTE_PENALTY: Duration = Duration::from_secs(1);
+/// Time beyond the round trip in which a relay with spare CPU time answers a `Ping`.
+const MAX_PONG_DELAY: Duration = Duration::from_millis(50);
 /// Challenges answered per second. An honest home sends four, and each answer displaces a header.
 const QUERY_RATE: u64 = 5;
 
@@ -46,6 +48,8 @@ pub(in crate::publisher) struct Home {
     awaiting_since: Option<Instant>,
     ping_sent_at: Instant,
     is_ping_pending: bool,
+    /// Its latest `Pong` was late, so it is probably short of CPU time.
+    was_pong_late: bool,
     /// Until then a late answer shows that the relay or the path to it is overloaded.
     slow_until: Instant,
     round_trip: Duration,
@@ -84,6 +88,7 @@ impl Home {
             awaiting_since: Some(now),
             ping_sent_at: Instant::default(),
             is_ping_pending: false,
+            was_pong_late: false,
             slow_until: Instant::default(),
             // One round trip is for TCP, and one for TLS.
             round_trip: (connected_at.unwrap_or(now) - opened_at) / 2,
@@ -161,8 +166,28 @@ impl Home {
         self.is_ping_pending
     }
 
+    /// Returns whether further work would probably delay the relay's other channels.
+    fn seems_busy(&self) -> bool {
+        self.is_busy || self.was_pong_late
+    }
+
     pub fn is_ping_overdue(&self, now: Instant) -> bool {
         self.is_ping_pending && now - self.ping_sent_at > self.round_trip * 3 / 2
+    }
+
+    /// Returns whether the pending `Ping` is later than a lost packet or a short queue explains.
+    pub fn is_ping_lost(&self, now: Instant) -> bool {
+        self.is_ping_pending && now - self.ping_sent_at >= 2 * self.round_trip + SILENCE_TIMEOUT / 6
+    }
+
+    /// Returns whether the relay has been silent since a lost `Ping`, although `peer` has promptly answered one
+    /// that was no older.
+    pub(super) fn has_missed_ping(&self, now: Instant, peer: &Self) -> bool {
+        self.is_ping_lost(now)
+            && self.heard_at < self.ping_sent_at
+            && !peer.is_ping_pending
+            && peer.ping_sent_at >= self.ping_sent_at
+            && !peer.seems_busy()
     }
 
     /// Returns whether the relay has answered a `Ping` that was sent after `instant`.
@@ -202,6 +227,7 @@ impl Home {
     pub fn handle_pong(&mut self, now: Instant) {
         if std::mem::take(&mut self.is_ping_pending) {
             self.round_trip = self.round_trip.min(now - self.ping_sent_at);
+            self.was_pong_late = now - self.ping_sent_at > self.round_trip + MAX_PONG_DELAY;
         }
     }
 

@@ -491,6 +491,11 @@ impl Homes {
                 has_full_substitute = true;
                 continue;
             }
+            // If the surviving homes withhold the stream, it waits for this one's substitute.
+            let has_missed_ping = linked.is_some_and(|home| {
+                let peers = self.links.iter();
+                peers.filter(|peer| home.has_missed_ping(now, peer)).count() >= 2
+            });
             self.needed.insert(relay.id(), Role::Delivery);
             let mut link = (self.links.iter_mut()).find(|home| home.relay.id() == relay.id());
             link.iter_mut().for_each(|home| {
@@ -507,8 +512,9 @@ impl Homes {
                     link.is_none() && !attempt.is_retry && is_recent(attempt.opened_at)
                 }),
             };
-            let usable =
-                link.filter(|home| home.is_responsive(now) && home.reputation.is_storing(now));
+            let usable = link.filter(|home| {
+                !has_missed_ping && home.is_responsive(now) && home.reputation.is_storing(now)
+            });
             pending_count += usize::from(is_pending);
             if usable.is_some() || is_pending && rank < HOME_COUNT {
                 quorum.relay_count += 1;

@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
-use gust_wire::Instant;
+use gust_wire::schedule::INITIAL_WINDOW_BYTES;
+use gust_wire::{Instant, LiveMessage, Outbox, Priority};
 
 use super::entry::Entry;
 use super::{ReplicationQueue, SIGNIFICANT_DELAY, STEP_TIMEOUT};
+use crate::disk::measure_part;
 use crate::publisher::homes::{Home, Homes};
 
 /// Time for the primary to transmit a part to another home.
@@ -34,6 +36,64 @@ impl ReplicationQueue {
     /// Returns whether all homes seem slow, so that copies would only add to their work.
     fn is_overloaded(&self, now: Instant, homes: &Homes) -> bool {
         homes.is_recovering(now) || self.forwarding_time >= STEP_TIMEOUT
+    }
+
+    /// Names the primary to the other links if it is a substitute. Their own search along the storage order can
+    /// take seconds in a partition, in which the primary would seem to withhold its parts.
+    pub(super) fn announce_substitute(&mut self, now: Instant, homes: &Homes, outbox: &mut Outbox) {
+        let primary = self.primary().and_then(|primary| homes.get(primary));
+        let Some((primary, entry)) = primary
+            .filter(|home| home.is_substitute())
+            .zip(self.entries.back())
+        else {
+            return;
+        };
+        let (channel, relay) = (entry.part.header.channel, primary.relay.id());
+        for home in homes.iter_responsive(now) {
+            let progress = self.progress.entry(home.connection).or_default();
+            if progress.substitute.replace(primary.connection) != Some(primary.connection)
+                && home.connection != primary.connection
+            {
+                outbox.send_control(home.connection, LiveMessage::Substitute { channel, relay });
+                self.messages.charge_message(now);
+            }
+        }
+    }
+
+    /// Sends each other home a round trip of the stream that it already holds: once, and again if the stream's
+    /// rate doubles. That takes the connection through TCP slow start, which would otherwise add two round trips
+    /// to a failover.
+    pub(super) fn open_backup_windows(&mut self, now: Instant, homes: &Homes, outbox: &mut Outbox) {
+        if self.is_primary_unproven
+            || self.is_in_handover(now, homes)
+            || self.is_overloaded(now, homes)
+            || self.is_behind(now)
+        {
+            return;
+        }
+        for home in homes
+            .iter_responsive(now)
+            .filter(|home| !home.is_substitute())
+        {
+            let byte_count = self
+                .budget
+                .estimate_stream_bytes(home.round_trip() + SIGNIFICANT_DELAY / 2);
+            let progress = self.progress.entry(home.connection).or_default();
+            if progress.acknowledged_at >= progress.supplied_at
+                || byte_count <= (2 * progress.burst_bytes).max(INITIAL_WINDOW_BYTES)
+                || !self.budget.try_acquire_burst(now, byte_count)
+            {
+                continue;
+            }
+            progress.burst_bytes = 0;
+            for entry in self.entries.iter().rev() {
+                if entry.is_held_by(home.connection) && progress.burst_bytes < byte_count {
+                    progress.burst_bytes += measure_part(&entry.part);
+                    let message = LiveMessage::Part(entry.part.clone());
+                    outbox.send(home.connection, message, Priority::Relay);
+                }
+            }
+        }
     }
 
     /// Returns whether `home` is running and likely to pass a backup copy on.

@@ -41,6 +41,10 @@ pub(in crate::publisher) struct CopyBudget {
     uplink_bytes_per_second: Option<u64>,
     /// When the uplink will have carried the parts sent so far.
     busy_until: Instant,
+    /// The same as of the latest upload from the spool, which no acknowledgement of a live part corrects.
+    spool_busy_until: Instant,
+    /// The bytes of all live uploads.
+    live_bytes: u64,
 }
 
 impl CopyBudget {
@@ -60,6 +64,24 @@ impl CopyBudget {
         let is_allowed = self.spent_bytes <= seconds * self.stream_bytes_per_second
             && self.busy_until - now < max_queue_duration;
         self.spent_bytes += byte_count * u64::from(is_allowed);
+        is_allowed
+    }
+
+    /// Returns the bytes of `duration` of the stream.
+    pub(super) fn estimate_stream_bytes(&self, duration: Duration) -> u64 {
+        self.stream_bytes_per_second * duration.as_millis() as u64 / 1000
+    }
+
+    /// Charges `byte_count` spare bytes if the uplink is idle and carries them in [`SIGNIFICANT_DELAY`], and
+    /// returns whether it did.
+    pub(super) fn try_acquire_burst(&mut self, now: Instant, byte_count: u64) -> bool {
+        let rate = self.uplink_bytes_per_second.unwrap_or(0);
+        let is_allowed = byte_count <= rate * SIGNIFICANT_DELAY.as_millis() as u64 / 1000
+            && self.busy_until <= now
+            && self.try_acquire(now, CopyClass::Spare, byte_count);
+        if is_allowed {
+            self.record_live_part(now, byte_count);
+        }
         is_allowed
     }
 
@@ -102,9 +124,48 @@ impl CopyBudget {
         self.busy_until - now < SIGNIFICANT_DELAY
     }
 
+    /// Records an upload from the spool.
     pub fn record_sent(&mut self, now: Instant, byte_count: u64) {
-        let rate = self.estimate_uplink_rate();
-        let duration = Duration::from_micros(byte_count * 1_000_000 / rate);
-        self.busy_until = (self.busy_until.max(now) + duration).min(now + super::PART_LIFETIME);
+        self.busy_until = self.estimate_end_time(self.busy_until.max(now), now, byte_count);
+        self.spool_busy_until = self.busy_until;
+    }
+
+    /// Records the upload of a live part, and returns its end offset among all those.
+    pub(super) fn record_live_part(&mut self, now: Instant, byte_count: u64) -> u64 {
+        self.busy_until = self.estimate_end_time(self.busy_until.max(now), now, byte_count);
+        self.live_bytes += byte_count;
+        self.live_bytes
+    }
+
+    /// Records that the live uploads up to `end_offset` had left at `time`. Without this correction, an
+    /// estimate of the rate that is too low would add up to seconds, and block every copy.
+    pub(super) fn record_departure(&mut self, time: Instant, end_offset: u64) {
+        let end_time = self.estimate_end_time(time, time, self.live_bytes - end_offset);
+        self.busy_until = self.busy_until.min(end_time.max(self.spool_busy_until));
+    }
+
+    fn estimate_end_time(&self, start: Instant, now: Instant, byte_count: u64) -> Instant {
+        let duration = Duration::from_micros(byte_count * 1_000_000 / self.estimate_uplink_rate());
+        (start + duration).min(now + super::PART_LIFETIME)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prompt_acknowledgement_clears_the_estimated_queue_of_live_parts_only() {
+        let now = Instant::from_micros(100_000_000);
+        let mut budget = CopyBudget::default();
+        budget.refill(0, 10_000);
+        let end_offset = budget.record_live_part(now, 100_000);
+        assert!(!budget.try_acquire(now, CopyClass::Backup, 1000));
+        budget.record_departure(now, end_offset);
+        assert!(budget.try_acquire(now, CopyClass::Backup, 1000));
+
+        budget.record_sent(now, 100_000);
+        budget.record_departure(now, end_offset);
+        assert!(!budget.is_idle(now));
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct Entry {
 pub(super) struct Transfer {
     pub connection: ConnectionId,
     pub sent_at: Instant,
+    /// The bytes of all live uploads up to and including this one.
+    pub end_offset: u64,
     pub acknowledged_at: Option<Instant>,
 }
 
@@ -135,11 +137,18 @@ impl Entry {
         }
     }
 
-    pub fn send_payload(&mut self, now: Instant, home: &mut Home, outbox: &mut Outbox) {
+    pub fn send_payload(
+        &mut self,
+        now: Instant,
+        end_offset: u64,
+        home: &mut Home,
+        outbox: &mut Outbox,
+    ) {
         let connection = home.connection;
         self.transfers.push(Transfer {
             connection,
             sent_at: now,
+            end_offset,
             acknowledged_at: None,
         });
         self.requesters.retain(|requester| *requester != connection);

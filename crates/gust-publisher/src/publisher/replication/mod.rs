@@ -47,7 +47,8 @@ const MAX_ACTIVE_COUNT: usize = 3;
 const MIN_RETRANSMISSION_TIME: Duration = crate::DEFAULT_PART_DURATION;
 /// Least time between two rounds of pings, while no deadline has passed.
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// Above its base, the window is what the link acknowledged in this time, which exceeds a round trip.
+/// Above its base, the window is what the link acknowledged in this time. On a long path it is two round trips,
+/// or the window could never grow.
 const WINDOW_DURATION: Duration = Duration::from_millis(400);
 
 /// The recent parts, and who holds them.
@@ -66,6 +67,8 @@ pub(super) struct ReplicationQueue {
     /// The payload bytes since the cadence last selected a part.
     cadence_bytes: usize,
     lateness: Lateness,
+    /// The same for the time from the primary to another home.
+    forwarding_lateness: Lateness,
     /// When an acknowledgement next becomes overdue, or misses its deadline.
     next_check_at: Option<Instant>,
     /// How long the latest part took to reach a second home. If all homes are overloaded, the next
@@ -99,6 +102,10 @@ struct Progress {
     missed_at: Instant,
     /// The highest part that it has acknowledged.
     head: Position,
+    /// The bytes of the copies that last opened its congestion window.
+    burst_bytes: u64,
+    /// The substitute that it was last told to fetch from.
+    substitute: Option<ConnectionId>,
 }
 
 impl ReplicationQueue {
@@ -243,6 +250,16 @@ impl ReplicationQueue {
         for entry in self.entries.iter_mut().filter(is_earlier) {
             entry.add_holder(now, connection);
         }
+        // A home acknowledges in the order of arrival, so it has been sent later parts but not these.
+        if let Some(home) = homes.get(connection) {
+            let head = self.get_progress(connection).head;
+            for entry in &mut self.entries {
+                let position = entry.part.header.position;
+                if head < position && position < first && !home.is_joining(entry.signed_at) {
+                    entry.add_requester(connection);
+                }
+            }
+        }
         let (Some(index), Some(home)) = (self.find_index(last), homes.get(connection)) else {
             return;
         };
@@ -261,6 +278,9 @@ impl ReplicationQueue {
             Some(transfer) => {
                 let interval = now - std::mem::replace(&mut progress.acknowledged_at, now);
                 let upload_time = now - (transfer.sent_at + round_trip);
+                if upload_time < SIGNIFICANT_DELAY {
+                    (self.budget).record_departure(now - round_trip, transfer.end_offset);
+                }
                 if entry.transfers()[0].connection == connection {
                     self.lateness.add_sample(now, upload_time.min(interval));
                 }
@@ -327,18 +347,19 @@ impl ReplicationQueue {
         }
         let new_primary = self.select_primary(now, homes);
         homes.get_mut(self.primary()?)?.mark_needed(now);
+        self.announce_substitute(now, homes, outbox);
         let mut is_queued = false;
         for index in 0..self.entries.len() {
             let byte_count = measure_part(&self.entries[index].part);
             while let Some((connection, class)) =
                 self.select_recipient(now, &self.entries[index], homes)
-                && self.has_window(now, connection)
+                && self.has_window(now, connection, homes)
                 && class
                     .is_none_or(|class| !is_late && self.budget.try_acquire(now, class, byte_count))
                 && let Some(home) = homes.get_mut(connection)
             {
-                self.entries[index].send_payload(now, home, outbox);
-                self.budget.record_sent(now, byte_count);
+                let end_offset = self.budget.record_live_part(now, byte_count);
+                self.entries[index].send_payload(now, end_offset, home, outbox);
                 if self.entries[index].transfers().len() > 1 {
                     self.messages.charge_message(now);
                 }
@@ -352,7 +373,10 @@ impl ReplicationQueue {
             }
             is_queued = !entry.is_held() || !entry.is_announced();
         }
-        self.is_window_full |= !self.has_window(now, self.primary()?);
+        if !is_late {
+            self.open_backup_windows(now, homes, outbox);
+        }
+        self.is_window_full |= !self.has_window(now, self.primary()?, homes);
         new_primary
     }
 
@@ -384,8 +408,17 @@ impl ReplicationQueue {
             for (transfer, home) in self.iter_active(now, entry, homes) {
                 let is_missed = if transfer.acknowledged_at.is_some() {
                     let expected_at = self.estimate_forwarding_time(now, entry, transfer, homes);
-                    expected_at.is_some_and(|expected_at| now >= expected_at + STEP_TIMEOUT)
-                        || self.is_established(home, transfer.sent_at) && self.is_skipped(entry)
+                    let is_established = self.is_established(home, transfer.sent_at);
+                    let timeout = match is_established && !entry.is_forwarded() {
+                        true => self.compute_forwarding_timeout(home),
+                        false => STEP_TIMEOUT,
+                    };
+                    let deadline = expected_at.map(|expected_at| expected_at + timeout);
+                    let later =
+                        deadline.filter(|&deadline| deadline > now && timeout < STEP_TIMEOUT);
+                    next_check_at = later.into_iter().chain(next_check_at).min();
+                    deadline.is_some_and(|deadline| now >= deadline)
+                        || is_established && self.is_skipped(entry, homes)
                 } else {
                     let expected_at = self.estimate_acknowledgement_time(transfer, home);
                     let [overdue_at, deadline] = self
@@ -452,13 +485,29 @@ impl ReplicationQueue {
         }
     }
 
-    /// Returns whether no home has got `entry` from another, although most have later parts. A home passes
-    /// parts on in order, and two colluders cannot feign this.
-    fn is_skipped(&self, entry: &Entry) -> bool {
-        let has_skipped = |(connection, progress): &(&ConnectionId, &Progress)| {
-            progress.head > entry.part.header.position && !entry.has_reached(**connection)
+    /// Returns how late the forwarding by the established primary `home` is when it misses its deadline.
+    fn compute_forwarding_timeout(&self, home: &Home) -> Duration {
+        if self.forwarding_time >= STEP_TIMEOUT {
+            return STEP_TIMEOUT;
+        }
+        let retransmission_time = home.round_trip().max(MIN_RETRANSMISSION_TIME);
+        (self.forwarding_lateness.get_tolerance() + retransmission_time)
+            .clamp(SIGNIFICANT_DELAY, STEP_TIMEOUT)
+    }
+
+    /// Returns whether most homes lack `entry`, although they have later parts. A home passes parts on in
+    /// order, and two colluders cannot feign this.
+    fn is_skipped(&self, entry: &Entry, homes: &Homes) -> bool {
+        // A substitute may take its parts from any home.
+        let is_witness = |home: &Home| {
+            !(home.is_joining(entry.signed_at) || home.is_substitute() && entry.is_forwarded())
         };
-        !entry.is_forwarded() && self.progress.iter().filter(has_skipped).count() > HOME_COUNT / 2
+        let has_skipped = |&(&connection, progress): &(&ConnectionId, &Progress)| {
+            progress.head > entry.part.header.position
+                && !entry.has_reached(connection)
+                && homes.get(connection).is_some_and(is_witness)
+        };
+        self.progress.iter().filter(has_skipped).count() > HOME_COUNT / 2
     }
 
     /// Returns how late the acknowledgement of `transfer` is when it is overdue, and when it misses its deadline.
@@ -583,6 +632,7 @@ impl ReplicationQueue {
             if is_established {
                 self.stall_count *= u32::from(self.backlog.is_some());
                 self.latest_delay = delay;
+                self.forwarding_lateness.add_sample(now, delay);
                 reputation.add_delay_sample(now, delay);
             }
         }
@@ -596,7 +646,10 @@ impl ReplicationQueue {
             .iter_responsive(now)
             .min_by_key(|home| rank_home(now, home));
         if let Some((current, best)) = current.zip(best)
-            && let min_gain = if self.is_established(current, now) {
+            // The score of a home that missed a deadline is only a lower bound, and in an overload all are slow.
+            && let min_gain = if self.forwarding_time >= STEP_TIMEOUT {
+                STEP_TIMEOUT + SIGNIFICANT_DELAY
+            } else if self.is_established(current, now) {
                 SIGNIFICANT_DELAY
             } else {
                 STEP_TIMEOUT
@@ -730,7 +783,11 @@ impl ReplicationQueue {
     }
 
     /// A full window keeps a backlog in the input queue instead of in a socket.
-    fn has_window(&self, now: Instant, connection: ConnectionId) -> bool {
+    fn has_window(&self, now: Instant, connection: ConnectionId, homes: &Homes) -> bool {
+        let round_trip = homes
+            .get(connection)
+            .map_or(Duration::ZERO, Home::round_trip);
+        let duration = WINDOW_DURATION.max(2 * round_trip);
         let (mut unacknowledged_bytes, mut acknowledged_bytes) = (0, 0);
         for entry in &self.entries {
             match entry
@@ -738,7 +795,7 @@ impl ReplicationQueue {
                 .map(|transfer| transfer.acknowledged_at)
             {
                 Some(None) => unacknowledged_bytes += entry.part.payload.len(),
-                Some(Some(instant)) if now - instant < WINDOW_DURATION => {
+                Some(Some(instant)) if now - instant < duration => {
                     acknowledged_bytes += entry.part.payload.len()
                 }
                 _ => {}
@@ -780,6 +837,9 @@ impl ReplicationQueue {
 fn rank_home(now: Instant, home: &Home) -> impl Ord + use<> {
     let score = home.compute_score().as_millis() / 16;
     (
+        // Copies can delay a `Ping` on the uplink, which is no reason to return to a withholding home.
+        home.is_ping_lost(now),
+        home.reputation.is_suspected(),
         home.is_ping_overdue(now),
         home.is_ping_pending(),
         score,

@@ -161,6 +161,9 @@ impl Fetcher {
             frontier: window.resume_position(),
             edge: window.head().map(|head| head.next_position()),
             part_interval: health.get_part_interval(),
+            // Any other home may become the publisher's next.
+            max_standby_count: (HOME_COUNT - 1)
+                * usize::from(window.latest().is_some_and(|latest| !latest.flags.is_end)),
             excused_until: scope.context.budgets.extend_deadline(announced_at),
         };
         let deadline = sources.upstreams.assign_parts(scope, &demand);

@@ -23,7 +23,7 @@ use gust_log::{
     Position, RaidNotice, Rejection, RelayId, RenditionSet, SignedHeader, VerifiedHeader,
     VerifiedPart,
 };
-use gust_wire::schedule::Arrival;
+use gust_wire::schedule::{Arrival, WAITING_DELAY, WAITING_INTERVAL};
 use gust_wire::{ConnectionId, Head, IngestMessage, Instant, LiveMessage, Priority, Start};
 
 use super::admission::can_prefetch;
@@ -41,7 +41,7 @@ use punctuality::Punctuality;
 use raids::Raids;
 pub(super) use rates::Rates;
 use topology::{FeedStatus, Topology};
-use upstreams::Upstreams;
+use upstreams::{UpstreamKind, Upstreams};
 use window::{Insertion, LIVE_SEQUENCES, Lookup, Window};
 
 /// Period of eviction, rate measurement and the review of upstreams. All feeds share its phase, so
@@ -63,6 +63,8 @@ const HOME_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 const ABSENT_HOME_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same if a home is running but busy.
 const BUSY_HOME_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most upstreams beside which a publisher can name a further one: those of a full search.
+const MAX_FOLLOWING_UPSTREAM_COUNT: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Feed {
@@ -86,6 +88,10 @@ pub(super) struct Feed {
     push_start: Position,
     /// When a part last arrived long after its header.
     delayed_at: Instant,
+    /// When the pushed subscribers are sent `Waiting`, unless a part arrives first.
+    waiting_at: Option<Instant>,
+    /// When they may next be.
+    next_waiting_at: Instant,
     created_at: Instant,
     review_at: Instant,
     needed_at: Instant,
@@ -110,6 +116,8 @@ impl Feed {
             floor,
             push_start: Position::default(),
             delayed_at: Instant::default(),
+            waiting_at: None,
+            next_waiting_at: now,
             created_at: now,
             review_at: get_next_review_time(now),
             needed_at: now,
@@ -304,6 +312,7 @@ impl Feed {
         let deadlines = [
             self.fetcher.poll_timeout(),
             search_deadline,
+            self.waiting_at,
             self.challenges.poll_timeout(),
             self.publishers.poll_timeout(),
             self.fanout.coalescer.poll_timeout(),
@@ -320,6 +329,10 @@ impl Feed {
         let now = scope.now;
         self.publishers.handle_timeout(scope);
         self.fanout.coalescer.handle_timeout(scope);
+        if self.waiting_at.take_if(|time| now >= *time).is_some() {
+            self.next_waiting_at = now + WAITING_INTERVAL;
+            announce_waiting(scope);
+        }
         self.resume_if_late(scope);
         if now >= self.review_at {
             self.review_at = get_next_review_time(now);
@@ -397,6 +410,10 @@ impl Feed {
                 result?;
                 self.announce_no_broadcast(scope);
             }
+            LiveMessage::Substitute { relay, .. } if self.publishers.is_authenticated(sender) => {
+                self.follow_substitute(scope, relay)
+            }
+            LiveMessage::Waiting(_) => self.upstreams.record_waiting(scope.now, sender),
             LiveMessage::NoBroadcast(_) => {
                 self.upstreams.mark_informed(sender);
                 self.announce_no_broadcast(scope);
@@ -662,6 +679,20 @@ impl Feed {
             if self.upstreams.list_challengeable().contains(&connection) {
                 self.challenges.resend_roots(scope, connection);
             }
+        }
+    }
+
+    /// Subscribes to the roster's `relay`, to which the publisher says that it uploads.
+    fn follow_substitute(&mut self, scope: &mut Scope, relay: RelayId) {
+        if relay != scope.own_advertisement().id()
+            && self.upstreams.find_relay(relay).is_none()
+            && self.upstream_count() < MAX_FOLLOWING_UPSTREAM_COUNT
+            && scope.context.links.can_dial(scope.now, relay)
+            && let Some(relay) = scope.roster().get(relay).cloned()
+            && scope.context.budgets.try_retry(scope.now)
+        {
+            self.upstreams.add(scope, relay, UpstreamKind::Passive);
+            self.subscribe_upstreams(scope);
         }
     }
 
@@ -936,6 +967,10 @@ impl Feed {
         if is_pushed {
             self.fanout
                 .push_part(scope, &mut self.window, header.position, previous);
+            self.waiting_at = (!header.flags.is_end && count_pushed(scope) > 0).then(|| {
+                (scope.now + self.health.get_part_interval() + WAITING_DELAY)
+                    .max(self.next_waiting_at)
+            });
         }
         self.fanout.serve_waiting_requests(
             scope,
@@ -1047,9 +1082,7 @@ impl Feed {
     /// Most standbys never become a source, so headers alone are fetched for them.
     fn review_fetching(&mut self, scope: &mut Scope) {
         self.fanout.remove_finished_requests(scope, &self.window);
-        let push_count = scope.subscribers.group_size(Group::PushViewers)
-            + scope.subscribers.group_size(Group::PushRelays);
-        if push_count > 0
+        if count_pushed(scope) > 0
             || self.is_root(scope)
             || self.publishers.has_follower()
             || self.is_expecting_viewers()
@@ -1122,6 +1155,25 @@ impl Feed {
             head: self.head().map(|head| head.position).unwrap_or_default(),
             bytes_per_second: self.get_fetched_rate(),
             expected_viewer_count: self.raids.expected_viewer_count().unwrap_or(0),
+        }
+    }
+}
+
+fn count_pushed(scope: &Scope) -> usize {
+    scope.subscribers.group_size(Group::PushViewers)
+        + scope.subscribers.group_size(Group::PushRelays)
+}
+
+/// Sends `Waiting` to the pushed subscribers. It has the priority of their parts, so that it follows those.
+fn announce_waiting(scope: &mut Scope) {
+    for (group, priority) in [
+        (Group::PushRelays, Priority::Relay),
+        (Group::PushViewers, Priority::Viewer),
+    ] {
+        for renditions in scope.subscribers.list_selections(group) {
+            let connections = scope.subscribers.get_connections(group, renditions);
+            let message = LiveMessage::Waiting(scope.channel);
+            (scope.context.outbox).broadcast(connections, message, priority);
         }
     }
 }

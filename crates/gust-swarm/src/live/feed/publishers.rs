@@ -61,6 +61,12 @@ impl Publishers {
             .any(|publisher| publisher.is_following && publisher.key_serial.is_some())
     }
 
+    /// Returns whether `connection` has proved an unrevoked key.
+    pub fn is_authenticated(&self, connection: ConnectionId) -> bool {
+        (self.entries.iter())
+            .any(|entry| entry.connection == connection && entry.key_serial.is_some())
+    }
+
     /// Returns whether any link delivers parts, or may start to.
     pub fn has_supplier(&self) -> bool {
         self.iter_suppliers().next().is_some()

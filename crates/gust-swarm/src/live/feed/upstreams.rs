@@ -287,6 +287,13 @@ impl Upstreams {
         self.send_actions(scope);
     }
 
+    /// Records a `Waiting` from the upstream on `connection`.
+    pub fn record_waiting(&mut self, now: Instant, connection: ConnectionId) {
+        if let Some(peer) = self.scheduler.find_peer_mut(connection) {
+            peer.record_waiting(now);
+        }
+    }
+
     pub fn record_unavailable(&mut self, connection: ConnectionId, oldest: Position) {
         if let Some(upstream) = self.find_mut(connection) {
             upstream.oldest_position = oldest;
