@@ -249,14 +249,9 @@ impl<N: RelayNode> ServedNode for RelayHost<N> {
         self.relay().list_refusal_records(prefix)
     }
 
-    fn get_uplink_limit(&self) -> Option<u64> {
-        self.relay().get_uplink_limit()
-    }
-
     fn handle_load(&mut self, now: Now, load: ServerLoad) {
         self.relay_mut().handle_input_delay(now, load.input_delay);
         self.relay_mut().handle_cpu_load(load.cpu_percent);
-        self.relay_mut().handle_uplink_counters(now, load.uplink);
     }
 }
 

@@ -25,7 +25,6 @@ mod stats;
 mod witness;
 
 pub use budget::{Budgets, WorkClass};
-pub use live::UplinkCounters;
 pub use relay::{Relay, RelayEvent};
 pub use settings::{ChannelPolicy, RelaySettings};
 #[cfg(feature = "fixtures")]

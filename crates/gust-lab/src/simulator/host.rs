@@ -211,7 +211,6 @@ impl Host {
                 timer_delay.max(self.transport.measure_input_delay(time)),
             );
             relay.handle_cpu_load(self.transport.cpu.measure_load_percent(time));
-            relay.handle_uplink_counters(now, self.transport.uplink_counters);
             self.transport.client_rate = relay.get_client_rate();
         }
         let mut earliest_timeout = time;

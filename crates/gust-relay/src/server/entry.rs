@@ -36,8 +36,6 @@ pub(super) struct Entry {
     pub message_limiter: MessageLimiter,
     pub memory_charge: MemoryCharge,
     pub is_writable: bool,
-    /// A write has blocked, and the queue has not been empty since.
-    pub is_backlogged: bool,
     /// The write queue that holds this entry. Its slot in any other queue is stale.
     pub write_queue: Option<WriteQueue>,
 }
@@ -92,7 +90,6 @@ impl Entry {
             message_limiter: MessageLimiter::new(now),
             memory_charge: MemoryCharge::new(now),
             is_writable: false,
-            is_backlogged: false,
             write_queue: None,
         }
     }

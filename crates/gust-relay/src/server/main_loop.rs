@@ -189,7 +189,6 @@ impl<N: ServedNode> MainLoop<N> {
         let elapsed = self.load_sampled_at.elapsed();
         if elapsed >= LOAD_SAMPLE_INTERVAL {
             self.load_sampled_at += elapsed;
-            (self.pool.local).set_uplink_limit(self.node.get_uplink_limit());
             let mut share = self.pool.update_cpu_load(elapsed);
             if let Some(listener) = self.acceptor.find_session_listener() {
                 share = listener.update_cpu_load(elapsed, share);
@@ -207,10 +206,6 @@ impl<N: ServedNode> MainLoop<N> {
         let load = ServerLoad {
             cpu_percent: self.metrics.cpu_load_percent.get() as u8,
             input_delay,
-            uplink: gust_swarm::UplinkCounters {
-                sent_bytes: self.metrics.sent_bytes.get(),
-                blocked_bytes: self.metrics.blocked_bytes.get(),
-            },
         };
         self.node.handle_load(now, load);
     }

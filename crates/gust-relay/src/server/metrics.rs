@@ -13,8 +13,6 @@ use crate::schedule::CpuClass;
 pub struct TransportMetrics {
     /// Bytes written to sockets, TLS overhead included.
     pub sent_bytes: Counter,
-    /// Those of the writes of live media after which the socket took no more.
-    pub blocked_bytes: Counter,
     /// Bytes read from sockets, TLS overhead included.
     pub received_bytes: Counter,
     /// `write` system calls.

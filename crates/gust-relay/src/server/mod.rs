@@ -73,11 +73,6 @@ pub trait ServedNode: Node + Send + 'static {
         None
     }
 
-    /// Returns the bytes a second that the uplink carries, if the node has measured a limit.
-    fn get_uplink_limit(&self) -> Option<u64> {
-        None
-    }
-
     /// Returns the revocation and proof of the channel whose ID starts with `prefix`, for a client that is refused.
     fn list_refusal_records(&self, _prefix: &[u8]) -> Vec<gust_log::ControlRecord> {
         Vec::new()
@@ -94,8 +89,6 @@ pub struct ServerLoad {
     pub cpu_percent: u8,
     /// How long the oldest input of those classes, or a timer that is due, has waited.
     pub input_delay: Duration,
-    /// What the server has written.
-    pub uplink: gust_swarm::UplinkCounters,
 }
 
 /// A server's limits and environment.

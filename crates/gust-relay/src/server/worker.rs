@@ -162,11 +162,6 @@ impl Worker {
             .set_limit(limits.max_buffered_bytes, limits.max_broadcast_bytes);
     }
 
-    /// Sets the measured limit on the egress of this worker and its siblings.
-    pub fn set_uplink_limit(&self, bytes_per_second: Option<u64>) {
-        self.egress.set_measured_rate(bytes_per_second);
-    }
-
     /// Returns the counter of the bytes in the queued broadcasts of all workers.
     pub fn clone_broadcast_total(&self) -> Arc<AtomicUsize> {
         self.memory.clone_broadcast_total()
@@ -668,9 +663,6 @@ impl Worker {
         if entry.connection.has_queued(Priority::Viewer) {
             entry.record_media_write(now);
         }
-        let has_live_media = [Priority::Relay, Priority::Viewer]
-            .into_iter()
-            .any(|priority| entry.connection.has_queued(priority));
         let Some(stream) = &mut entry.stream else {
             return Ok(());
         };
@@ -681,11 +673,6 @@ impl Worker {
             })?;
         entry.is_writable = !transfer.is_blocked;
         self.metrics.sent_bytes.add(transfer.byte_count);
-        entry.is_backlogged = transfer.is_blocked
-            || entry.is_backlogged && entry.connection.pending_priority().is_some();
-        if entry.is_backlogged && has_live_media {
-            self.metrics.blocked_bytes.add(transfer.byte_count);
-        }
         self.metrics.writes.add(1);
         self.egress.record_bytes(transfer.byte_count, now);
         if entry.connection.is_finished() {

@@ -327,21 +327,6 @@ impl Channel {
         );
     }
 
-    /// Ends the push to `connection`, if it is a viewer.
-    pub fn evict_viewer(&mut self, scope: &mut Scope, connection: ConnectionId) {
-        if let Some(subscriber) = scope.subscribers.get(connection)
-            && subscriber.group() == Some(Group::PushViewers)
-        {
-            self.refer_subscriber(
-                scope,
-                connection,
-                true,
-                subscriber.transport,
-                ReferralReason::Full,
-            );
-        }
-    }
-
     /// Refuses every publisher and subscriber, and stops carrying the channel.
     pub fn drop_feed(&mut self, scope: &mut Scope, reason: ReferralReason) {
         self.refer_subscribers(scope, reason);

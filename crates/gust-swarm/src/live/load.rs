@@ -5,7 +5,6 @@ use std::time::Duration;
 use gust_wire::Instant;
 
 use super::cpu_load::CpuLoad;
-use super::uplink::{UplinkCounters, UplinkEstimate};
 use crate::archive::Uplink;
 
 /// Share of the capacity up to which new viewers are admitted.
@@ -45,9 +44,6 @@ const REQUESTED_CHANNEL_PERCENT: u64 = 7;
 /// the homes that a publisher pushes to are not spread evenly.
 const CHANNEL_BANDWIDTH_PERCENT: u64 = 60;
 
-/// With fewer subscribers, their own links can explain why most writes block.
-const MIN_MEASURED_SUBSCRIBER_COUNT: usize = 4;
-
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Usage {
@@ -72,11 +68,7 @@ pub(super) struct Usage {
 
 #[derive(Debug, Default)]
 pub(super) struct Load {
-    /// The configured bandwidth, in each direction.
-    link_bytes_per_second: u64,
-    /// The same, or what the uplink has been measured to carry if that is less.
     capacity_bytes_per_second: u64,
-    uplink: UplinkEstimate,
     cache_byte_limit: u64,
     /// The sum over all channels.
     total: Usage,
@@ -108,39 +100,8 @@ impl Load {
     }
 
     pub fn set_limits(&mut self, bandwidth_mbit: u32, cache_byte_limit: u64) {
-        self.link_bytes_per_second = convert_mbit(bandwidth_mbit);
+        self.capacity_bytes_per_second = convert_mbit(bandwidth_mbit);
         self.cache_byte_limit = cache_byte_limit;
-        self.update_capacity();
-    }
-
-    /// `is_late` says that the relay has not run on time, which also delays writes.
-    pub fn record_uplink(&mut self, now: Instant, counters: UplinkCounters, is_late: bool) {
-        let is_conclusive = !is_late
-            && !self.cpu.is_saturated()
-            && self.total.viewer_count + self.total.child_count >= MIN_MEASURED_SUBSCRIBER_COUNT;
-        self.uplink.record_counters(now, counters, is_conclusive);
-        self.update_capacity();
-    }
-
-    /// Returns the bytes a second that the uplink carries, if that is less than configured.
-    pub fn get_uplink_limit(&self) -> Option<u64> {
-        (self.uplink.get_limit()).filter(|&limit| limit < self.link_bytes_per_second)
-    }
-
-    fn update_capacity(&mut self) {
-        self.capacity_bytes_per_second = self
-            .get_uplink_limit()
-            .unwrap_or(self.link_bytes_per_second);
-    }
-
-    /// Returns whether the mean rates exceed what the uplink has been measured to carry.
-    pub fn is_overcommitted(&self) -> bool {
-        self.get_uplink_limit().is_some() && !self.has_bandwidth(0)
-    }
-
-    /// Returns `percent` of the configured bandwidth, in bytes a second.
-    fn get_link_share(&self, percent: u64) -> u64 {
-        self.link_bytes_per_second * percent / 100
     }
 
     pub fn total(&self) -> &Usage {
@@ -217,7 +178,7 @@ impl Load {
     }
 
     fn is_downlink_saturated(&self) -> bool {
-        self.received_bytes > self.get_link_share(100 - SLACK_PERCENT)
+        self.received_bytes > self.get_capacity_share(100 - SLACK_PERCENT)
     }
 
     /// Returns whether another `rate` keeps the peaks within `percent` of the uplink, and the CPU has
@@ -282,9 +243,9 @@ impl Load {
         };
         (feed_count < min_count || self.cpu.extrapolate_percent(work) <= cpu_limit)
             && total.fetched_bytes_per_second + rate
-                <= self.get_link_share(CHANNEL_BANDWIDTH_PERCENT + extra_percent)
+                <= self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT + extra_percent)
             && !self.is_downlink_saturated()
-            && (is_requested || egress <= self.get_link_share(egress_limit))
+            && (is_requested || egress <= self.get_capacity_share(egress_limit))
     }
 
     /// Returns how many feeds exceed the capacity of the CPU or of the links.
@@ -293,7 +254,7 @@ impl Load {
             self.total.active_feed_count,
             self.total.fetched_bytes_per_second,
         );
-        let limit = self.get_link_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100));
+        let limit = self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100));
         let egress = self.total.bytes_per_second
             * u64::from(self.total.child_count > self.total.viewer_count);
         let excess = ingress.max(egress).saturating_sub(limit);
@@ -302,7 +263,7 @@ impl Load {
         let by_cpu = feed_count.saturating_sub(MIN_COUNT / 4).div_ceil(5)
             * usize::from(self.cpu.is_saturated());
         let is_downlink_scarce = self.is_downlink_saturated()
-            && ingress > self.get_link_share(CHANNEL_BANDWIDTH_PERCENT * 3 / 4);
+            && ingress > self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT * 3 / 4);
         by_bandwidth
             .max(by_cpu)
             .max(feed_count.div_ceil(8) * usize::from(is_downlink_scarce))
@@ -340,9 +301,9 @@ impl Load {
     /// Returns the bytes a second that the archive may download.
     pub fn compute_spare_downlink(&self) -> u64 {
         let spare = self
-            .get_link_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100))
+            .get_capacity_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100))
             .saturating_sub(self.total.fetched_bytes_per_second);
-        spare.max(self.get_link_share(2 * READER_PERCENT))
+        spare.max(self.get_capacity_share(2 * READER_PERCENT))
     }
 
     /// Returns what is left for the archive's readers in `interval`.

@@ -20,7 +20,6 @@ mod scope;
 mod shedding;
 mod subscribers;
 mod table;
-mod uplink;
 
 use std::time::Duration;
 
@@ -45,7 +44,6 @@ use shedding::Shedder;
 use subscribers::Group;
 pub(crate) use subscribers::Peer;
 use table::ChannelTable;
-pub use uplink::UplinkCounters;
 
 /// The memory for each entry of the channel table, which takes about a sixteenth of that. A client
 /// connection needs twice as much, so connections with one channel fill at most half of the table.
@@ -215,14 +213,6 @@ impl Live {
         self.table.load.record_cpu_load(now, percent);
     }
 
-    pub fn record_uplink(&mut self, now: Instant, counters: UplinkCounters, is_late: bool) {
-        self.table.load.record_uplink(now, counters, is_late);
-    }
-
-    pub fn get_uplink_limit(&self) -> Option<u64> {
-        self.table.load.get_uplink_limit()
-    }
-
     pub fn get_client_rate(&self) -> Option<u64> {
         self.table.load.get_client_rate()
     }
@@ -332,14 +322,7 @@ impl Live {
     }
 
     /// Announces each head again, since the dropped message may have been a broadcast's last.
-    pub fn handle_overflow(&mut self, context: &mut Context, connection: ConnectionId) {
-        for &id in self.memberships.get_channels(connection) {
-            if self.table.load.is_overcommitted() {
-                self.table.update_channel(context, id, |channel, scope| {
-                    channel.evict_viewer(scope, connection)
-                });
-            }
-        }
+    pub fn handle_overflow(&self, context: &mut Context, connection: ConnectionId) {
         let ids = self.memberships.get_channels(connection).iter();
         for entry in ids.filter_map(|&id| self.table.get(id)) {
             if entry.subscribers.receives_media(connection)

@@ -304,18 +304,6 @@ impl Relay {
         }
     }
 
-    /// Records what the driver has written, which shows an uplink that is slower than configured.
-    pub fn handle_uplink_counters(&mut self, now: Now, counters: crate::UplinkCounters) {
-        let is_late = self.context.budgets.is_late(now.instant);
-        self.live.record_uplink(now.instant, counters, is_late);
-    }
-
-    /// Returns the bytes a second to which the driver should limit its writes, so that the queue forms
-    /// where priorities apply and not in the network.
-    pub fn get_uplink_limit(&self) -> Option<u64> {
-        self.live.get_uplink_limit()
-    }
-
     /// Records that the oldest unhandled input has waited for `delay`.
     pub fn handle_input_delay(&mut self, now: Now, delay: Duration) {
         self.context

@@ -28,8 +28,6 @@ pub(super) const PRIORITIES: [Priority; 4] = [
 const COMMIT_HORIZON: Time = 3 * MILLISECOND;
 /// The server writes again while the kernel holds this much, so its CPU time does not idle the uplink.
 const REFILL_LEAD: Time = MILLISECOND;
-/// How long a backlog lasts before the real server's writes block.
-const SOCKET_BUFFER_DURATION: Time = 300 * MILLISECOND;
 /// A TLS record adds 22 bytes to at most 16 KiB.
 const RECORD_OVERHEAD: usize = 22;
 const RECORD_LENGTH: usize = 1 << 14;
@@ -275,18 +273,6 @@ impl Transport {
         let start = first_start + duration * (weight - 1) / 2;
         self.egress_idle_time = first_start + duration * weight;
         self.usage.sent_bytes += u64::from(frame.length) * weight as u64;
-        // Real connections share a full uplink, so all their sockets block. So does that of a slow peer.
-        let live_backlogs = &self.backlog[Priority::Relay as usize..=Priority::Viewer as usize];
-        if live_backlogs.iter().all(|waiting| waiting.is_empty()) {
-            self.drained_time = scheduler.now;
-        }
-        let is_blocked = scheduler.now.saturating_sub(self.drained_time) > SOCKET_BUFFER_DURATION
-            || connection.queue.as_ref().is_some_and(|queue| {
-                queue.count_frames(Priority::Relay) + queue.count_frames(Priority::Viewer) > 1
-            });
-        let byte_count = u64::from(frame.length) * weight as u64;
-        self.uplink_counters.sent_bytes += byte_count;
-        self.uplink_counters.blocked_bytes += byte_count * u64::from(is_blocked);
         let packet_count = frame.length.div_ceil(PACKET_LENGTH) as i32;
         let is_lost =
             path.loss > 0.0 && self.rng.random::<f32>() >= (1.0 - path.loss).powi(packet_count);

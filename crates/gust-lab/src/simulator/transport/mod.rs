@@ -116,9 +116,6 @@ pub(super) struct Transport {
     is_egress_scheduled: bool,
     viewer_backlog: gust_relay::schedule::ViewerBacklog,
     egress_idle_time: Time,
-    /// When no live media last waited for the uplink.
-    drained_time: Time,
-    pub uplink_counters: gust_swarm::UplinkCounters,
     downlink: Downlink,
     /// Allocated when input first has to wait.
     receive_queue: Option<Box<ReceiveQueue>>,
@@ -164,8 +161,6 @@ impl Transport {
             is_egress_scheduled: false,
             viewer_backlog: Default::default(),
             egress_idle_time: Time::MIN,
-            drained_time: Time::MIN,
-            uplink_counters: Default::default(),
             downlink: Downlink::default(),
             receive_queue: None,
             abandoned_connections: BTreeSet::new(),
