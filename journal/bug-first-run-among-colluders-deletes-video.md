@@ -18,3 +18,6 @@
 
 None of the others was built. **Limit:** the first run still exits 0, and the video returns only if a run reaches an honest relay within two hours. Twenty colluders that also list half of the true first ranks
 escape the comparison.
+
+The first version returned all files at once, which filled the spool and so paused the live input. A quarter of it now stays free, and limits the files that are being uploaded:
+`uploading_a_full_directory_of_spread_files_again_neither_pauses_nor_drops_video`.

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use gust_log::{AdvertisedLimits, ChannelId, HOME_COUNT, RelayAdvertisement, SecretKey, Signed};
 use gust_publisher::{
-    Credentials, PublishError, PublisherConfig, PublisherEvent, PublisherWarning,
+    Credentials, DEFAULT_MAX_SPOOL_BYTES, PublishError, PublisherConfig, PublisherEvent,
+    PublisherWarning,
 };
 use gust_testnet::{
     Behaviour, Client, NetworkConfig, Spool, Streamer, TestNetwork, create_channel, run_fetch,
@@ -722,7 +723,7 @@ fn a_first_run_among_colluders_keeps_its_files_if_the_bootstrap_list_names_more_
 }
 
 /// Starts a first run that knows and reaches only the four colluders among 20 relays, and lets it save for 20 s.
-fn start_among_colluders(seed: u64) -> (Setup, Client<Streamer>) {
+fn start_among_colluders(seed: u64, max_spool_bytes: u64) -> (Setup, Client<Streamer>) {
     let mut setup = Setup::start_with(NetworkConfig {
         seed,
         relay_count: 20,
@@ -750,7 +751,8 @@ fn start_among_colluders(seed: u64) -> (Setup, Client<Streamer>) {
     let zone = setup.network.partition_hosts(colluders);
     let mut network = setup.network.get_network().clone();
     network.bootstrap.truncate(colluders.len());
-    let config = PublisherConfig::new(network, Credentials::Identity(setup.identity.clone()));
+    let mut config = PublisherConfig::new(network, Credentials::Identity(setup.identity.clone()));
+    config.max_spool_bytes = max_spool_bytes;
     let publisher = setup.network.start_publisher_with(config, Spool::default());
     setup.network.set_zone(publisher, zone);
     setup.network.run_for_seconds(20);
@@ -760,7 +762,7 @@ fn start_among_colluders(seed: u64) -> (Setup, Client<Streamer>) {
 #[test]
 fn video_that_only_colluders_have_acknowledged_is_uploaded_by_a_run_that_finds_the_network() {
     for seed in 17..20 {
-        let (mut setup, publisher) = start_among_colluders(seed);
+        let (mut setup, publisher) = start_among_colluders(seed, DEFAULT_MAX_SPOOL_BYTES);
         let first = setup.wait_for_exit(publisher);
         // Nothing tells it from a healthy network of four relays.
         assert_eq!((first.result, setup.count_files(publisher)), (Ok(()), 0));
@@ -789,7 +791,7 @@ fn video_that_only_colluders_have_acknowledged_is_uploaded_by_a_run_that_finds_t
 
 #[test]
 fn a_run_that_learns_of_the_network_uploads_what_only_colluders_have_acknowledged() {
-    let (mut setup, publisher) = start_among_colluders(17);
+    let (mut setup, publisher) = start_among_colluders(17, DEFAULT_MAX_SPOOL_BYTES);
     setup.network.heal_partitions();
     // One of them now lists the whole roster.
     (setup.network).start_attack(&[0], &[Behaviour::AckAndDrop]);
@@ -812,7 +814,7 @@ fn files_of_spread_segments_stay_within_the_spool_size() {
     let streamer = setup.network.get_client(publisher);
     let files = streamer.get_spool().load_state().spread_files;
     let byte_count: u64 = files.iter().map(|file| file.byte_count).sum();
-    assert!((30_000..=40_000).contains(&byte_count), "{byte_count}");
+    assert!((20_000..=30_000).contains(&byte_count), "{byte_count}");
     let last_sequence = streamer.list_saved_sequences().into_iter().max();
     assert_eq!(files.last().map(|file| file.sequence), last_sequence);
 }
@@ -866,4 +868,30 @@ fn every_shortage_of_shard_holders_refreshes_the_storage_order() {
     setup.remove_spare_relays(17);
     setup.network.run_for_seconds(60);
     assert!((1..=12).contains(&lookup_count.get()), "{lookup_count:?}");
+}
+
+#[test]
+fn uploading_a_full_directory_of_spread_files_again_neither_pauses_nor_drops_video() {
+    let max_spool_bytes = 200_000;
+    let (mut setup, publisher) = start_among_colluders(17, max_spool_bytes);
+    setup.network.run_for_seconds(80);
+    setup.wait_for_exit(publisher);
+    setup.network.heal_partitions();
+    setup.network.run_for_seconds(30);
+    let spool = setup.network.get_client(publisher).get_spool().clone();
+    let files = spool.load_state().spread_files;
+    let credentials = Credentials::Identity(setup.identity.clone());
+    let mut config = PublisherConfig::new(setup.network.get_network().clone(), credentials);
+    config.max_spool_bytes = max_spool_bytes;
+    let second = setup.network.start_publisher_with(config, spool);
+    setup.network.set_message_filter(second, |_, message| {
+        let is_upload = matches!(message, Message::Archive(ArchiveMessage::Store { .. }));
+        Some(Duration::from_millis(30) * u32::from(is_upload))
+    });
+    setup.network.run_for_seconds(60);
+    let exit = setup.wait_for_exit(second);
+    assert_eq!((exit.result, exit.warnings), (Ok(()), Vec::new()));
+    let saved_sequences = setup.network.get_client(second).list_saved_sequences();
+    assert!(files.len() > 30);
+    assert!((files.iter()).all(|file| saved_sequences.contains(&file.sequence)));
 }

@@ -103,13 +103,14 @@ impl Surroundings<'_> {
         (self.explain_published(sequence)).unwrap_or_else(|| self.explain_uncounted(sequence))
     }
 
-    /// Returns whether a record puts `broadcast` in another show than the selected one, or closes that one before it.
+    /// Returns whether a record puts `broadcast` in another show than the selected one, or it follows that one without a record.
+    /// Nothing of such a broadcast is saved, and any encoder may have signed it.
     pub fn is_other_show(&self, broadcast: BroadcastId) -> bool {
         self.show.is_some_and(|show| {
             let mut own_ids = show.broadcasts().iter().map(|own| own.id());
             match self.evidence.broadcasts().has_record(broadcast) {
                 true => own_ids.all(|id| id != broadcast),
-                false => show.is_closed() && own_ids.all(|id| id < broadcast),
+                false => own_ids.all(|id| id < broadcast),
             }
         })
     }
@@ -117,18 +118,21 @@ impl Surroundings<'_> {
     /// Returns the status of `sequence` in the selected show, given that another show has it.
     pub fn explain_other_show(&self, sequence: u64) -> MissingReason {
         let mut broadcasts = self.show.into_iter().flat_map(Show::broadcasts);
+        let last = broadcasts.clone().next_back();
+        let is_unclosed_end = |id| {
+            last.is_some_and(|last| (last.id(), last.state) == (id, BroadcastState::Interrupted))
+        };
         match broadcasts.rfind(|own| own.id().first_sequence <= sequence) {
             Some(own) if own.sequences().contains(&sequence) => match own.is_revoked {
                 true => self.require_denial(MissingReason::Revoked),
                 false => MissingReason::Superseded,
             },
             // A revoked key can neither close its broadcast nor add to it.
-            Some(own) if own.state == BroadcastState::Open => {
-                self.require_denial(match own.is_revoked {
+            Some(own) if own.state == BroadcastState::Open || is_unclosed_end(own.id()) => self
+                .require_denial(match own.is_revoked {
                     true => MissingReason::Revoked,
                     false => MissingReason::Unclosed,
-                })
-            }
+                }),
             _ => MissingReason::NeverPublished,
         }
     }

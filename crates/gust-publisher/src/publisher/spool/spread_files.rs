@@ -14,6 +14,10 @@ use crate::discovery::LONG_QUERY_LENGTH;
 use crate::publisher::output::Output;
 use crate::{DiskRequest, DiskResponse, SpooledSegment, SpreadFile, StoredState};
 
+/// Spread files leave this fraction of the spool free, and return to it only while it holds less. Uploading them again
+/// therefore never pauses live input.
+const HEADROOM_DIVISOR: u64 = 4;
+
 #[derive(Debug)]
 pub(super) struct SpreadFiles {
     files: BTreeMap<u64, SpreadFile>,
@@ -93,7 +97,12 @@ impl Spool {
 
     /// Removes the oldest spread files while they are past retention, or exceed the space that the spool leaves.
     pub(super) fn trim_spread_files(&mut self, output: &mut Output) {
-        let max_bytes = (self.max_bytes).saturating_sub(self.byte_count + self.retained_bytes);
+        let headroom_bytes = match self.spread_files.restore_queue.is_empty() {
+            true => self.max_bytes / HEADROOM_DIVISOR,
+            false => 0,
+        };
+        let max_bytes =
+            (self.max_bytes).saturating_sub(self.byte_count + self.retained_bytes + headroom_bytes);
         let min_saved_seconds = (self.expiry_time_ms / 1000).saturating_sub(RETENTION.as_secs());
         while let Some(&file) = self.spread_files.files.values().next()
             && let is_expired = file.saved_at_seconds < min_saved_seconds
@@ -109,6 +118,7 @@ impl Spool {
         let files = &mut self.spread_files;
         if files.reading_sequence.is_none()
             && now >= files.next_read_at
+            && self.byte_count + self.retained_bytes < self.max_bytes / HEADROOM_DIVISOR
             && let Some(&sequence) = files.restore_queue.first()
         {
             files.reading_sequence = Some(sequence);

@@ -1,6 +1,6 @@
 //! A fetch doubts what a holder may still have, and nothing else.
 
-use gust_log::BroadcastState::{Aborted, Ended, Open};
+use gust_log::BroadcastState::{Aborted, Ended, Interrupted, Open};
 use gust_log::{BroadcastRecord, VerifiedBroadcastRecord};
 use gust_viewer::fetch::{Bound, FetchItem, MissingReason, RecordingWriter};
 
@@ -94,4 +94,15 @@ fn fetch_of_an_open_show_has_a_segment_that_is_saved_in_its_first_second() {
     (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(last));
     let (exit_code, fetched, _) = judge_fetch(&mut start_fetch(&relays, LAST_SHOW));
     assert_eq!((exit_code, fetched), (0, parts));
+}
+
+#[test]
+fn unclosed_show_does_not_take_a_later_broadcast_without_a_record() {
+    for state in [Open, Interrupted] {
+        let (mut relays, parts) = (create_relays(), sign_broadcast(&[], 1, 3500, 4, false));
+        add_show(&mut relays, &get_identity_key(), &parts, state, 0..5);
+        let other_parts = sign_broadcast(&parts, 2, 3510, 2, true);
+        (relays[..5].iter_mut()).for_each(|relay| relay.store_parts(&other_parts));
+        assert_output(&relays, LAST_SHOW, 4, &parts);
+    }
 }

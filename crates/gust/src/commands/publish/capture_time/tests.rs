@@ -419,3 +419,14 @@ fn a_file_that_stalls_or_is_slightly_faster_than_real_time_is_never_live() {
         }
     }
 }
+
+/// A waiting publisher discards what is live. See `journal/bug-waiting-publisher-discards-paced-file.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_file_at_nearly_real_time_is_taken_for_live_input() {
+    let mut detector = PaceDetector::default();
+    for media_ms in (0..30_000).step_by(50) {
+        let frame = create_frame(to_instant(media_ms * 20 / 21), media_ms);
+        assert!(!detector.record_frame(frame, false), "known issue");
+    }
+}
