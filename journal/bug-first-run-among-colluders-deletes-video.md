@@ -21,3 +21,6 @@ escape the comparison.
 
 The first version returned all files at once, which filled the spool and so paused the live input. A quarter of it now stays free, and limits the files that are being uploaded:
 `uploading_a_full_directory_of_spread_files_again_neither_pauses_nor_drops_video`.
+
+A model tester then showed that on a slow disk a removal that was still queued deleted the file that had just returned. Writing a segment now cancels its removal, and the spread file stays until
+it is spread again: `a_queued_removal_spares_a_segment_that_has_returned_to_the_spool`.

@@ -355,6 +355,11 @@ impl StateDirectory {
 
     fn append_part(&mut self, part: Part) -> io::Result<()> {
         let sequence = part.header.position.sequence;
+        // A spread segment can return to the spool.
+        if part.header.position.part == 0 {
+            self.deferred_removals.retain(|&other| other != sequence);
+            (self.sync_thread).cancel_removal(&self.get_segment_path(sequence));
+        }
         let mut result = Ok(());
         if self.failed_sequence != Some(sequence) {
             result = self

@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -25,7 +26,11 @@ pub(super) enum SyncRequest {
     RemoveFile(PathBuf),
 }
 
+/// The paths of [`SyncRequest::RemoveFile`] that are neither removed nor cancelled.
+type PendingRemovals = Arc<Mutex<BTreeSet<PathBuf>>>;
+
 pub(super) struct SyncThread {
+    pending_removals: PendingRemovals,
     requests: Sender<SyncRequest>,
     thread: JoinHandle<()>,
 }
@@ -33,11 +38,25 @@ pub(super) struct SyncThread {
 impl SyncThread {
     pub fn spawn(state_path: PathBuf) -> Self {
         let (requests, receiver) = channel();
-        let thread = std::thread::spawn(move || execute_requests(state_path, &receiver));
-        Self { requests, thread }
+        let pending_removals = PendingRemovals::default();
+        let shared = pending_removals.clone();
+        let thread = std::thread::spawn(move || execute_requests(state_path, &receiver, &shared));
+        Self {
+            pending_removals,
+            requests,
+            thread,
+        }
+    }
+
+    /// Spares the file that is written to `path` next from any removal that is still queued.
+    pub fn cancel_removal(&self, path: &Path) {
+        lock_removals(&self.pending_removals).remove(path);
     }
 
     pub fn submit_request(&self, request: SyncRequest) {
+        if let SyncRequest::RemoveFile(path) = &request {
+            lock_removals(&self.pending_removals).insert(path.clone());
+        }
         // The thread ends only when `requests` is dropped.
         let _ = self.requests.send(request);
     }
@@ -68,7 +87,15 @@ fn write_state(state: PublisherState, path: &Path) -> io::Result<()> {
     })
 }
 
-fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
+fn lock_removals(removals: &PendingRemovals) -> MutexGuard<'_, BTreeSet<PathBuf>> {
+    removals.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn execute_requests(
+    state_path: PathBuf,
+    requests: &Receiver<SyncRequest>,
+    pending_removals: &PendingRemovals,
+) {
     let directory = state_path.parent().unwrap_or(&state_path).display();
     let (mut has_reported_failure, mut has_reported_delay) = (false, false);
     let (mut journal_paths, mut removed) = (BTreeSet::new(), BTreeSet::new());
@@ -84,6 +111,7 @@ fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
             }
         }
         let writes = (state.into_iter()).map(|state| write_state(state, &state_path));
+        removed.retain(|path| lock_removals(pending_removals).contains(path));
         let syncs = synced
             .difference(&removed)
             .map(|path| File::open(path)?.sync_all());
@@ -97,10 +125,12 @@ fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
             is_retried
         });
         if journal_paths.is_empty() {
-            let results = std::mem::take(&mut removed)
-                .into_iter()
-                .map(fs::remove_file);
-            errors.extend(results.filter_map(Result::err));
+            for path in std::mem::take(&mut removed) {
+                let mut pending = lock_removals(pending_removals);
+                if pending.remove(&path) {
+                    errors.extend(fs::remove_file(path).err());
+                }
+            }
         }
         for error in errors {
             if !std::mem::replace(&mut has_reported_failure, true) {

@@ -335,3 +335,27 @@ fn a_copy_of_the_state_file_is_recognized() {
         fs::remove_file(&copy_path).unwrap();
     }
 }
+
+#[test]
+fn a_queued_removal_spares_a_segment_that_has_returned_to_the_spool() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    // Opening a named pipe to sync it blocks until it has a writer.
+    let pipe_path = directory.get_segment_path(4);
+    let status = Command::new("mkfifo").arg(&pipe_path).status();
+    assert!(status.unwrap().success());
+    directory.execute_request(DiskRequest::SyncSegment(4));
+    for is_removed in [true, false] {
+        for part in create_parts() {
+            directory.execute_request(DiskRequest::AppendPart(part));
+        }
+        if is_removed {
+            directory.execute_request(DiskRequest::RemoveSegment(5));
+        }
+    }
+    File::options().write(true).open(&pipe_path).unwrap();
+    fs::remove_file(pipe_path).unwrap();
+    directory.close();
+    let (directory, _) = open_directory(root.path(), 0);
+    assert_eq!(directory.read_segment(5).unwrap(), create_parts());
+}

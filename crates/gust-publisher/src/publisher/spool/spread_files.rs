@@ -145,7 +145,8 @@ impl Spool {
             files.next_read_at = now + READ_RETRY_DELAY;
             return None;
         }
-        if files.restore_queue.contains(&sequence) {
+        // The spread file stays, since the new one is not yet durable.
+        if files.restore_queue.remove(&sequence) {
             let file = files.files[&sequence];
             let is_spooled = self.has_segment(sequence);
             // A power loss can shorten the file.
@@ -167,7 +168,6 @@ impl Spool {
                 }
                 None => self.dropped_count += 1,
             }
-            self.spread_files.remove_file(sequence, output);
             self.progress_at = now;
         }
         self.request_restore(now, output);
