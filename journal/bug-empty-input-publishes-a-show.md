@@ -4,4 +4,5 @@
 - **Symptom:** `gust publish --input /dev/null`, run to finish an earlier run's work, added a show without media to the channel's list.
 - **Cause:** every run started a broadcast, if only for its end marker.
 - **Fix:** if the input has ended without a chunk when the start is due, the run warns, finishes the earlier work, and signs no part. An input that ends later has already begun a show.
+- **Not after a kill:** a model tester showed that viewers then waited for an end marker. Such a run still signs one, in a show without media that a default fetch skips. `the_next_session_key_saves_what_a_revoked_one_left_in_the_spool` requires it.
 - **Test:** `video_that_only_colluders_have_acknowledged_is_uploaded_by_a_run_that_finds_the_network`.

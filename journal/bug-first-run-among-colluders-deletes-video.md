@@ -24,3 +24,4 @@ The first version returned all files at once, which filled the spool and so paus
 
 A model tester then showed that on a slow disk a removal that was still queued deleted the file that had just returned. Writing a segment now cancels its removal, and the spread file stays until
 it is spread again: `a_queued_removal_spares_a_segment_that_has_returned_to_the_spool`.
+Files that had been removed for lack of space now count as dropped once the order proves partial, so that run exits 4.

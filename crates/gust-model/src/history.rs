@@ -212,8 +212,8 @@ impl RelayHistory {
     }
 
     /// Returns whether colluders span a partition at `time_ms`, and each honest relay on `side` loses its disk before
-    /// that partition ends. Only colluders then have what was registered there.
-    pub fn is_side_lost(&self, side: Side, time_ms: u64) -> bool {
+    /// that partition ends. If `last_event_ms` of every publisher precedes that too, only colluders have what was registered there.
+    pub fn is_side_lost(&self, side: Side, time_ms: u64, last_event_ms: u64) -> bool {
         let Some(state) = self.iter_states(&(time_ms..=time_ms)).next() else {
             return false;
         };
@@ -226,6 +226,8 @@ impl RelayHistory {
                     && partition.other_relays.contains(index) == (side == Side::Other)
             });
             partition.cut == Cut::SpannedByColluders
+                && last_event_ms < healed_ms
+                && honest.clone().next().is_some()
                 && honest.all(|index| self.has_lost_disk(index, &(time_ms..=healed_ms)))
         })
     }

@@ -890,7 +890,18 @@ fn uploading_a_full_directory_of_spread_files_again_neither_pauses_nor_drops_vid
     });
     setup.network.run_for_seconds(60);
     let exit = setup.wait_for_exit(second);
-    assert_eq!((exit.result, exit.warnings), (Ok(()), Vec::new()));
+    // Only the files that the first run had no space for are lost.
+    let first_count = setup
+        .network
+        .get_client(publisher)
+        .list_saved_sequences()
+        .len();
+    let expected = PublishError::NotSpread {
+        kept_count: 0,
+        dropped_count: first_count - files.len(),
+    };
+    assert_eq!(exit.result, Err(expected));
+    assert!((exit.warnings.iter()).all(|warning| warning.starts_with("not spread")));
     let saved_sequences = setup.network.get_client(second).list_saved_sequences();
     assert!(files.len() > 30);
     assert!((files.iter()).all(|file| saved_sequences.contains(&file.sequence)));

@@ -58,7 +58,11 @@ fn check_parts(check: &mut ReadCheck, parts: &[Part]) -> Vec<usize> {
         });
         if (is_adjacent || position.part > 0)
             && header.previous != previous.map(|previous| previous.link())
-            && !previous.is_some_and(|previous| check.log.is_vouched_junction(previous, header))
+            && !previous.is_some_and(|previous| {
+                check
+                    .log
+                    .is_vouched_junction(previous, header, check.read.ended_ms)
+            })
         {
             check.report(
                 Class::BrokenChain,

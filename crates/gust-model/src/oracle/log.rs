@@ -269,26 +269,43 @@ impl<'a> ChannelLog<'a> {
         rivals.all(|rival| has_identity && self.is_revoked_thief(rival, *times.start()))
     }
 
+    /// Returns the run that a vouch covers: the streamer's last.
+    pub fn find_vouched_run(&self) -> Option<usize> {
+        let streamers = self
+            .iter_runs()
+            .filter(|(_, run)| run.role == Role::Streamer);
+        Some(streamers.last()?.0)
+    }
+
     /// Returns whether `segment` outlasts a vouch for the run at `winner_index`: the identity key's encoder signed it after
-    /// all that the winner saved, in a broadcast that began first or against an exported key.
+    /// all that the winner saved, in a broadcast that began before the winner's or against an exported key.
     pub fn is_kept_tail(&self, segment: &Segment, winner_index: usize) -> bool {
-        let first_sequence = segment.parts[0].1.header.broadcast.first_sequence;
+        let get_start = |segment: &Segment| segment.parts[0].1.header.broadcast.first_sequence;
         let is_exported = self.get_run(winner_index).key_kind != KeyKind::Identity;
         let mut vouched = (self.segments.iter())
-            .filter(|own| own.run_index == winner_index && own.save.is_some());
+            .filter(|own| own.run_index == winner_index && own.save.is_some())
+            .peekable();
         self.get_run(segment.run_index).key_kind == KeyKind::Identity
+            && vouched.peek().is_some()
             && vouched.all(|own| {
-                own.sequence < segment.sequence && (is_exported || first_sequence < own.sequence)
+                own.sequence < segment.sequence
+                    && (is_exported || get_start(segment) < get_start(own))
             })
     }
 
-    /// Returns whether `next` starts such a tail after the vouched `previous`, and so cannot link to it.
-    pub fn is_vouched_junction(&self, previous: &SignedHeader, next: &SignedHeader) -> bool {
+    /// Returns whether `next` starts such a tail after `previous`, which is vouched for by `time_ms`, and so cannot link to it.
+    pub fn is_vouched_junction(
+        &self,
+        previous: &SignedHeader,
+        next: &SignedHeader,
+        time_ms: u64,
+    ) -> bool {
         let [winner, tail] = [previous, next]
             .map(|header| Some(&self.segments[*self.segment_indices.get(&header.hash())?]));
         winner.zip(tail).is_some_and(|(winner, tail)| {
-            !self.history.vouch_times.is_empty()
-                && self.get_run(winner.run_index).role == Role::Streamer
+            (self.history.vouch_times.iter())
+                .any(|&vouch_ms| winner.get_signed_ms() <= vouch_ms && vouch_ms <= time_ms)
+                && self.find_vouched_run() == Some(winner.run_index)
                 && next.position.part == 0
                 && self.is_kept_tail(tail, winner.run_index)
         })

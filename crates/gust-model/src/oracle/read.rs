@@ -136,12 +136,7 @@ impl<'a> ReadCheck<'a> {
             .vouch_times
             .first()
             .filter(|&time_ms| time_ms + SPREAD_MS <= started_ms);
-        // The vouch covers the state directory of the streamer's last run.
-        let Some((winner, _)) = log
-            .iter_runs()
-            .filter(|(_, run)| run.role == Role::Streamer)
-            .last()
-        else {
+        let Some(winner) = log.find_vouched_run() else {
             return;
         };
         let is_saved = |sequence| {

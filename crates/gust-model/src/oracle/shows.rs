@@ -68,8 +68,13 @@ fn check_completeness(check: &mut ReadCheck, listing: &ShowListing) {
             .add_coverage("registered shows owed by a list", 1);
         if listing.shows.iter().all(|show| show.id() != id) {
             let side = log.get_run(start.run_index).machine.side;
-            let is_lost = (log.find_registration_ms(id))
-                .is_some_and(|time_ms| log.history.relays.is_side_lost(side, time_ms));
+            let event_times = log.iter_runs().flat_map(|(_, run)| run.events.last());
+            let last_event_ms = event_times.fold(0, |last_ms, (time_ms, _)| last_ms.max(*time_ms));
+            let is_lost = (log.find_registration_ms(id)).is_some_and(|time_ms| {
+                log.history
+                    .relays
+                    .is_side_lost(side, time_ms, last_event_ms)
+            });
             let limit = (check.find_hiding_limit(check.read.ended_ms))
                 .or(is_lost.then_some(Limit::ColludersSpanPartition));
             check.report(

@@ -86,7 +86,7 @@ fn check_event(check: &mut ReadCheck, output: &mut Output, time_ms: u64, event: 
                     && Some(previous.position) == output.last_position
             }) && !header.is_broadcast_start()
                 && header.previous != Some(previous.link())
-                && !check.log.is_vouched_junction(&previous, header)
+                && !check.log.is_vouched_junction(&previous, header, time_ms)
             {
                 check.report(
                     Class::BrokenChain,

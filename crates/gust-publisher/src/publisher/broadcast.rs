@@ -64,7 +64,9 @@ impl Publisher {
             &self.state,
             &mut self.output,
         );
-        if self.head.is_none() && self.segmenter.has_empty_input() {
+        // After a run without an end marker, viewers wait for one.
+        let has_ended = self.state.completed_sequence == self.state.high_water_sequence;
+        if self.head.is_none() && has_ended && self.segmenter.has_empty_input() {
             if let Some(plan) =
                 plan.filter(|_| self.discovery.is_confirmed() && self.gate.is_open())
             {

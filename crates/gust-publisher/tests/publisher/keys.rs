@@ -324,7 +324,6 @@ fn the_next_session_key_saves_what_a_revoked_one_left_in_the_spool() {
     let key = create_session_key(&get_identity(), 6, sequence..=sequence + 100);
     encoder.config.credentials = Credentials::Session(key);
     encoder.restart_publisher();
-    encoder.stream_for(1);
     encoder.assert_lossless_finish();
 }
 

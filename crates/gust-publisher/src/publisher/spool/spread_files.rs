@@ -3,9 +3,9 @@
 //! Colluders that name only each other cannot be told from a whole network, so no storage order proves that a segment
 //! is spread. If a later order shows that the earlier one was a small part of the network, the files return to the spool.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gust_log::{Advertisement, RelayId};
+use gust_log::{Advertisement, RelayId, SaveState};
 use gust_wire::{Instant, SHARD_COUNT, compute_copy_count};
 
 use super::segment::{RETENTION, Segment};
@@ -22,6 +22,8 @@ const HEADROOM_DIVISOR: u64 = 4;
 pub(super) struct SpreadFiles {
     files: BTreeMap<u64, SpreadFile>,
     byte_count: u64,
+    /// When the segments were saved whose files have been removed for lack of space, oldest first.
+    evicted_save_seconds: VecDeque<u64>,
     /// The start of the storage order by which the segments are spread.
     relay_ids: Vec<RelayId>,
     /// This run has compared `relay_ids` with a confirmed order.
@@ -31,13 +33,33 @@ pub(super) struct SpreadFiles {
     /// The one of them whose read is in progress.
     reading_sequence: Option<u64>,
     next_read_at: Instant,
+    /// The highest sequence that has returned to the spool, and so has not been lost if its file is removed.
+    restored_sequence: u64,
 }
 
 impl SpreadFiles {
     pub fn new(stored: &StoredState) -> Self {
         let files = (stored.spread_files.iter()).map(|&file| (file.sequence, file));
         let files = BTreeMap::from_iter(files);
+        let first_sequence = files.keys().next().copied().unwrap_or(0);
+        let records = (stored.journal.iter_records()).chain(&stored.state.unsettled_broadcasts);
+        let mut evicted = BTreeSet::new();
+        for record in records {
+            let start = record.broadcast.first_sequence;
+            let end =
+                (record.broadcast.compute_sequences(&record.progress).end).min(first_sequence);
+            let retained = first_sequence
+                .saturating_sub(RETENTION.as_secs())
+                .max(start)..end;
+            evicted.extend(retained.filter(|sequence| {
+                record.progress.get_state(sequence - start) == Some(SaveState::Saved)
+            }));
+        }
+        for segment in &stored.segments {
+            evicted.remove(&segment.last.position.sequence);
+        }
         Self {
+            evicted_save_seconds: evicted.into_iter().collect(),
             byte_count: files.values().map(|file| file.byte_count).sum(),
             files,
             relay_ids: stored.state.list_relay_ids(),
@@ -45,6 +67,7 @@ impl SpreadFiles {
             restore_queue: BTreeSet::new(),
             reading_sequence: None,
             next_read_at: Instant::default(),
+            restored_sequence: 0,
         }
     }
 
@@ -91,6 +114,15 @@ impl Spool {
         if is_due {
             files.restore_queue.extend(files.files.keys());
             self.progress_at = now;
+            let min_saved_seconds =
+                (self.expiry_time_ms / 1000).saturating_sub(RETENTION.as_secs());
+            let evicted = std::mem::take(&mut files.evicted_save_seconds).into_iter();
+            // A lost state shows nothing about the earlier order.
+            if !earlier_ids.is_empty() {
+                self.dropped_count += evicted
+                    .filter(|&seconds| seconds >= min_saved_seconds)
+                    .count();
+            }
         }
         is_due
     }
@@ -110,7 +142,12 @@ impl Spool {
         {
             let was_queued = self.spread_files.remove_file(file.sequence, output);
             self.dropped_count += usize::from(was_queued && !is_expired);
+            if !was_queued && file.sequence > self.spread_files.restored_sequence {
+                (self.spread_files.evicted_save_seconds).push_back(file.saved_at_seconds);
+            }
         }
+        let evicted = &mut self.spread_files.evicted_save_seconds;
+        evicted.drain(..evicted.partition_point(|&seconds| seconds < min_saved_seconds));
     }
 
     /// Reads the next file that must return to the spool. One at a time, so that appends do not wait for the disk.
@@ -148,6 +185,7 @@ impl Spool {
         // The spread file stays, since the new one is not yet durable.
         if files.restore_queue.remove(&sequence) {
             let file = files.files[&sequence];
+            files.restored_sequence = sequence;
             let is_spooled = self.has_segment(sequence);
             // A power loss can shorten the file.
             let content = SpooledSegment::from_parts(&response.parts)
