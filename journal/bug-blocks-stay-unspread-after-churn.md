@@ -7,3 +7,4 @@
   2. Two were within the first ranks. Repair fills the spare holders 40 s after a block, and a relay refused a second shard without saying that it had one. That they had one is inferred; a test in virtual time shows the effect.
 - **Fix:** a block that needs spare holders makes the publisher ask its homes for the full order, with the usual backoff. A spare answers with the receipt of the shard that it holds, which counts if that shard lacked one.
 - **Tests:** `every_shortage_of_shard_holders_refreshes_the_storage_order` and `a_block_is_spread_if_repair_gives_the_spare_relays_its_missing_shards_first`.
+- **Result,** simulated: seeds 301 and 302 keep every property. Seed 301 had 30 violations before. Both fixes were measured only together, and any change of a message draws another run, so two passes are weak evidence by themselves.
