@@ -525,6 +525,25 @@ fn a_directory_ends_a_show_only_on_an_answer_of_its_homes() {
 }
 
 #[test]
+fn one_home_that_is_cut_off_with_a_directory_does_not_end_a_show() {
+    let mut network = start_network(RELAY_COUNT, 0);
+    let (directory, task) = Directory::start_task(&mut network);
+    start_listed(&mut network, 0);
+    directory.wait_for(&mut network, 0, true, 10 * SECOND);
+    let order = network.get_storage_order(0, create_channel(0).1);
+    let relays = (order[..1].iter().chain(&order[15..])).map(|&index| index.into());
+    network.partition_hosts(relays.chain([task]));
+    directory.wait_for(&mut network, 0, false, 60 * SECOND);
+    let changes = directory.1.take();
+    assert!(
+        !changes
+            .iter()
+            .any(|it| matches!(it, ChannelChange::Offline(_))),
+        "{changes:?}"
+    );
+}
+
+#[test]
 fn a_list_that_reaches_no_home_of_a_live_channel_is_unconfirmed() {
     let mut network = start_network(RELAY_COUNT, 0);
     start_listed(&mut network, 0);

@@ -740,9 +740,13 @@ fn recording_gets_a_backlog_from_relays_that_refuse_further_connections() {
 
 #[test]
 fn rewind_gets_its_quorum_from_relays_that_refuse_further_connections() {
-    let mut show = start_paused_rewind(19);
+    let parts = create_broadcast(&create_key(1), 0..=19);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE));
+    (show.harness.relays.iter_mut()).for_each(|relay| relay.latency_ms = 100);
+    // Only the handshakes of the viewer's links have then completed.
+    show.run_until(show.harness.elapsed_ms + 400);
+    assert!(show.harness.list_plays().is_empty());
     (show.harness.relays.iter_mut()).for_each(|relay| relay.is_busy = true);
-    show.set_paused(false);
     show.assert_complete(50_000);
     let warning = ViewerEvent::Warning(gust_viewer::ViewerWarning::Unconfirmed);
     assert_eq!(show.harness.find_event(&warning), None);

@@ -48,7 +48,7 @@ struct Entry {
     is_admitted: Option<bool>,
     viewer_count: Option<u64>,
     is_wide: bool,
-    /// No home or holder answered the last survey.
+    /// At most half of the homes and holders answered the last survey.
     is_unobserved: bool,
     /// When one last reported its head.
     observed_at_ms: u64,

@@ -38,7 +38,7 @@ pub(super) struct SurveyResult {
     pub is_wide: bool,
     /// What most of those that answered say, if any did.
     pub is_admitted: Option<bool>,
-    /// A relay that was asked for the head has answered.
+    /// Most relays that were asked for the head have answered. A few may be cut off from the publisher, or lie.
     pub has_head_answer: bool,
 }
 
@@ -48,7 +48,8 @@ struct Tally {
     counts: Vec<Option<RelayCounts>>,
     /// The relays that admit the channel, less those that do not.
     admission_margin: i32,
-    has_head_answer: bool,
+    head_request_count: usize,
+    head_answer_count: usize,
 }
 
 /// One channel in the requests to a relay.
@@ -133,7 +134,7 @@ impl Roster {
                     });
                 }
                 if question.needs_head {
-                    tallies[target_index].has_head_answer = true;
+                    tallies[target_index].head_answer_count += 1;
                     handle_report(targets[target_index].channel, report);
                 }
             }
@@ -146,7 +147,7 @@ impl Roster {
             is_wide: is_wide_audience(&tally.counts),
             is_admitted: (tally.counts.iter().any(Option::is_some))
                 .then_some(tally.admission_margin >= 0),
-            has_head_answer: tally.has_head_answer,
+            has_head_answer: tally.head_answer_count * 2 > tally.head_request_count,
         };
         tallies.into_iter().map(conclude).collect()
     }
@@ -168,17 +169,21 @@ impl Roster {
             let holders = Vec::from_iter(holders.filter_map(|id| self.indices.get(id).copied()));
             let ranked = order.iter().zip((0..).map(Some));
             let unranked = holders.iter().filter(|index| !order.contains(index));
+            let mut head_request_count = 0;
             for (relay_index, rank) in ranked.chain(unranked.map(|index| (index, None))) {
                 let is_home = rank.is_some_and(|rank| usize::from(rank) < HOME_COUNT);
+                let needs_head =
+                    target.holders.is_some() && (is_home || holders.contains(relay_index));
+                head_request_count += usize::from(needs_head);
                 questions.entry(*relay_index).or_default().push(Question {
                     target_index,
                     rank,
-                    needs_head: target.holders.is_some()
-                        && (is_home || holders.contains(relay_index)),
+                    needs_head,
                 });
             }
             tallies.push(Tally {
                 counts: vec![None; order.len()],
+                head_request_count,
                 ..Tally::default()
             });
         }
