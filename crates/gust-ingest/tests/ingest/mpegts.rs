@@ -1,8 +1,10 @@
 //! Packetizations of MPEG-TS that ffmpeg does not write.
 
+use std::time::Instant;
+
 use gust_ingest::Input;
 use gust_ingest::mpegts::TransportDemuxer;
-use gust_media::transmux::TrackKind;
+use gust_media::transmux::{TrackKind, Transmuxer};
 
 use crate::pipe::*;
 use crate::server::*;
@@ -237,4 +239,49 @@ async fn a_pause_of_both_tracks_that_b_frames_span_is_kept() {
     let options = format!("-t 9 -g 999 -vsync vfr -vf select={selection} -af aselect={selection}");
     let stream = convert_to_mpegts(&encode_clip(&options), "-copyts");
     assert_repackaged(&stream, &stream).await;
+}
+
+#[test]
+fn damaged_streams_never_cause_a_panic() {
+    let clip = encode_clip("-t 1");
+    let streams = ["", HEVC_OPTIONS].map(|options| convert_to_mpegts(&clip, options));
+    let mut chunk_count = 0;
+    for seed in 0..2000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let stream = &streams[rng.usize(..2)];
+        let mut input = [
+            stream.clone(),
+            repacketize_video(stream, rng.usize(4..2000), rng.usize(1..9), seed),
+        ]
+        .concat();
+        for packet in input.chunks_mut(188).skip(3) {
+            let index = match rng.u8(..40) {
+                0 => rng.usize(..40),
+                1 => rng.usize(..184),
+                _ => continue,
+            };
+            let noise = [rng.u8(..)];
+            let bytes = if rng.bool() {
+                &noise[..]
+            } else {
+                &[0, 0, 1, noise[0]]
+            };
+            packet[index..][..bytes.len()].copy_from_slice(bytes);
+        }
+        let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
+        let _ = (demuxer.push_bytes(&input, &mut inputs))
+            .and_then(|()| demuxer.finish(false, &mut inputs));
+        let mut transmuxer = Transmuxer::new(FRAGMENT_DURATION);
+        for input in inputs {
+            match input {
+                Input::Frame(frame) => drop(transmuxer.push_frame(frame, Instant::now())),
+                Input::Join => drop(transmuxer.declare_join()),
+                Input::SharedClock => transmuxer.declare_shared_clock(),
+                Input::Warning(_) => {}
+            }
+        }
+        transmuxer.flush();
+        chunk_count += usize::from(transmuxer.poll_chunk().is_some());
+    }
+    assert!(chunk_count > 1000, "{chunk_count}");
 }
