@@ -41,7 +41,9 @@ fn demultiplex_input(input: &[u8], read_length: usize) -> (Vec<Input>, bool) {
     let (mut demuxer, mut inputs) = (ContainerDemuxer::default(), Vec::new());
     let result =
         (input.chunks(read_length)).try_for_each(|bytes| demuxer.push_bytes(bytes, &mut inputs));
-    let is_valid = result.and_then(|()| demuxer.finish(false, &mut inputs)).is_ok();
+    let is_valid = result
+        .and_then(|()| demuxer.finish(false, &mut inputs))
+        .is_ok();
     (inputs, is_valid)
 }
 

@@ -222,7 +222,9 @@ impl Timeline {
         };
         let earliest_ms = match self.tracks[kind as usize] {
             Some(own) if offset == own.offset && own.is_contiguous(timestamp_ms) => return false,
-            Some(own) if own.join_frame_count > 0 => self.join_ms.unwrap_or(own.time_ms),
+            Some(own) if own.join_frame_count > 0 => {
+                return time_ms < self.join_ms.unwrap_or(own.time_ms) - MAX_PRIMING_MS;
+            }
             Some(own) if offset != own.offset => self.estimate_present_time(kind),
             Some(own) => (own.time_ms).max(self.estimate_present_time(kind) - MAX_SKEW_MS),
             None => (self.join_ms).unwrap_or(self.progress_ms - MAX_SKEW_MS),

@@ -170,6 +170,23 @@ fn find_skew(frames: &[SourceFrame], times_ms: &[Vec<i64>; 2]) -> Option<String>
     })
 }
 
+/// Describes the first skew of each source with one of `seeds`.
+fn list_failures(seeds: impl Iterator<Item = u64>) -> Vec<String> {
+    let tags = read_tags(&encode_clip("-t 0.2 -s 16x16 -g 1 -bf 0 -ar 32000 -b:a 8k"));
+    let samples = [Audio, Video].map(|kind| {
+        let track = tags.iter().filter(|tag| tag.kind == kind);
+        let mut frames = Vec::from_iter(track.flat_map(|tag| parse_tag(tag).unwrap()));
+        frames.remove(1);
+        frames
+    });
+    Vec::from_iter(seeds.filter_map(|seed| {
+        let mut rng = Rng::with_seed(seed);
+        let (frames, is_live) = (generate_source(&mut rng), rng.bool());
+        let skew = find_skew(&frames, &transmux_source(&frames, &samples, is_live))?;
+        Some(format!("seed {seed}, live {is_live}: {skew}"))
+    }))
+}
+
 #[test]
 fn the_offset_between_the_tracks_survives_pauses_losses_wraps_and_joins() {
     let read_variable = |name| {
@@ -179,18 +196,15 @@ fn the_offset_between_the_tracks_survives_pauses_losses_wraps_and_joins() {
     };
     let first_seed = read_variable("GUST_FIRST_SEED").unwrap_or(0);
     let seed_count = read_variable("GUST_SEED_COUNT").unwrap_or(DEFAULT_SEED_COUNT);
-    let tags = read_tags(&encode_clip("-t 0.2 -s 16x16 -g 1 -bf 0 -ar 32000 -b:a 8k"));
-    let samples = [Audio, Video].map(|kind| {
-        let track = tags.iter().filter(|tag| tag.kind == kind);
-        let mut frames = Vec::from_iter(track.flat_map(|tag| parse_tag(tag).unwrap()));
-        frames.remove(1);
-        frames
-    });
-    let failures = Vec::from_iter((first_seed..first_seed + seed_count).filter_map(|seed| {
-        let mut rng = Rng::with_seed(seed);
-        let (frames, is_live) = (generate_source(&mut rng), rng.bool());
-        let skew = find_skew(&frames, &transmux_source(&frames, &samples, is_live))?;
-        Some(format!("seed {seed}, live {is_live}: {skew}"))
-    }));
+    let failures = list_failures(first_seed..first_seed + seed_count);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// In the first source, a track that is sent 4 s late ends a pause just before a reset. In the others, the timestamps
+/// of the next file continue one track by chance, and overlap the other.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_timestamps_that_suit_two_clocks_shift_a_track_for_a_moment() {
+    let failures = list_failures([500_105, 506_385, 507_263].into_iter());
+    assert!(failures.is_empty(), "known issue: {failures:?}");
 }
