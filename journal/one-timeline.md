@@ -40,6 +40,9 @@ A second model tester then found four faults on real processes, which the genera
 
 ## Limits
 
+Those sources were also used to find the faults. On two further sets of 10,002, five and four sources failed. Three of the nine were fixed, by looking ahead after any join that
+a track has missed or lands before. In the other six, the timestamps suit two clocks by chance, and a track is 0.1 to 30 s off for up to 9 s. Three of them are an expected failure.
+
 Two cases without a signal were taken out of the generator after they failed, since the timestamps cannot decide them.
 
 - A step back by under a second is taken for jitter. Each track makes it up at 7/8 of its frame duration, and they differed by up to 230 ms meanwhile.

@@ -221,7 +221,11 @@ impl Timeline {
             return true;
         };
         let earliest_ms = match self.tracks[kind as usize] {
-            Some(own) if offset == own.offset && own.is_contiguous(timestamp_ms) => return false,
+            Some(own) if offset == own.offset && own.is_contiguous(timestamp_ms) => {
+                // After a stream without this track, the next one may continue its timestamps by chance.
+                let join_ms = self.join_ms.filter(|_| own.join_frame_count > 0);
+                return join_ms.is_some_and(|join_ms| own.progress_ms + MAX_SKEW_MS < join_ms);
+            }
             Some(own) if own.join_frame_count > 0 => {
                 return time_ms < self.join_ms.unwrap_or(own.time_ms) - MAX_PRIMING_MS;
             }
