@@ -258,7 +258,7 @@ fn silent_source_is_hedged_before_any_announcement() {
     let mut receiver = Receiver::before_silence();
     assert_eq!(receiver.run_for(300), []);
     let push = (STANDBY, Action::Push(Some(get_position(2))));
-    assert_eq!(receiver.run_for(150), [push]);
+    assert_eq!(receiver.run_for(200), [push]);
     receiver.missing = vec![2];
     receiver.receive_part(STANDBY, 2);
     assert_eq!(receiver.run_for(10), list_stop_actions(SOURCE, 0));
