@@ -194,11 +194,6 @@ impl Connection {
         self.queue.drop_delayed_viewer_media(read_monotonic_clock())
     }
 
-    /// See [`SendQueue::measure_viewer_delay`].
-    pub fn measure_viewer_delay(&self) -> std::time::Duration {
-        self.queue.measure_viewer_delay(read_monotonic_clock())
-    }
-
     /// Returns the buffered bytes that closing this connection would free.
     pub fn count_exclusive_bytes(&self) -> usize {
         let websocket = self.websocket.as_deref();

@@ -176,12 +176,6 @@ impl<F> SendQueue<F> {
         self.queues[priority as usize].entries.len()
     }
 
-    /// Returns how long the oldest frame for a viewer has waited.
-    pub fn measure_viewer_delay(&self, now: Instant) -> Duration {
-        let oldest = self.queues[Priority::Viewer as usize].entries.front();
-        oldest.map_or(Duration::ZERO, |entry| now - entry.queued_at)
-    }
-
     /// Returns the queued bytes that no other connection shares.
     pub(super) fn count_exclusive_bytes(&self) -> usize {
         self.queues.iter().map(|queue| queue.exclusive_bytes).sum()

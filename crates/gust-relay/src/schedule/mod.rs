@@ -5,9 +5,7 @@
 mod client_limiter;
 mod input_queue;
 mod scheduler;
-mod viewer_backlog;
 
 pub use client_limiter::ClientLimiter;
 pub use input_queue::{InputQueue, QueuedInput};
 pub use scheduler::{CpuClass, CpuScheduler};
-pub use viewer_backlog::ViewerBacklog;

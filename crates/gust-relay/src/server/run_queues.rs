@@ -8,11 +8,14 @@ use slab::Slab;
 
 use super::entry::{Entry, PeerKind, ReadState, WriteQueue};
 use super::handshake_queue::HandshakeQueue;
-use crate::schedule::{CpuClass, ViewerBacklog};
-use gust_transport::{PRIORITIES, read_monotonic_clock, tls};
+use crate::schedule::CpuClass;
+use gust_transport::{PRIORITIES, tls};
 
 /// The `ClientHello` of a native client is about 220 bytes long.
 const HELLO_PREFIX_LENGTH: usize = 512;
+/// Writes for viewers that stay pending for a part's interval exceed the CPU or the egress cap.
+const MAX_VIEWER_BACKLOG: Duration = Duration::from_millis(200);
+const SORT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Slots with work to do, each served round-robin.
 #[derive(Default)]
@@ -21,7 +24,8 @@ pub(super) struct RunQueues {
     reads: [VecDeque<(usize, Instant)>; 3],
     pub handshakes: HandshakeQueue,
     writes: [VecDeque<usize>; PRIORITIES.len() + 1],
-    viewer_backlog: ViewerBacklog,
+    /// When to sort the viewers' write queue, unless it is empty before.
+    sort_time: Option<Instant>,
 }
 
 impl RunQueues {
@@ -100,22 +104,17 @@ impl RunQueues {
     pub fn pop_write(&mut self, queue: WriteQueue) -> Option<usize> {
         let slot = self.writes[get_index(queue)].pop_front();
         if self.writes[Priority::Viewer as usize].is_empty() {
-            self.viewer_backlog.clear();
+            self.sort_time = None;
         }
         slot
     }
 
-    /// Puts the longest-served viewers first, when [`ViewerBacklog`] calls for it.
+    /// In a lasting backlog, puts the longest-served viewers first. Round-robin would make every
+    /// viewer late; this way the newest take the whole shortage, and leave.
     pub fn sort_backlogged_viewers(&mut self, entries: &Slab<Entry>, now: Instant) {
         let queue = &mut self.writes[Priority::Viewer as usize];
-        let list_delays = || {
-            let waiting = queue.iter().filter_map(|&slot| entries.get(slot));
-            let delays = waiting.map(|entry| entry.connection.measure_viewer_delay());
-            delays.collect()
-        };
-        if !queue.is_empty()
-            && (self.viewer_backlog).is_sort_due(read_monotonic_clock(), list_delays)
-        {
+        if !queue.is_empty() && now >= *self.sort_time.get_or_insert(now + MAX_VIEWER_BACKLOG) {
+            self.sort_time = Some(now + SORT_INTERVAL);
             let get_start =
                 |&slot: &usize| entries.get(slot).map(|entry| entry.get_media_start(now));
             queue.make_contiguous().sort_by_cached_key(get_start);

@@ -26,6 +26,8 @@ pub(super) const PRIORITIES: [Priority; 4] = [
 ];
 /// How far ahead frames are committed to the kernel, where nothing overtakes them.
 const COMMIT_HORIZON: Time = 3 * MILLISECOND;
+const MAX_VIEWER_BACKLOG: Time = 200 * MILLISECOND;
+const SORT_INTERVAL: Time = 50 * MILLISECOND;
 /// The server writes again while the kernel holds this much, so its CPU time does not idle the uplink.
 const REFILL_LEAD: Time = MILLISECOND;
 /// A TLS record adds 22 bytes to at most 16 KiB.
@@ -138,16 +140,11 @@ impl Transport {
         }
     }
 
-    /// Puts the longest-served viewers first when the real server does.
+    /// In a lasting backlog, the real server puts the longest-served viewers first.
     fn sort_backlogged_viewers(&mut self, now: Time) {
         let waiting = &mut self.backlog[Priority::Viewer as usize];
-        let instant = convert_to_instant(now);
-        let list_delays = || {
-            let queues = (waiting.iter()).filter_map(|id| self.connections.get(id)?.queue.as_ref());
-            let delays = queues.map(|queue| queue.measure_viewer_delay(instant));
-            delays.collect()
-        };
-        if !waiting.is_empty() && self.viewer_backlog.is_sort_due(instant, list_delays) {
+        if !waiting.is_empty() && now >= *self.sort_time.get_or_insert(now + MAX_VIEWER_BACKLOG) {
+            self.sort_time = Some(now + SORT_INTERVAL);
             let get_start =
                 |id: &ConnectionId| Some(self.connections.get(id)?.get_media_start(now));
             waiting.make_contiguous().sort_by_cached_key(get_start);
@@ -171,7 +168,7 @@ impl Transport {
                 }
                 self.serve_connection(scheduler, id, index);
                 if self.backlog[Priority::Viewer as usize].is_empty() {
-                    self.viewer_backlog.clear();
+                    self.sort_time = None;
                 }
             }
         }

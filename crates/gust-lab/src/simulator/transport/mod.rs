@@ -114,7 +114,8 @@ pub(super) struct Transport {
     /// A relay orders media across its connections. A client does so only within each one.
     is_relay: bool,
     is_egress_scheduled: bool,
-    viewer_backlog: gust_relay::schedule::ViewerBacklog,
+    /// When to sort the viewers' backlog, unless it is empty before.
+    sort_time: Option<Time>,
     egress_idle_time: Time,
     downlink: Downlink,
     /// Allocated when input first has to wait.
@@ -159,7 +160,7 @@ impl Transport {
             backlog: Default::default(),
             is_relay,
             is_egress_scheduled: false,
-            viewer_backlog: Default::default(),
+            sort_time: None,
             egress_idle_time: Time::MIN,
             downlink: Downlink::default(),
             receive_queue: None,
