@@ -11,6 +11,11 @@ Figures are simulated unless stated, one run for each seed, against c4f6bfad. Th
 
 ## Result
 
+The hold at 81% is live for 99.93, 97.99 and 99.20% on three unseen seeds, against 99.26, 93.23 and 97.17% before. Half a point to 1.4 points of such a gain is the corrected model below, and not the product's.
+
+**The next table includes the shared backlog, which was [undone](#the-shared-backlog-was-undone).** Its rows were not repeated without it, so the holds and `repeated-raids` overstate today's product.
+Without it, the mixed scenario's mean worst cohort was 928 ms against 922 with it (seeds 1 to 3).
+
 | Unseen seeds | Before | After |
 |---|---|---|
 | Hold at 81%, live share, five seeds | 93.2 to 99.3% | 99.94 to 100% |
@@ -22,8 +27,7 @@ Figures are simulated unless stated, one run for each seed, against c4f6bfad. Th
 | Hold at 67% with six colluders that claim 10 Gbit/s and delay or withhold, worst cohort | 1,442, 2,294, 1,565 ms | 1,384, 1,835, 1,475 ms |
 | `repeated-raids`, seeds of 20 with established viewers under 99.9% live (six were seen before) | 6, down to 99.39% | 2, at 99.88% |
 
-**Cost.** On a nearly full network the median is 45 to 135 ms later, since all viewers now share a queue that the newest used to bear. Overhead in the hold rises by 0.01 to 0.02. At 81%, three of five seeds still have an outage over 5 s.
-Half a point to 1.4 points of the gain in live share is the corrected model below, and not the product's.
+**Cost, with the shared backlog.** On a nearly full network the median is 45 to 135 ms later, since all viewers now share a queue that the newest used to bear. Overhead in the hold rises by 0.01 to 0.02. At 81%, three of five seeds still have an outage over 5 s.
 
 ## Each change
 
@@ -32,11 +36,17 @@ Half a point to 1.4 points of the gain in live share is the corrected model belo
 | **A standby among the large relays.** Viewers are shed only to relays that are seen to deliver, which meant parents, and ranks cap the weight | Ramp, mean p99 at 50 to 70% load: 1,062, 1,064, 976 to 944, 887, 816 ms. The limit does not move |
 | **At most 3% headroom for peaks,** not 22% of a lone channel. That was the 81% | Hold at 92%: 92.3, 94.1, 98.7 to 96.0, 99.0, 99.3% live |
 | **The mean rate of a minute.** With that of 10 s, a relay filled up whenever the rate was low by chance | The larger of both rates and a limit of 93%: 96.0, 99.0, 99.3%. The mean alone and 94%: 97.3, 99.2, 99.5% |
-| **Viewers share a backlog.** After 200 ms the newest took the whole shortage, so a run of large segments stalled some viewers where it could have delayed all by a second | Sorted after 200 ms: 97.3, 99.2, 99.5%. Once any has waited 1.5 s: 97.3, 99.5, 99.7%. Once most have waited 1.8 s (chosen): not run, 99.84, 99.98%. Never: 98.5, 99.85, 99.99% |
+| **Viewers share a backlog.** After 200 ms the newest took the whole shortage, so a run of large segments stalled some viewers where it could have delayed all by a second | Sorted after 200 ms: 97.3, 99.2, 99.5%. Once any has waited 1.5 s: 97.3, 99.5, 99.7%. Once most have waited 1.8 s: not run, 99.84, 99.98%. Never: 98.5, 99.85, 99.99% |
 | **The model's uplink** idled while the processor prepared a write, so a saturated 1 Gbit/s relay sent 92% | On the old product, the ramp's limit moves by under two points. On the new: 95.9, 98.5, 99.2 to 97.3, 99.5, 99.7% |
 
-Sorting stays for a lasting shortage, since a queue is dropped after 3 s. `viewers-over-cpu` is unchanged, at 99.989%. A real server orders viewers only at `limits.bandwidth_mbit` or when its CPU is full.
-Otherwise the kernel shares the link, so the simulator overstated that problem for relays without a cap.
+## The shared backlog was undone
+
+A model tester found a regression on real processes, in four runs of four. A relay capped at 20 Mbit/s had 16 viewers, and their stream rose from 0.4 to 1.6 Mbit/s. Viewers 5 to 12, whom the uplink could carry, lost 3 to 4 s. Before, they had no gap.
+
+Sorting began at a delay of 1.8 s. A viewer behind older ones that take a share `s` of the uplink then waits 1.8 s / (1 - `s`), and its queue is dropped at 3 s, which is from `s` = 0.4 on. The rule is 200 ms again, and "Share a short backlog among all viewers" has the code.
+A fix must cut off only the viewers that do not fit, and serve the others in turn. It is worth up to two points of live share in the hold at 81%.
+
+A real server orders viewers only at `limits.bandwidth_mbit` or when its CPU is full. Otherwise the kernel shares the link, so the simulator overstates the newest viewers' stalls on relays without a cap.
 
 ## What failed
 
@@ -81,7 +91,7 @@ their connections before most writes block, so relays wrote two to five times wh
 
 ## Relays with room for five streams (open)
 
-`small-relays`, twelve seeds: established viewers are 97.2% live before, and 96.5% after; on six other seeds 95.6% and 97.4%. In the worst seed a home sent parts to nine relays with room for five. Its children missed their deadlines, and asked each other for 5 s of old parts ahead of the live ones.
+`small-relays`, twelve seeds: established viewers are 97.2% live before, and 96.5% after; on six other seeds 95.6% and 97.4%. These runs had the shared backlog. In the worst seed a home sent parts to nine relays with room for five. Its children missed their deadlines, and asked each other for 5 s of old parts ahead of the live ones.
 
 | Attempt | Live |
 |---|---|
