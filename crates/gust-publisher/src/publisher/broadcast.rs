@@ -64,8 +64,9 @@ impl Publisher {
             &self.state,
             &mut self.output,
         );
-        // After a run without an end marker, viewers wait for one.
-        let has_ended = self.state.completed_sequence == self.state.high_water_sequence;
+        // Viewers wait for an end marker, unless an earlier run has signed one.
+        let has_ended = self.state.broadcast.is_some()
+            && self.state.completed_sequence == self.state.high_water_sequence;
         if self.head.is_none() && has_ended && self.segmenter.has_empty_input() {
             if let Some(plan) =
                 plan.filter(|_| self.discovery.is_confirmed() && self.gate.is_open())

@@ -153,7 +153,6 @@ fn an_oversized_init_and_input_after_the_end_are_refused() {
             .push_chunk(encoder.read_clocks(), oversized),
         Err(ChunkError::OversizedInit(MAX_INIT_LENGTH + 1))
     );
-    encoder.push_chunk(chunk.clone());
     encoder.assert_lossless_finish();
     assert_eq!(
         encoder.publisher.push_chunk(encoder.read_clocks(), chunk),
