@@ -79,3 +79,14 @@ Most of these were tuning seeds. The overhead of that scenario rises from 1.43 t
 | Counting skips at homes that had just joined | It blamed an honest primary, and cost 1.5 s on one seed |
 | Excluding slow links by the time between back-to-back parts | Large segments look the same on a fast link, so half of the gain was lost. The highest rate seen now decides |
 | Opening every standby's window after 1 s | 0.56 at an overhead of 1.236. After 3 s, and only below half a round trip of the stream: 0.61 at 1.225. Never: 0.86 at 1.219 |
+
+## The whole of `raid.toml`
+
+Unseen seeds 5501 to 5510, one run each, on a build that also has other changes to placement and idle messages. The worst cohort's p99 is 371, 432, 438, 438, 451, 459, 467, 471, 475 and 508 ms, so **nine of ten meet 500 ms**.
+The overhead is 1.232, against 1.217 to 1.233 for the previous release on eight other seeds. That release met the goal on five of those eight, so the earlier figure of two in ten was out of date.
+
+What still stands in the way:
+
+- If all surviving homes withhold, the stream waits about a second for a substitute. Three of five homes collude on 6% of channels.
+- A relay 170 ms from the only home that got a dying primary's last part needs about 350 ms to notice and ask.
+- The distant site's joins spend two to five round trips in slow start, which is about a third of that cohort's late parts.

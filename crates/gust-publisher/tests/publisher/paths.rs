@@ -244,10 +244,14 @@ fn the_window_grows_on_a_path_of_700_ms() {
         (relay.delay, relay.slow_start_round_trip_count) = (Duration::from_millis(350), 2);
     }
     let mut encoder = Encoder::start_with(network, |_| {});
-    encoder.stream_for(10);
-    let first_index = encoder.parts.len();
     encoder.stream_for(5);
-    let newest = encoder.parts[first_index..].last().unwrap();
+    // A round trip of this stream exceeds the largest base window.
+    for _ in 0..75 {
+        let chunk = encoder.create_chunk(6 * CHUNK_LENGTH);
+        encoder.push_chunk(chunk);
+        encoder.run_for(PART_DURATION);
+    }
+    let newest = encoder.parts.last().unwrap();
     let lag_ms = encoder.network.now.unix_ms - newest.header.capture_time_ms;
     assert!(lag_ms <= 500, "lag_ms {lag_ms}");
 }
