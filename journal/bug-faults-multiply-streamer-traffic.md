@@ -10,6 +10,6 @@
 - **Failed attempt:** Uploading no spare copies during a broadcast left all four seeds over the limit, at 1.62 to 1.85.
 - **A second sweep:** 7 of seeds 510000 to 510599 reach 1.5 to 2.6 times (0.5.0: 6), all with a partition. In the six that were
   traced, the excess is mostly its backlog: one or two uploads of each unsaved segment.
-- **Not tried:** A message that makes a returning relay fetch the backlog from a holder, which would help only after a
-  partition has healed.
+- **A second attempt:** Receipts for repaired segments took `backlog-in-raid` from 2.25 to 1.04 times, but delayed three saves by 12 s: see
+  [recovery-under-load.md](recovery-under-load.md#still-open).
 - **Test:** `known_issue_faults_multiply_the_streamers_traffic`.

@@ -56,3 +56,5 @@ It stays open: seeds 1 to 4 of the whole scenario take 5.8, 3.9, 3.5 and 5.0 s, 
 
 **A looser ration of connections failed.** Viewers that replace control links dial 150 to 400 times a second, against a ration of 25, so a joiner can be refused for 20 s. One connection a
 second for 8 viewers, less two for each refused subscription, recovered 0.6 and 1.1 s sooner on two seeds. But in `viewers-over-cpu` established viewers were then live 92 and 95% of the time.
+
+[recovery-under-load.md](recovery-under-load.md) continues from here.

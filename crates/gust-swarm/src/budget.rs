@@ -29,6 +29,9 @@ const RETRY_RATE_PER_CHANNEL: u64 = 1;
 const MIN_RETRY_RATE: u64 = 24;
 /// Unused retries are saved for this long, which pays for replacing every upstream once.
 const RETRY_BURST: Duration = Duration::from_secs(4);
+/// The CPU load from which a relay makes no speculative retry. Each further upstream sends headers once an outage
+/// ends, which keeps a busy relay behind.
+const MAX_SPECULATION_PERCENT: u8 = 70;
 
 /// Longest pause of a publisher's backlog. It then costs a quarter of its live stream, and a pause that an
 /// overload has caused ends soon after it.
@@ -214,9 +217,11 @@ impl Budgets {
         self.retries.try_acquire(now)
     }
 
-    /// The same for a retry that is a guess. It leaves half of the budget to the others.
+    /// The same for a retry that is a guess. It leaves half of the budget to the others, and needs spare CPU time.
     pub fn try_speculative_retry(&mut self, now: Instant) -> bool {
-        self.retries.available_at() + RETRY_BURST / 2 <= now && self.try_retry(now)
+        self.cpu_percent < MAX_SPECULATION_PERCENT
+            && self.retries.available_at() + RETRY_BURST / 2 <= now
+            && self.try_retry(now)
     }
 
     /// Returns whether so much has failed lately that no retry is left.
@@ -297,8 +302,9 @@ impl Budgets {
             WorkClass::RepairDownload => 3 * MIN_OPERATION_RATE,
             _ => MIN_OPERATION_RATE,
         };
-        // Fork comparison has a deadline, and adds no lasting work.
-        if self.is_late(now) || self.is_recovering(now) && class != WorkClass::ForkComparison {
+        // These have deadlines, and add no lasting work.
+        let has_deadline = matches!(class, WorkClass::ForkComparison | WorkClass::Backlog);
+        if self.is_late(now) || self.is_recovering(now) && !has_deadline {
             return min_rate;
         }
         let spare_percent = class
@@ -364,6 +370,14 @@ mod tests {
             (550..=650).contains(&rates[0]) && rates[1] <= 150,
             "{rates:?}"
         );
+    }
+
+    #[test]
+    fn a_busy_relay_makes_only_required_retries() {
+        let mut budgets = Budgets::default();
+        assert!(budgets.try_speculative_retry(START));
+        budgets.record_cpu_load(MAX_SPECULATION_PERCENT);
+        assert!(!budgets.try_speculative_retry(START) && budgets.try_retry(START));
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod first_contact;
 mod known_issues;
 mod long_parts;
 mod lossless_recovery;
+mod recovery;
 mod renditions;
 mod rewinds;
 mod scenario_file;

@@ -226,6 +226,11 @@ impl Pool {
         } else {
             timeout
         };
+        // An overloaded relay still passes revocations on, and may accept no new connection.
+        let responsive_count =
+            self.count_links(|link| link.is_control() && link.is_responsive(now));
+        let keeps_silent = responsive_count * 2 <= self.control_link_target() && !self.is_full();
+        let is_needed = |link: &Link| keeps_silent && link.is_control() && !link.is_media();
         let is_overdue = |link: &Link| {
             let timeout = if link.is_probe {
                 probe_timeout
@@ -234,7 +239,9 @@ impl Pool {
             };
             link.is_silent_for(now, timeout)
                 && (!link.is_connected()
-                    || !is_isolated && now - self.resumed_at >= REPLY_TIMEOUT / 2)
+                    || !is_isolated
+                        && !is_needed(link)
+                        && now - self.resumed_at >= REPLY_TIMEOUT / 2)
         };
         // A second dial is redundant once the connection that it was to overtake has answered.
         let is_redundant = |link: &Link| {
