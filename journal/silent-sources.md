@@ -83,7 +83,7 @@ Most of these were tuning seeds. The overhead of that scenario rises from 1.43 t
 ## The whole of `raid.toml`
 
 Unseen seeds 5501 to 5510, one run each, on a build that also has other changes to placement and idle messages. The worst cohort's p99 is 371, 432, 438, 438, 451, 459, 467, 471, 475 and 508 ms, so **nine of ten meet 500 ms**.
-Before these changes the same seeds had 389, 489, 508, 510, 528, 528, 569, 569, 623, 709 ms: 2 of ten, so the earlier figure of two was out of date. The p99 of all viewers fell from 374 to 349 ms (geometric means).
+Before these changes the same seeds had 389, 489, 508, 510, 528, 528, 569, 569, 623, 709 ms: two of ten. On eight other seeds, the previous release met the goal five times. The p99 of all viewers fell from 374 to 349 ms (geometric means).
 The overhead was 1.232, and is 1.232.
 
 What still stands in the way:
