@@ -7,6 +7,45 @@ The current table comes first. [Earlier runs](#earlier-runs) follow, among them 
 **Questions.** No table has the default of 50 ms parts. Where does the time go then, at a tenth of the target and at the largest share that fits in 64 GB? What did the fixes to saves and keys
 cost the whole target, and what does each later change gain there? Each of these runs needs 32 idle cores, and the larger ones all of the memory, so one separate machine of that size answers them.
 
+All figures are simulated, with `--viewer-weight 4 --diagnose`, one run each. **They flatter the CPU:** real relays took [2.4 times the model's time](real-machines.md#100-machines-with-ordinary-packets).
+The smaller scenarios are `gusthaven.toml` with every count scaled and without its line `part_ms`.
+
+### Before the changes
+
+At c4f6bfad, tagged `speed-baseline`. All three keep every property. Half of the target took 44 GiB and 15 minutes, so about two thirds would fit. The whole target at 200 ms parts took 62 GiB and 25 minutes.
+
+Each cell has the ms until half, 90%, 99% and the last. The limits, for half and 99%, are [counted as before](#how-long-each-phase-took), with 150 ms less to fill a part and 25 ms less on the streamer's link at 50 ms.
+
+| Phase | Limit at 50 ms | A tenth, 50 ms, seed 20101 | Half, 50 ms, seed 20303 | Whole, 200 ms, seed 20202 |
+|---|---|---|---|---|
+| Part, capture to verified | 123, 193 | 199, 319, 502, 3,670 | 217, 356, 582, 4,358 | 414, 561, 803, 4,424 |
+| The slowest part of a session | 123, 193 | 446, 815, 1,524, 3,670 | 492, 1,016, 1,778, 4,358 | 684, 1,147, 1,942, 4,424 |
+| Join | 630, 810 | 561, 815, 1,212, 2,523 | 610, 827, 1,278, 4,489 | 618, 999, 1,499, 3,965 |
+| Start of a rewind | 395, 1,160 | 754, 1,737, 2,359, 3,211 | 737, 1,671, 2,408, 4,325 | 782, 1,696, 2,523, 3,523 |
+| Save | 118, 228 | 399, 492, 786, 3,310 | 399, 492, 791, 3,850 | 430, 528, 782, 3,604 |
+| Spread of a revocation | 45, 100 | 200, 261, 313, 643 | 136, 201, 311, 643 | 151, 216, 313, 1,065 |
+| p99 of the most distant site | | 565 | 684 | 893 |
+| p99 of raiders | | 561 | 651 | 999 |
+| p99 of the raided channel's earlier viewers | | 528 | 324 | 1,704 |
+
+The last cohort has 500 to 1,600 viewer-seconds, which is two to eight simulated viewers. One failover among them sets its p99, so it varies from 324 to 1,901 ms with the seed.
+
+| Half, 50 ms: mean ms | Latency | Filling | Propagation | Its own bytes | Queues, slow start | CPU | A request | A colluder | An earlier part |
+|---|---|---|---|---|---|---|---|---|---|
+| Up to the 90th percentile | 211 | 50 | 128 | 11 | 15 | 2 | 5 | 0 | 0 |
+| The slowest 1% | 809 | 52 | 213 | 13 | 292 | 14 | 147 | 54 | 24 |
+| The slowest 0.01% | 2,333 | 68 | 205 | 14 | 784 | 25 | 980 | 81 | 176 |
+
+| Half, 50 ms: percent of honest relays' time | Computing | Sending | Receiving | Handshakes | Disk | Idle | Uplink | Disk busy |
+|---|---|---|---|---|---|---|---|---|
+| 18 to 20 s: steady | 8.7 | 21.6 | 5.8 | 0.5 | 1.9 | 62 | 67 | 58 |
+| 26 to 28 s: raid, withholding, power loss | 7.5 | 23.9 | 6.9 | 1.9 | 1.9 | 58 | 83 | 58 |
+| 56 to 58 s: shard audits | 5.4 | 23.0 | 6.8 | 7.0 | 1.8 | 56 | 78 | 57 |
+
+- **Short parts make writes the largest use of CPU,** 22 to 24% against 12 to 15%. At 2.4 times the model, these relays would be 90 to 100% busy (extrapolated), and would [lengthen their parts](long-parts-under-load.md).
+- **The last ones are still the failures:** 317 of 371 outages over 3 s begin between 22 and 26 s. Of the parts later than 1 s at 22 s, 29% waited longest in the publisher, whose home withheld them.
+- **Colluders that delay set the 99th percentile.** 3.6% of the parts pass a colluder, and take 454 ms on average against 230.
+
 ## The whole target
 
 Simulated: `gusthaven.toml` with `--viewer-weight 4 --seed 303 --diagnose`, at 12aff010, one run on 32 cores. It has 6,000 relays, of which 1,200 collude, 30,000 channels, 1.5 million viewers and a raid of 150,000.
