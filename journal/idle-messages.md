@@ -100,3 +100,8 @@ Each relay that is shown a checkpoint needs six offers and six answers within th
 
 The bound on work is relative to the healthy rate, so the worst relay's ratio rose: from 2.3-3.3 to 3.5-5.6 here, and by up to 0.13 in eight resilience scenarios (one seed each).
 Their recovery times stayed within 0.7 s, and their live shares did not fall.
+
+### On separate machines
+
+**Question.** The kernel's packet path leads a real relay's profile, and loopback does not have it. Do real relays on separate machines receive as few messages as the simulator says, and how much CPU time does that save?
+The tenth needs 11 machines of four cores for its 600 relays, and four for the clients.
