@@ -11,6 +11,10 @@ use crate::Instant;
 const MIN_RATE_PERCENT: u32 = 120;
 /// This many parts in a row above that rate are no coincidence.
 const FULL_LINK_PART_COUNT: u8 = 3;
+/// A link is fast if it carries this multiple of the stream's rate.
+const FAST_LINK_FACTOR: u32 = 3;
+/// The media time of a backlog that measures the link. A shorter one can arrive in one read on any link.
+const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(300);
 /// The most time that fast or competing parts earn for a pause.
 pub(super) const MAX_CREDIT: Duration = Duration::from_millis(300);
 
@@ -28,6 +32,11 @@ pub(super) struct Downlink {
     /// The highest rate at which a part has followed another, in bytes a second.
     peak_rate: f32,
     is_fast: bool,
+    /// The media time of the parts that have just arrived back to back, and the time that they took.
+    backlog_duration: Duration,
+    backlog_transfer_time: Duration,
+    /// Whether the last measured backlog arrived too slowly for a fast link.
+    is_backlog_slow: bool,
 }
 
 impl Downlink {
@@ -43,7 +52,8 @@ impl Downlink {
         let interval = (now - previous_at).max(Duration::from_micros(100));
         self.peak_rate = self.peak_rate.max(length / interval.as_secs_f32());
         if arrival.length > 0 {
-            self.is_fast = self.peak_rate * arrival.duration.as_secs_f32() > 3.0 * length;
+            self.is_fast =
+                self.peak_rate * arrival.duration.as_secs_f32() > FAST_LINK_FACTOR as f32 * length;
         }
         if now - previous_at <= get_transfer_limit(arrival.duration) {
             let is_run = std::mem::replace(&mut self.saturated_at, now) == previous_at;
@@ -51,6 +61,15 @@ impl Downlink {
                 (self.prompt_count * u8::from(is_run) + 1).min(FULL_LINK_PART_COUNT);
             if self.prompt_count == FULL_LINK_PART_COUNT {
                 self.transfer_time = now - previous_at;
+            }
+            if !is_run {
+                (self.backlog_duration, self.backlog_transfer_time) = Default::default();
+            }
+            self.backlog_duration += arrival.duration;
+            self.backlog_transfer_time += interval;
+            if self.backlog_duration >= MIN_BACKLOG_DURATION {
+                self.is_backlog_slow =
+                    self.backlog_transfer_time * FAST_LINK_FACTOR > self.backlog_duration;
             }
         }
     }
@@ -65,9 +84,10 @@ impl Downlink {
         self.transfer_time
     }
 
-    /// Returns whether some two parts have arrived at over three times the stream's current rate.
+    /// Returns whether some two parts have arrived at over three times the stream's current rate,
+    /// and the last backlog has not refuted that.
     pub fn is_fast(&self) -> bool {
-        self.is_fast
+        self.is_fast && !self.is_backlog_slow
     }
 
     /// Returns whether parts have lately arrived back to back.
@@ -101,4 +121,35 @@ impl Downlink {
 /// Returns the longest time in which a usable link carries a part of `duration`.
 pub(super) fn get_transfer_limit(duration: Duration) -> Duration {
     duration * 100 / MIN_RATE_PERCENT
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_log::Position;
+
+    use super::*;
+
+    /// Returns whether a link counts as fast after two parts in one read, and then a backlog at `interval_ms`.
+    fn is_fast_after_backlog(interval_ms: u64) -> bool {
+        let (mut downlink, mut now) = (Downlink::default(), Instant::default());
+        for interval_ms in [1000, 0].into_iter().chain([interval_ms; 10]) {
+            now += Duration::from_millis(interval_ms);
+            let arrival = Arrival {
+                position: Position::default(),
+                next_position: Position::default(),
+                length: 6000,
+                duration: Duration::from_millis(50),
+                announced_at: now,
+                is_new: true,
+            };
+            downlink.record_part(now, &arrival, false);
+        }
+        downlink.is_fast()
+    }
+
+    #[test]
+    fn slow_backlog_refutes_two_parts_in_one_read() {
+        assert!(!is_fast_after_backlog(33));
+        assert!(is_fast_after_backlog(5));
+    }
 }

@@ -128,9 +128,9 @@ impl Scheduler {
 
     /// Returns a standby that has steadily announced parts `min_gain` before the source delivered them.
     pub fn find_earlier_standby(&self, now: Instant, min_gain: Duration) -> Option<ConnectionId> {
-        let source = self
-            .source()
-            .filter(|_| self.is_settled() && !self.downlink.is_full(now))?;
+        let source = self.source().filter(|_| {
+            self.is_settled() && self.downlink.is_fast() && !self.downlink.is_full(now)
+        })?;
         let limit = source
             .get_steady_lateness()?
             .checked_sub(min_gain + self.downlink.transfer_time())?;
