@@ -87,10 +87,17 @@ fn acknowledge_parts(network: &mut LiveNetwork, client: Client, part_count: usiz
     }
 }
 
+/// Returns whether `client` is connected, and has the `Sent` that follows the segment's five parts.
 fn has_segment(network: &LiveNetwork, client: Client) -> bool {
-    let is_sent =
-        |message: &Message| matches!(message, Message::Archive(ArchiveMessage::Sent { .. }));
-    network.is_connected(client) && network.get_messages(client).iter().any(is_sent)
+    let mut part_count = 0;
+    let is_last_sent = |message: &Message| {
+        part_count += usize::from(matches!(
+            message,
+            Message::Archive(ArchiveMessage::Data { .. })
+        ));
+        part_count == 5 && matches!(message, Message::Archive(ArchiveMessage::Sent { .. }))
+    };
+    network.is_connected(client) && network.get_messages(client).iter().any(is_last_sent)
 }
 
 #[test]
