@@ -62,6 +62,9 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Renditions under one chain of headers](renditions.md)
 - [Choosing a rendition](rendition-switching.md)
 - [Channels with four or five malicious homes](malicious-homes.md)
+- [Taking over from a silent source](silent-sources.md)
+- [Load by bandwidth](load-by-bandwidth.md)
+- [Why viewers with an honest path stall](stalls-with-an-honest-path.md)
 
 ## Outages and overload
 
@@ -73,6 +76,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Rewinds that played nothing for 10 s](rewinds-at-scale.md)
 - [Saves took minutes to resume after a CPU overload](recovery-from-cpu-overload.md)
 - [Long parts while the homes lack CPU time](long-parts-under-load.md)
+- [Recovery under load](recovery-under-load.md)
 
 ## The publisher
 
@@ -97,6 +101,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Fetch latency with faulty homes](fetch-latency.md)
 - [Fetch throughput](fetch-throughput.md)
 - [One clock for retention, repair and the handover](one-retention-clock.md)
+- [Rewinds get a share of the uplink](rewinds-share-the-uplink.md)
 
 ## Cost of a relay
 
@@ -106,6 +111,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [One connection for each peer?](shared-connections.md)
 - [Messages without video](idle-messages.md)
 - [The cost of a process's start](process-start.md)
+- [What a viewer's other connections cost](viewer-cost.md)
 
 ## Video
 
@@ -117,6 +123,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Tracks and formats that change after the header](one-header-for-files-and-pipes.md)
 - [Clip export](clip-export.md)
 - [The time and memory of an export](export-speed.md)
+- [One timeline for a source](one-timeline.md)
 
 ## Browsers and the directory
 

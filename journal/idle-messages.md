@@ -105,3 +105,16 @@ Their recovery times stayed within 0.7 s, and their live shares did not fall.
 
 **Question.** The kernel's packet path leads a real relay's profile, and loopback does not have it. Do real relays on separate machines receive as few messages as the simulator says, and how much CPU time does that save?
 The tenth needs 11 machines of four cores for its 600 relays, and four for the clients.
+
+Real, c4f6bfad against 973a6023, alternating twice with seed 601, and round trips of 90 to 230 ms between four sites. All four runs kept every property, with viewers 100% live.
+
+| | c4f6bfad | 973a6023 |
+|---|---|---|
+| CPU seconds of the 11 relay machines for a whole run, from `/proc/stat`, with their kernels and tunnels | 1,687; 1,610 | 1,380; 1,288 |
+| Part p99, ms | 557; 541 | 528; 492 |
+| Worst cohort p99, ms | 639; 627 | 623; 623 |
+| Slowest revocation, ms | 181; 193 | 272; 483 |
+| Slowest proof, ms | 307; 213 | 223; 483 |
+
+**The machines need 19% less CPU time,** where the model gave 21 to 23%. The slowest revocation was later in both runs, which the simulator does not show, and which was not traced.
+**The counts of messages are lost:** the reports were too large to copy, and we noticed that only after giving up the machines. The machines cost 9 core-hours.

@@ -849,3 +849,18 @@ A model that wrote none of them read every change since `d71aad3f` to an existin
 | The test of a new authority also moves `authority.compared` | Accepted. That is the documented upgrade step, and the assertions stand |
 | The expected failure of a rewind after a vouch for a standby became a test | The same assertions |
 | That bug's script was rerun with `--gap-timeout 5s` | Not accepted as its rerun: with the default, the rewind still waited after 20 s. A vouched segment that no relay holds delays a rewind, and no test shows that |
+
+## From c4f6bfad, the work on speed
+
+A model tester who had not written the change gave each verdict, unless the row says otherwise.
+
+| Change | Verdict |
+|---|---|
+| The model's checker accepts a vouched junction, a kept tail, pending video and a side that lost its disks | Less strict at first, in three of the four. They were tightened as the tester asked, and not read again |
+| The slow readers acknowledge as real clients do | Justified. Any `Sent` then counted as the segment's end, so the test now requires the last |
+| The expected failure of a saturated pause also judges saves | A stricter promise, but the expected failure is easier to satisfy |
+| In `count_gossip_before_a_fork`, the dropping homes are honest as contacts | **Weaker, and kept over that objection.** The count depended on whether both origins drew a dropping contact, and was 17 of 20 then. `contacts_that_answer_no_offer_are_replaced_in_time` has dropping contacts |
+| `repeated_want_is_answered_once` ignores gossip. The substitute's test expects one home fewer. The starvation's expected failure became a test | As strict |
+| The probe times of an unanswered request follow the new schedule. The spool's listing skips spread files | Not checked by a second reader |
+| An MPEG-TS picture is yielded with the first packet of the next, not with its own last. Five expected failures of ingest became tests | Not checked by a second reader. The old test required the guess that lost pictures |
+| The expected failure of long round trips has seed 2 | Not checked by a second reader. Seed 1 began to pass, and seeds 2 to 7 show the bug |
