@@ -859,7 +859,7 @@ A model tester who had not written the change gave each verdict, unless the row 
 | The model's checker accepts a vouched junction, a kept tail, pending video and a side that lost its disks | Less strict at first, in three of the four. They were tightened as the tester asked, and not read again |
 | The slow readers acknowledge as real clients do | Justified. Any `Sent` then counted as the segment's end, so the test now requires the last |
 | The expected failure of a saturated pause also judges saves | A stricter promise, but the expected failure is easier to satisfy |
-| In `count_gossip_before_a_fork`, the dropping homes are honest as contacts | **Weaker, and kept over that objection.** The count depended on whether both origins drew a dropping contact, and was 17 of 20 then. `contacts_that_answer_no_offer_are_replaced_in_time` has dropping contacts |
+| In `count_gossip_before_a_fork`, the dropping homes are honest as contacts | **Weaker.** The original fault is back in the test of substitutes. The other test misses its count with it, although the fork is found, and is now an expected failure beside the narrower test. Its author traced that to both origins drawing a dropping contact |
 | `repeated_want_is_answered_once` ignores gossip. The substitute's test expects one home fewer. The starvation's expected failure became a test | As strict |
 | The probe times of an unanswered request follow the new schedule. The spool's listing skips spread files | Not checked by a second reader |
 | An MPEG-TS picture is yielded with the first packet of the next, not with its own last. Five expected failures of ingest became tests | Not checked by a second reader. The old test required the guess that lost pictures |

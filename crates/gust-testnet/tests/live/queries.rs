@@ -218,7 +218,7 @@ fn lasting_gossip_takes_four_offers_a_second_and_still_finds_a_fork() {
 
 /// Shows a checkpoint every 5 s for 120 s after `absent_ranks` have stopped, and then two rivals to different relays.
 /// Returns how many of the 20 checkpoints before the rivals were gossiped.
-fn count_gossip_before_a_fork(absent_ranks: &[usize]) -> usize {
+fn count_gossip_before_a_fork(absent_ranks: &[usize], drops_as_contact: bool) -> usize {
     let mut network = LiveNetwork::new(RELAY_COUNT as u64);
     let mut encoders = [0, 1].map(|variant| network.add_encoder([], variant));
     let origin = find_origin(&network);
@@ -226,7 +226,11 @@ fn count_gossip_before_a_fork(absent_ranks: &[usize]) -> usize {
     let other_origin = (0..origin)
         .rfind(|rank| !absent_ranks.contains(rank))
         .unwrap();
-    network.drop_witnessed_offers((0..HOME_COUNT).filter(|rank| !absent_ranks.contains(rank)));
+    let dropping_ranks = (0..HOME_COUNT).filter(|rank| !absent_ranks.contains(rank));
+    match drops_as_contact {
+        true => network.drop_offers(dropping_ranks),
+        false => network.drop_witnessed_offers(dropping_ranks),
+    }
     let mut positions = BTreeSet::new();
     for index in 0..650 {
         let headers = (encoders.each_mut()).map(|encoder| encoder.sign_part(network.now()).header);
@@ -262,7 +266,7 @@ fn count_gossip_before_a_fork(absent_ranks: &[usize]) -> usize {
 fn substitutes_replace_gossip_for_homes_that_stay_absent() {
     for absent_count in [3, 5] {
         // To a new contact the silence is new, so a lane sometimes fails for a few checkpoints.
-        let count = count_gossip_before_a_fork(&Vec::from_iter(0..absent_count));
+        let count = count_gossip_before_a_fork(&Vec::from_iter(0..absent_count), true);
         assert!(count <= 8, "{count} of 20 with {absent_count} absent");
     }
 }
@@ -270,7 +274,15 @@ fn substitutes_replace_gossip_for_homes_that_stay_absent() {
 #[test]
 fn gossip_continues_while_the_substitutes_are_absent_too() {
     let absent_ranks = Vec::from_iter((0..20).filter(|rank| rank % HOME_COUNT < 3));
-    assert!(count_gossip_before_a_fork(&absent_ranks) >= 19);
+    assert!(count_gossip_before_a_fork(&absent_ranks, false) >= 19);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_dropping_contacts_hide_absent_homes_from_gossip() {
+    let absent_ranks = Vec::from_iter((0..20).filter(|rank| rank % HOME_COUNT < 3));
+    let count = count_gossip_before_a_fork(&absent_ranks, true);
+    assert!(count >= 19, "known issue: {count} of 20");
 }
 
 #[test]
