@@ -17,4 +17,13 @@ Real, the mean share of the stream that 30 viewers played in six runs, with as m
 
 Correcting only the test for a fast link gained nothing in a run of five viewers.
 
+**Cost.** Simulated, the worst cohort's p99 of `raid.toml` in ms, on the unseen seeds 8801 to 8810. The fix loses three seeds, and with them the goal of eight.
+A backlog that a busy relay sends slowly probably refutes a fast link too, until the next backlog. That was not traced.
+
+| Build | Seeds | At most 500 |
+|---|---|---|
+| c4f6bfad | 430, 502, 416, 514, 651, 582, 465, 459, 532, 424 | 5 |
+| c9b5ab09, before the fix | 371, 463, 406, 434, 489, 453, 434, 426, 446, 403 | 10 |
+| With the fix | 389, 442, 412, 520, 639, 467, 506, 428, 473, 401 | 7 |
+
 **Open.** Every build, 0.6.0 included, loses about a quarter of this stream, because the older hedges flood the link too. A test in virtual time needs keyframes in the lab's streams.

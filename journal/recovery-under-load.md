@@ -45,6 +45,8 @@ Recovery in seconds. The last column also has other changes of the same days, an
 | `surge-and-raid` | Never | 0, 0.7, 0, 0 |
 | `pause-saturated` | Never at c4f6bfad | 4.2, 3.3, 4.2 on seeds 101 to 103, and **17.7** on seed 1 |
 
+At 5526ee55, seeds 8801 and 8802 gave 3.9 and 4.7 s for `starve-most`, 2.9 and 2.9 s for `power-loss`, and 2.7 and **8.8** s for `surge-and-raid`. The last was not traced.
+
 On real processes, a power loss of 15 lightly loaded relays with 150 viewers took 3.3 s at c4f6bfad and 3.6 s now, one run each. That shows no gain, and does not reproduce the 6.8 s of
 [60 machines](real-machines.md), which were not run again.
 

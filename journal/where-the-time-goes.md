@@ -1,6 +1,6 @@
 # Where the time goes
 
-The current table comes first. [Earlier runs](#earlier-runs) follow, among them 6,000 real relays.
+The current tables come first. [Those of 0.6.0](#the-whole-target) and [earlier runs](#earlier-runs) follow, among them 6,000 real relays.
 
 ## Default parts
 
@@ -45,6 +45,68 @@ The last cohort has 500 to 1,600 viewer-seconds, which is two to eight simulated
 - **Short parts make writes the largest use of CPU,** 22 to 24% against 12 to 15%. At 2.4 times the model, these relays would be 90 to 100% busy (extrapolated), and would [lengthen their parts](long-parts-under-load.md).
 - **The last ones are still the failures:** 317 of 371 outages over 3 s begin between 22 and 26 s. Of the parts later than 1 s at 22 s, 29% waited longest in the publisher, whose home withheld them.
 - **Colluders that delay set the 99th percentile.** 3.6% of the parts pass a colluder, and take 454 ms on average against 230.
+
+### After the changes
+
+At c9b5ab09, which lacks only [the fix for slow links](bug-trials-flood-a-slow-link.md). That fix gives back part of the gain in `raid.toml`, and was not run at this size.
+The changes are [the faster failover](silent-sources.md), [load by bandwidth](load-by-bandwidth.md), [the readers' share](rewinds-share-the-uplink.md), [recovery](recovery-under-load.md) and [fewer idle messages](idle-messages.md).
+**The model changed too:** its saturated uplinks had sent only 92%. At 60 relays, that correction alone lowered the p99 by 33 ms, which is all of the gain below for all viewers.
+
+The whole target at 200 ms parts and seed 20202 keeps every property. Half, 90%, 99% and the last, in ms:
+
+| Phase | Limit | Before | After |
+|---|---|---|---|
+| Part, capture to verified | 298, 368 | 414, 561, 803, 4,424 | 414, 553, 770, 3,998 |
+| The slowest part of a session | 298, 368 | 684, 1,147, 1,942, 4,424 | 680, 1,057, 1,761, 3,998 |
+| Join | 630, 810 | 618, 999, 1,499, 3,965 | 618, 999, 1,466, 3,539 |
+| Start of a rewind | 395, 1,160 | 782, 1,696, 2,523, 3,523 | 786, 1,581, 2,425, 3,572 |
+| Save | 143, 253 | 430, 528, 782, 3,604 | **465, 614, 868,** 3,506 |
+| Spread of a revocation | 45, 100 | 151, 216, 313, 1,065 | 152, 218, 313, 815 |
+| p99 of the most distant site; raiders; the raided channel's earlier viewers | | 893; 999; 1,704 | 844; 950; 1,270 |
+| Outages over 3 s; rewinds that stall over 5 s | | 1,049; 5 | 537; 0 |
+| Parts that never play after a viewer's first | | 3,135 | 75 |
+| Overhead | | 1.119 | **1.132** |
+| Messages that relays receive from 44 to 50 s, millions a second | | 10.7 | **11.0** |
+
+| After: mean ms | Latency | Filling | Propagation | Its own bytes | Queues, slow start | CPU | A request | A colluder | An earlier part |
+|---|---|---|---|---|---|---|---|---|---|
+| Up to the 90th percentile | 406 | 200 | 134 | 36 | 34 | 2 | 0 | 0 | 0 |
+| The slowest 1% | 946 | 200 | 268 | 37 | 272 | 8 | 92 | 53 | 18 |
+| The slowest 0.01% | 2,469 | 200 | 207 | 36 | 756 | 15 | 976 | 77 | 202 |
+
+| After: percent of honest relays' time | Computing | Sending | Receiving | Handshakes | Disk | Idle | Uplink | Disk busy |
+|---|---|---|---|---|---|---|---|---|
+| 18 to 20 s: steady | 7.8 | 12.9 | 5.2 | 0.5 | 1.7 | 72 | 63 | 53 |
+| 26 to 28 s: raid, withholding, power loss | 6.7 | 15.8 | 6.3 | 1.9 | 1.6 | 68 | 87 | 41 |
+| 56 to 58 s: shard audits | 5.8 | 14.9 | 6.2 | 7.5 | 1.3 | 64 | 76 | 34 |
+
+A tenth at 50 ms parts keeps every property on seeds 20101 to 20103. The p99 is 489, 541 and 496 ms, and the worst cohort's **553, 831 and 549** ms against a goal of 500. Seed 20101 had 502 and 565 ms before.
+
+Two runs had earlier states of these changes, with the shared backlog that was [later undone](load-by-bandwidth.md#the-shared-backlog-was-undone), so they flatter full uplinks.
+
+- **Seed 707,** which 0.6.0 failed by two rewinds, keeps every property. Its p99 is 811 ms against 889, its worst cohort's 901 against 1,012, and its joins' 1,581 against 1,622.
+- **`event-3m`,** seed 501: all are live up to 2.26 million viewers, against 2.04, and 99.99% at 2.30 million. Established viewers are live for 98.6% of the whole run, against 97.5%.
+
+**Real processes show no clear gain.** `raid.toml` with seed 7701 ran alternately on 32 cores, whose host delayed them unevenly. All six runs keep every property.
+
+| | c4f6bfad | c9b5ab09 |
+|---|---|---|
+| Seconds for which the host delayed the CPUs | 514, 484, 60 | 283, 24, 175 |
+| Part p50, ms | 264, 266, 191 | 186, 172, 162 |
+| Worst cohort p99, ms | 1,106, 995, 586 | 602, **1,196**, 479 |
+| Relay CPU-s/GB | 17.4, 16.6, 16.7 | 16.3, 16.2, 17.2 |
+| `compare`, all of a viewer's connections over 16 s, CPU-s/GB | 1.04, 0.88, 0.82 | 1.02, 0.94, 0.92 |
+
+The worst run had the quietest host, and was not traced.
+
+### What stands in the way now
+
+- **740 ms.** Even the nearest site has 737 ms. In the slowest 1%, filling and propagation are 468 ms, against a limit of 368 for the whole: a part takes three to five hops, and a raid's parts can enter at a home on another continent.
+  Queues add 272 ms, and 392 for raiders. At 26 s the uplinks are 87% full, and 56% of the parts later than 1 s waited longest for the last relay's.
+- **The failure at the peak** still begins 501 of the 537 long outages. A second push to every viewer halves the late parts, but [needs twice the uplinks](silent-sources.md#a-second-source-that-pushes-all-the-time).
+- **Messages.** At the full load the idle links are not the cost. Headers, checkpoints, load reports and fork offers are 6.6 of the 11 million a second, and parts 1.2. Load reports rose from 0.70 to 0.94 million, which was not traced.
+
+The machines for these runs cost 66 core-hours.
 
 ## The whole target
 
