@@ -110,6 +110,22 @@ At 497 KB, with a verifier of 383,080 bytes, these were tried, each by itself:
 | LLVM's inlining thresholds at 0 | 381,188 | No: it would slow verification |
 | `-Zinline-mir=no -Zlocation-detail=none` | 383,020 | No |
 
+At 494 KB, with a verifier of 380,236 bytes, a profile showed no large item that a player does not need: the viewer's session has 10% of the code, and
+B-trees 6%. What was left was to compress better. Binaryen 134, without inlining of single callers and with the functions sorted by name:
+
+| Option | Verifier, bytes | Taken |
+|---|---|---|
+| Only the sorting by name | 377,108 | Yes |
+| Sorting by use, which shortens the calls | 382,480 | No |
+| `-Oz --merge-similar-functions` | 372,444 | Yes |
+| With `--flatten --rereloop`, and `-Oz` twice | 369,952 | Yes |
+| With `--low-memory-unused` | 367,144 | Yes |
+| `--gufa` | 130 fewer | No |
+| SIMD in every crate, and `-Zfmt-debug=shallow` | 1,080 fewer | No |
+
+A minified style sheet and template save another 2,374 bytes. Verifying a recording of 6.4 MB in Node took 202 to 239 ms of CPU before and 200 to 242 ms after
+(six alternating runs each). The build takes 40 s longer, and Binaryen adds 110 MB to `node_modules`.
+
 ## Firefox
 
 - A picture that lasts an hour, which lets Chromium play audio under a still picture, froze Firefox for
