@@ -40,9 +40,6 @@ pub struct PublisherState {
     /// The relays on which another copy of this state may have continued those broadcasts. See [`Self::mark_copied`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub possible_holders: Vec<RelayId>,
-    /// The creation time of the file that this state was written to. A copy of that file has another.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub file_created_at_ns: Option<i64>,
 }
 
 /// Describes the file of a spread segment, which is kept beside the spool.
@@ -131,8 +128,8 @@ pub struct MemoryDisk {
 }
 
 impl PublisherState {
-    /// Notes that this state is a copy, such as a restored backup. The original may have saved further video on any of
-    /// `relays`, without a record that names them.
+    /// Notes that this state may be older than its run's last, as a restored backup is. The original may have saved further
+    /// video on any relay of the storage order, without a record that names it.
     pub fn mark_copied(&mut self) {
         if self.possible_holders.is_empty() {
             self.possible_holders = self.list_relay_ids();
@@ -242,11 +239,6 @@ impl MemoryDisk {
             DiskRequest::RemoveSpread(file) => drop(self.spread_files.remove(&file.sequence)),
         }
         None
-    }
-
-    /// See [`PublisherState::mark_copied`].
-    pub fn mark_copied(&mut self) {
-        self.state.mark_copied();
     }
 
     /// Removes every journal entry.

@@ -1,6 +1,8 @@
 //! A publisher with its encoder and its state directory.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use gust_log::Part;
@@ -21,6 +23,9 @@ pub struct Spool {
     /// The segments that a power loss damages.
     unsynced_sequences: BTreeSet<u64>,
     empty_sequences: BTreeSet<u64>,
+    /// The number of this state's write, and that of the newest in any clone, which the machine's memory holds.
+    write_number: u64,
+    newest_write_number: Arc<AtomicU64>,
 }
 
 /// One run of `gust publish`, whose encoder offers a short, unique chunk every 200 ms.
@@ -39,20 +44,19 @@ pub struct Streamer {
 }
 
 impl Spool {
-    /// Empties the file of each segment that is not synced, as a power loss can.
+    /// Empties the file of each segment that is not synced, as a power loss can, and clears the machine's memory.
     pub fn lose_power(&mut self) {
-        for sequence in std::mem::take(&mut self.unsynced_sequences) {
-            (self.disk).execute_request(DiskRequest::RemoveSegment(sequence));
-            self.empty_sequences.insert(sequence);
-        }
+        self.erase_segments([]);
+        *self = self.copy_files();
     }
 
     /// Returns a copy of the files, which a publisher recognizes as one. It takes a clone, like a snapshot of the
-    /// disk, for the original.
+    /// disk, for the original until that writes a newer state.
     pub fn copy_files(&self) -> Self {
-        let mut copy = self.clone();
-        copy.disk.mark_copied();
-        copy
+        Self {
+            newest_write_number: Arc::new(AtomicU64::new(self.write_number + 1)),
+            ..self.clone()
+        }
     }
 
     /// Removes the journal, as if a full disk had refused it.
@@ -63,15 +67,22 @@ impl Spool {
     /// Empties the files of the segments with `sequences`, as a fault of the disk can.
     pub fn erase_segments(&mut self, sequences: impl IntoIterator<Item = u64>) {
         self.unsynced_sequences.extend(sequences);
-        self.lose_power();
+        for sequence in std::mem::take(&mut self.unsynced_sequences) {
+            (self.disk).execute_request(DiskRequest::RemoveSegment(sequence));
+            self.empty_sequences.insert(sequence);
+        }
     }
 
     /// Returns what a starting publisher finds.
     pub fn load_state(&self) -> StoredState {
-        StoredState {
-            unreadable_sequences: self.empty_sequences.iter().copied().collect(),
-            ..self.disk.load_state()
+        let mut stored = self.disk.load_state();
+        stored.unreadable_sequences = self.empty_sequences.iter().copied().collect();
+        if self.write_number != self.newest_write_number.load(Ordering::Relaxed)
+            && !stored.state.unsettled_broadcasts.is_empty()
+        {
+            stored.state.mark_copied();
         }
+        stored
     }
 
     /// Returns the parts that were moved to a local recording.
@@ -84,6 +95,9 @@ impl Spool {
             DiskRequest::AppendPart(part) => {
                 (self.unsynced_sequences).insert(part.header.position.sequence);
                 self.empty_sequences.remove(&part.header.position.sequence);
+            }
+            DiskRequest::WriteState(_) => {
+                self.write_number = self.newest_write_number.fetch_add(1, Ordering::Relaxed) + 1;
             }
             DiskRequest::SyncSegment(sequence) => {
                 self.unsynced_sequences.remove(sequence);

@@ -15,7 +15,7 @@ use gust_wire::Network;
 
 use super::journal_files::{JournalWriter, read_journal};
 use super::spread_directory::SpreadDirectory;
-use super::sync_thread::{SyncRequest, SyncThread, read_creation_time};
+use super::sync_thread::{SyncRequest, SyncThread, is_newest_state};
 use crate::files::{FileErrorKind, TomlFile};
 
 /// A segment file is this magic, the version, and the postcard encoding of each part. Signatures
@@ -298,9 +298,7 @@ impl StateDirectory {
             }
             Err(error) => return Err(io::Error::other(error)),
         };
-        if let Some(created_at_ns) = state.file_created_at_ns.take()
-            && read_creation_time(&File::open(&self.state_path)?) != Some(created_at_ns)
-        {
+        if !state.unsettled_broadcasts.is_empty() && !is_newest_state(&self.state_path)? {
             state.mark_copied();
         }
         if state.is_consistent() {

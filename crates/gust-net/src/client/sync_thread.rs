@@ -2,13 +2,14 @@
 //! queue up are merged, so a slow disk neither delays the appends nor falls further behind.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use gust_publisher::PublisherState;
 
@@ -16,6 +17,8 @@ use crate::files::{Overwrite, TomlFile, write_atomically_with};
 
 /// A round that takes longer is reported.
 const SLOW_ROUND_DURATION: Duration = Duration::from_secs(3);
+/// A file system in memory, which no snapshot of a disk includes and no reboot preserves.
+const MARKER_DIRECTORY: &str = "/dev/shm";
 
 pub(super) enum SyncRequest {
     WriteState(PublisherState),
@@ -68,23 +71,37 @@ impl SyncThread {
     }
 }
 
-/// Returns the Unix time in nanoseconds at which `file` was created, if its file system records that.
-pub(super) fn read_creation_time(file: &File) -> Option<i64> {
-    let created_at = file.metadata().ok()?.created().ok()?;
-    let since_epoch = created_at.duration_since(UNIX_EPOCH).ok()?;
-    since_epoch.as_nanos().try_into().ok()
+/// Returns the path of the empty file that exists while the state file with `metadata` is the newest one written.
+fn get_marker_path(metadata: &Metadata) -> PathBuf {
+    let (inode, seconds, nanoseconds) = (metadata.ino(), metadata.mtime(), metadata.mtime_nsec());
+    Path::new(MARKER_DIRECTORY).join(format!("gust-state-{inode}-{seconds}.{nanoseconds}"))
 }
 
-/// Writes `state` with the creation time of its file, unless a copy of that could not close any broadcast.
+/// Returns whether the state at `path` is known to be the last that its run wrote. A copy, a restored snapshot and
+/// the state after a reboot are not.
+pub(super) fn is_newest_state(path: &Path) -> io::Result<bool> {
+    let metadata = fs::metadata(path)?;
+    let marker = fs::symlink_metadata(get_marker_path(&metadata));
+    Ok(marker.is_ok_and(|marker| marker.uid() == metadata.uid()))
+}
+
+/// Writes `state`, with a marker if the next run could close a broadcast. A failed write also outdates the old file.
 fn write_state(state: PublisherState, path: &Path) -> io::Result<()> {
-    let has_unsettled = !state.unsettled_broadcasts.is_empty();
-    write_atomically_with(path, 0o644, Overwrite::Allow, |file| {
-        let state = PublisherState {
-            file_created_at_ns: read_creation_time(file).filter(|_| has_unsettled),
-            ..state
-        };
-        file.write_all(state.encode_text()?.as_bytes())
-    })
+    let old_marker = fs::metadata(path).ok().as_ref().map(get_marker_path);
+    let mut new_marker = None;
+    let result = write_atomically_with(path, 0o644, Overwrite::Allow, |file| {
+        file.write_all(state.encode_text()?.as_bytes())?;
+        let marker = get_marker_path(&file.metadata()?);
+        // Without a marker, the next run only asks more relays.
+        if !state.unsettled_broadcasts.is_empty() && File::create_new(&marker).is_ok() {
+            new_marker = Some(marker);
+        }
+        Ok(())
+    });
+    for marker in (old_marker.into_iter()).chain(new_marker.filter(|_| result.is_err())) {
+        let _ = fs::remove_file(marker);
+    }
+    result
 }
 
 fn lock_removals(removals: &PendingRemovals) -> MutexGuard<'_, BTreeSet<PathBuf>> {

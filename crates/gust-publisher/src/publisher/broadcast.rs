@@ -340,7 +340,6 @@ impl Publisher {
             paired_at_seconds: self.state.paired_at_seconds,
             unsettled_broadcasts: self.state.unsettled_broadcasts.clone(),
             possible_holders: self.state.possible_holders.clone(),
-            file_created_at_ns: None,
         };
         if self.state != state {
             self.state = state;

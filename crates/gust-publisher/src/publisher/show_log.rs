@@ -352,7 +352,8 @@ impl ShowLog {
                 || self.recovered_serial < floor
                 || (entry.content.progress.iter_runs()).all(|(_, state)| state != SaveState::Saved);
             match entry.content.state {
-                _ if has_successor(&entry.content) => {}
+                _ if has_successor(&entry.content)
+                    || findings.unconfirmed_broadcasts.contains(&id) => {}
                 BroadcastState::Interrupted => entry.content.state = BroadcastState::Aborted,
                 BroadcastState::Open if is_end_known => {
                     let later_starts = (known_ids.iter()).map(|(_, other)| other.first_sequence);

@@ -289,7 +289,7 @@ fn a_spread_file_outlasts_its_segment_and_a_restart_until_it_is_removed() {
 }
 
 #[test]
-fn a_copy_of_the_state_file_is_recognized() {
+fn a_copy_or_a_snapshot_of_the_state_file_is_recognized() {
     let root = tempfile::tempdir().unwrap();
     let (mut directory, _) = open_directory(root.path(), 0);
     let (path, relay) = (directory.state_path.clone(), gust_log::RelayId([1; 32]));
@@ -311,29 +311,40 @@ fn a_copy_of_the_state_file_is_recognized() {
         title: String::new(),
         listing: None,
     };
-    directory.execute_request(DiskRequest::WriteState(PublisherState {
+    let request = DiskRequest::WriteState(PublisherState {
         relays: vec![gust_wire::Contact {
             id: Some(relay),
             address: "relay.example:4100".into(),
         }],
         unsettled_broadcasts: vec![record],
         ..PublisherState::default()
-    }));
+    });
+    directory.execute_request(request.clone());
     directory.close();
-    let (directory, stored) = open_directory(root.path(), 0);
+    let (mut directory, stored) = open_directory(root.path(), 0);
     assert_eq!(stored.state.possible_holders, []);
 
-    // Creation times have the resolution of the kernel's tick.
-    let get_time = |path: &Path| read_creation_time(&File::open(path).unwrap());
-    let copy_path = path.with_extension("copy");
-    while get_time(&path).is_some() {
-        fs::copy(&path, &copy_path).unwrap();
-        if get_time(&copy_path) != get_time(&path) {
-            fs::rename(&copy_path, &path).unwrap();
-            return assert_eq!(directory.read_state().unwrap().possible_holders, [relay]);
-        }
-        fs::remove_file(&copy_path).unwrap();
+    // Like a snapshot, a hard link preserves the inode and its times.
+    let (snapshot_path, copy_path) = (path.with_extension("snapshot"), path.with_extension("copy"));
+    fs::hard_link(&path, &snapshot_path).unwrap();
+    fs::copy(&path, &copy_path).unwrap();
+    directory.execute_request(request);
+    directory.close();
+    let (mut directory, stored) = open_directory(root.path(), 0);
+    assert_eq!(stored.state.possible_holders, []);
+    let newest_path = path.with_extension("newest");
+    fs::rename(&path, &newest_path).unwrap();
+    for restored_path in [snapshot_path, copy_path] {
+        fs::rename(restored_path, &path).unwrap();
+        assert_eq!(directory.read_state().unwrap().possible_holders, [relay]);
     }
+
+    // A state without unsettled broadcasts removes the marker.
+    fs::hard_link(&newest_path, path.with_extension("link")).unwrap();
+    fs::rename(path.with_extension("link"), &path).unwrap();
+    directory.execute_request(DiskRequest::WriteState(PublisherState::default()));
+    directory.close();
+    assert!(!is_newest_state(&newest_path).unwrap() && !is_newest_state(&path).unwrap());
 }
 
 #[test]

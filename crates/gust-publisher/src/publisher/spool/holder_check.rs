@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastId, BroadcastRecord, BroadcastState, ChannelId, Hash, NetworkId, Part, Position,
-    Progress, RECORD_LIFETIME, Rejection, RelayId, SAVED_DOMAIN_COUNT, SaveState, SignedHeader,
-    Statement, count_domains,
+    Advertisement, BroadcastId, BroadcastRecord, BroadcastState, ChannelId, Hash, NetworkId, Part,
+    Position, Progress, RECORD_LIFETIME, Rejection, RelayId, SAVED_DOMAIN_COUNT, SaveState,
+    SignedHeader, Statement, count_domains,
 };
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, Outbox, SegmentId,
@@ -53,8 +53,10 @@ pub(super) struct HolderCheck {
     last_holders: BTreeMap<BroadcastId, BTreeSet<RelayId>>,
     /// The relays that the last run knew, any of which could have become a holder after the state was written.
     possible_holders: Vec<RelayId>,
-    /// The state is a copy, whose original may have run on.
+    /// The state may be a copy, whose original has run on.
     is_copied: bool,
+    /// It is, and `possible_holders` still lacks the ranks beyond those that the state names.
+    needs_whole_order: bool,
     /// The broadcasts whose end, or one of whose segments, only the holders can confirm.
     doubtful_broadcasts: BTreeSet<BroadcastId>,
     /// Their holders that have yet to answer.
@@ -97,6 +99,8 @@ pub(in crate::publisher) struct Findings {
     pub stated_sequences: BTreeSet<u64>,
     /// Those that relays in three domains list, and the lost ones that a statement calls saved.
     pub saved_sequences: BTreeSet<u64>,
+    /// The broadcasts whose silent holders were not awaited because of their age. Their end is unknown.
+    pub unconfirmed_broadcasts: BTreeSet<BroadcastId>,
 }
 
 impl HolderCheck {
@@ -150,6 +154,7 @@ impl HolderCheck {
                 false => state.possible_holders.clone(),
             },
             is_copied: !state.possible_holders.is_empty(),
+            needs_whole_order: !state.possible_holders.is_empty(),
             doubtful_broadcasts: (records.clone().filter(|record| {
                 Some(record.broadcast) <= last_broadcast && is_doubtful(record, stored)
             }))
@@ -188,6 +193,17 @@ impl HolderCheck {
         &self.awaited_holders
     }
 
+    pub fn needs_whole_order(&self) -> bool {
+        self.needs_whole_order
+    }
+
+    /// Adds the untruncated storage `order`, on any relay of which the original of a copy can have saved.
+    pub fn add_whole_order(&mut self, order: &[Advertisement]) {
+        if std::mem::take(&mut self.needs_whole_order) {
+            (self.possible_holders).extend(order.iter().map(|relay| relay.id()));
+        }
+    }
+
     /// Finds the holders that have yet to answer for the doubtful broadcasts and `doubtful_sequences`. The homes answer
     /// for one that `has_left`, unless three last holders are silent: beyond a partition they could have saved video that
     /// no home has repaired. So could any three relays, if the state is a copy. A small network, where a holder may be
@@ -206,26 +222,27 @@ impl HolderCheck {
         let is_silent =
             |relay: &RelayId| self.answers.values().all(|answer| answer.relay != *relay);
         let mut awaited = BTreeSet::new();
+        self.findings.unconfirmed_broadcasts.clear();
         for id in &self.doubtful_broadcasts {
-            if id.compute_sequences(&self.stored_progress[id]).end > min_sequence {
-                let silent_count = self.last_holders[id]
-                    .iter()
-                    .copied()
-                    .filter(is_silent)
-                    .count();
-                let holders = self.holders[id].iter().copied().filter(is_silent);
-                awaited.extend(
-                    holders.filter(|&relay| silent_count >= SAVED_DOMAIN_COUNT || !has_left(relay)),
-                );
-                if self.is_copied
-                    || silent_count > 0 && self.possible_holders.len() <= MAX_SMALL_RELAY_COUNT
-                {
-                    let possible = self.possible_holders.iter().chain(&self.holders[id]);
-                    let silent = BTreeSet::from_iter(possible.copied().filter(is_silent));
-                    if silent.len() >= SAVED_DOMAIN_COUNT {
-                        awaited.extend(silent);
-                    }
+            let last_holders = self.last_holders[id].iter().copied();
+            let silent_count = last_holders.filter(is_silent).count();
+            let holders = self.holders[id].iter().copied().filter(is_silent);
+            let mut needed = BTreeSet::from_iter(
+                holders.filter(|&relay| silent_count >= SAVED_DOMAIN_COUNT || !has_left(relay)),
+            );
+            if self.is_copied
+                || silent_count > 0 && self.possible_holders.len() <= MAX_SMALL_RELAY_COUNT
+            {
+                let possible = self.possible_holders.iter().chain(&self.holders[id]);
+                let silent = BTreeSet::from_iter(possible.copied().filter(is_silent));
+                if silent.len() >= SAVED_DOMAIN_COUNT {
+                    needed.extend(silent);
                 }
+            }
+            if id.compute_sequences(&self.stored_progress[id]).end > min_sequence {
+                awaited.extend(needed);
+            } else if !needed.is_empty() {
+                self.findings.unconfirmed_broadcasts.insert(*id);
             }
         }
         self.awaited_holders = Vec::from_iter(awaited);
@@ -388,10 +405,11 @@ impl HolderCheck {
             }
         }
         let lacks_holder = !self.awaited_holders.is_empty();
-        if lacks_holder
-            && (has_loss
-                || homes.is_order_short()
-                || !self.has_honest_witness(homes.count_known_relays()))
+        if self.needs_whole_order
+            || lacks_holder
+                && (has_loss
+                    || homes.is_order_short()
+                    || !self.has_honest_witness(homes.count_known_relays()))
         {
             self.query_count = self.query_count.min(QUORUM_QUERY_COUNT);
             return false;

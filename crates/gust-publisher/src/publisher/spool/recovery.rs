@@ -5,8 +5,8 @@
 //! streamer has stated its hash, and is abandoned only if all holders deny it. Otherwise it stays pending.
 
 use gust_log::{
-    ChannelVerifier, Part, Rejection, RelayId, RenditionSet, SaveState, SignedHeader,
-    VerifiedBroadcastRecord,
+    Advertisement, ChannelVerifier, Part, Rejection, RelayId, RenditionSet, SaveState,
+    SignedHeader, VerifiedBroadcastRecord,
 };
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Listing, SegmentId};
 
@@ -86,6 +86,18 @@ impl Spool {
     /// Returns whether an earlier run's broadcasts still wait for their holders.
     pub fn is_recovering(&self) -> bool {
         self.holder_check.is_some()
+    }
+
+    /// Returns whether the check of a copied state waits for [`Self::add_whole_order`].
+    pub fn needs_whole_order(&self) -> bool {
+        (self.holder_check.as_ref()).is_some_and(HolderCheck::needs_whole_order)
+    }
+
+    /// See [`HolderCheck::add_whole_order`].
+    pub fn add_whole_order(&mut self, order: &[Advertisement]) {
+        if let Some(check) = &mut self.holder_check {
+            check.add_whole_order(order);
+        }
     }
 
     /// Notes the verified `head` of a home.
