@@ -8,5 +8,4 @@
 - **Tests:** `restored_state.rs` in `gust-testnet`, and `a_copy_of_the_state_file_is_recognized`.
 - **Cost:** after a kill, a state directory that was copied, or moved to another disk, leaves the show open and exits 4 while three of 30 relays are down, for at most four hours. Version 0.6.0 takes such a `state.toml` for damaged.
 
-**Still open:** a snapshot of the whole disk keeps the creation time. If all three later holders are unnamed, the restart gets exactly the answers of a plain kill with three other relays down, and that must close its show, since a fifth
-may be absent. Waiting for the silent named holders, as the tester proposed, does not cover this case. `known_issue_disk_snapshot_closes_a_show_that_three_substitutes_have_continued` shows it.
+A snapshot of the whole disk keeps the creation time, so [a marker in memory](bug-disk-snapshot-closes-show.md) has since replaced it.

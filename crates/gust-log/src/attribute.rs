@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::field::EncodedValue;
 use crate::rejection::ensure;
 use crate::{
-    ChannelId, Delegated, Hash, PublicKey, Record, Rejection, SecretKey, SessionKey, SessionRecord,
-    Signed,
+    ChannelId, ChannelProfile, Delegated, Hash, PROFILE_KINDS, PublicKey, Record, Rejection,
+    SecretKey, SessionKey, SessionRecord, Signed,
 };
 
 /// Kinds of attribute that one subject can have. It bounds what a channel can make relays store.
@@ -88,11 +88,20 @@ impl ChannelAttribute {
         sequence: u64,
         value: &V,
     ) -> Delegated<Self> {
+        Self::sign_with_kind(key, sequence, V::KIND, value)
+    }
+
+    pub(crate) fn sign_with_kind(
+        key: &SessionKey,
+        sequence: u64,
+        kind: u8,
+        value: &impl Serialize,
+    ) -> Delegated<Self> {
         key.sign_record(Self {
             channel: key.delegation.channel,
             delegation_hash: key.delegation.hash(),
             sequence,
-            kind: V::KIND,
+            kind,
             value: EncodedValue::encode(value),
         })
     }
@@ -109,6 +118,16 @@ impl ChannelAttribute {
 }
 
 impl Delegated<ChannelAttribute> {
+    /// Returns the value if it is a valid profile, of any of [`PROFILE_KINDS`].
+    pub fn decode_profile(&self) -> Option<ChannelProfile> {
+        (PROFILE_KINDS.contains(&self.kind)).then(|| self.value.decode_prefix())?
+    }
+
+    /// Orders the profiles of different kinds under the revocation `floor`. The greatest is the channel's.
+    pub fn get_profile_order(&self, floor: u64) -> (bool, u64, u8) {
+        (self.serial() >= floor, self.sequence, self.kind)
+    }
+
     /// Orders values by their delegation's serial, then by sequence.
     pub fn version(&self) -> u64 {
         let offset = self.sequence.saturating_sub(self.delegation.first_sequence);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::rejection::ensure;
 use crate::{
     BroadcastId, CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelProfile, Delegated, DirectoryListing,
-    Hash, NetworkId, Progress, Record, Rejection, RelayId, SessionRecord,
+    Field, Hash, NetworkId, Progress, Record, Rejection, RelayId, SessionRecord,
 };
 
 /// Most relays that one record names, former holders included.
@@ -71,6 +71,19 @@ pub struct BroadcastRecord {
     /// Present if the show asks to appear in directories.
     pub listing: Option<DirectoryListing>,
 }
+
+/// The added field of a record of which a segment was saved late: an upper bound on the seconds from any segment's
+/// sequence to its save, from which the retention counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaveDelay(pub u64);
+
+impl Field for SaveDelay {
+    type Record = BroadcastRecord;
+    const NUMBER: u8 = 1;
+}
+
+/// A publisher states no shorter [`SaveDelay`].
+pub const MIN_SAVE_DELAY_SECONDS: u64 = 60;
 
 /// A record with its signature and delegation, as sent between nodes.
 pub type SignedBroadcastRecord = Delegated<BroadcastRecord>;
@@ -181,6 +194,11 @@ impl VerifiedBroadcastRecord {
     /// Returns the order in which a full channel keeps records. The lowest is dropped.
     pub fn get_retention_order(&self) -> ((u64, bool), u64, Hash) {
         (self.delegation.precedence(), self.signed_at_ms, self.hash())
+    }
+
+    /// Returns its [`SaveDelay`], or 0.
+    pub fn get_save_delay_seconds(&self) -> u64 {
+        (self.get_field().ok().flatten()).map_or(0, |SaveDelay(seconds)| seconds)
     }
 
     /// Returns the record for sending.

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ATTRIBUTE_KIND_COUNT, Advertisement, AttributeValue, ChannelAttribute, ChannelGrant, ChannelId,
-    ChannelProfile, ChannelVerifier, ConflictProof, Delegated, Delegation, Denial,
-    NetworkAttribute, NetworkId, PublicKey, Record, Rejection, RelayLease, SessionRecord, Signed,
+    ATTRIBUTE_KIND_COUNT, Advertisement, ChannelAttribute, ChannelGrant, ChannelId, ChannelProfile,
+    ChannelVerifier, ConflictProof, Delegated, Delegation, Denial, NetworkAttribute, NetworkId,
+    PROFILE_KINDS, PublicKey, Record, Rejection, RelayLease, SessionKey, SessionRecord, Signed,
 };
 
 /// Revokes every delegation whose serial is below `floor`. Signed by the identity key.
@@ -191,7 +191,8 @@ pub struct ChannelControl {
     floor: u64,
     floor_record: Option<ControlRecord>,
     proof: Option<ConflictProof>,
-    profile: Option<Delegated<ChannelAttribute>>,
+    /// The highest version of each of [`PROFILE_KINDS`].
+    profiles: Box<[Delegated<ChannelAttribute>]>,
 }
 
 impl ChannelControl {
@@ -203,7 +204,7 @@ impl ChannelControl {
             floor: 0,
             floor_record: None,
             proof: None,
-            profile: None,
+            profiles: Box::default(),
         }
     }
 
@@ -253,8 +254,15 @@ impl ChannelControl {
         let ControlRecord::ChannelAttribute(attribute) = record else {
             return Ok(false);
         };
-        if (attribute.channel(), attribute.kind()) != (self.channel, ChannelProfile::KIND)
-            || Some(attribute.version()) <= self.profile.as_ref().map(Delegated::version)
+        let is_same_kind = |other: &&Delegated<ChannelAttribute>| other.kind() == attribute.kind();
+        if attribute.channel() != self.channel
+            || !PROFILE_KINDS.contains(&attribute.kind())
+            || Some(attribute.version())
+                <= self
+                    .profiles
+                    .iter()
+                    .find(is_same_kind)
+                    .map(Delegated::version)
         {
             return Ok(false);
         }
@@ -265,27 +273,47 @@ impl ChannelControl {
                 .network
                 .is_none_or(|network| attribute.delegation.check_network(network).is_ok());
         if is_valid {
-            self.profile = Some(attribute.clone());
+            let others = self.profiles.iter().filter(|other| !is_same_kind(other));
+            self.profiles = others.chain([attribute]).cloned().collect();
         }
         Ok(is_valid)
     }
 
     /// Returns the name and title. They are empty if their key is revoked or they are not valid text.
     pub fn profile(&self) -> ChannelProfile {
-        let attribute = self
-            .profile
-            .as_ref()
-            .filter(|attribute| !self.is_revoked(attribute.serial()));
-        attribute
-            .and_then(|attribute| attribute.decode_value())
+        (self.profile_record())
+            .filter(|attribute| !self.is_revoked(attribute.serial()))
+            .and_then(Delegated::decode_profile)
             .unwrap_or_default()
     }
 
+    /// Signs and stores `profile` as of `sequence`, in the first kind in which it becomes the channel's. Returns `None`
+    /// if another has a later sequence, or newer keys hold every kind.
+    pub fn sign_profile(
+        &mut self,
+        key: &SessionKey,
+        sequence: u64,
+        profile: &ChannelProfile,
+    ) -> Option<ControlRecord> {
+        PROFILE_KINDS.into_iter().find_map(|kind| {
+            let attribute = ChannelAttribute::sign_with_kind(key, sequence, kind, profile);
+            let (record, mut updated) = (
+                ControlRecord::ChannelAttribute(attribute.clone()),
+                self.clone(),
+            );
+            updated.apply_profile(&record).ok()?;
+            (updated.profile_record() == Some(&attribute)).then(|| {
+                *self = updated;
+                record
+            })
+        })
+    }
+
     /// Returns the profile of the show `id` that began with `title`. That title counts unless an unrevoked key has
-    /// set one since, even an empty one: an encoder with an older key cannot replace an earlier show's profile.
+    /// set one since, even an empty one: an encoder may have failed to replace an earlier show's profile.
     pub fn get_show_profile(&self, id: crate::BroadcastId, title: &str) -> ChannelProfile {
         let profile = self.profile();
-        let is_set_since = self.profile.as_ref().is_some_and(|attribute| {
+        let is_set_since = self.profile_record().is_some_and(|attribute| {
             attribute.sequence() >= id.first_sequence && !self.is_revoked(attribute.serial())
         });
         match ChannelProfile::new(profile.name().unwrap_or_default(), title) {
@@ -294,9 +322,14 @@ impl ChannelControl {
         }
     }
 
-    /// Returns the newest signed profile, even if its key is revoked.
+    /// Returns the newest signed profile, and a revoked key's only if there is no other.
     pub fn profile_record(&self) -> Option<&Delegated<ChannelAttribute>> {
-        self.profile.as_ref()
+        (self.profiles.iter()).max_by_key(|attribute| attribute.get_profile_order(self.floor))
+    }
+
+    /// Returns the profile record of each kind.
+    pub fn get_profile_records(&self) -> &[Delegated<ChannelAttribute>] {
+        &self.profiles
     }
 
     /// Returns a verifier for the same channel and network.

@@ -46,8 +46,8 @@ pub use attribute::{
 };
 pub use broadcast::{
     BroadcastRecord, BroadcastState, MAX_CHANNEL_RECORD_COUNT, MAX_HOLDER_COUNT,
-    MAX_RECORD_RUN_COUNT, NEWEST_RECORD_COUNT, RECORD_LIFETIME, RECORD_RENEWAL_INTERVAL,
-    SignedBroadcastRecord, VerifiedBroadcastRecord,
+    MAX_RECORD_RUN_COUNT, MIN_SAVE_DELAY_SECONDS, NEWEST_RECORD_COUNT, RECORD_LIFETIME,
+    RECORD_RENEWAL_INTERVAL, SaveDelay, SignedBroadcastRecord, VerifiedBroadcastRecord,
 };
 pub use broadcast_set::{BroadcastSet, MergedBroadcast, Show};
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
@@ -85,7 +85,7 @@ pub use placement::{
     SAVED_DOMAIN_COUNT, SEARCHED_RANK_COUNT, SampleKey, compute_page_index, compute_rank_order,
     compute_sample_order, compute_storage_order, count_domains, mask_page_key,
 };
-pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, ProfileError};
+pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, PROFILE_KINDS, ProfileError};
 pub use progress::{Progress, SaveState};
 pub use publisher_proof::PublisherProof;
 pub use quorum::{Quorum, REGISTRAR_COUNT, compute_quorum_size};

@@ -8,6 +8,8 @@ use crate::{AttributeValue, ChannelAttribute};
 pub const MAX_NAME_LENGTH: usize = 64;
 /// Longest title, in characters.
 pub const MAX_TITLE_LENGTH: usize = 140;
+/// The attribute kinds that hold a profile. Within a kind the newer key wins, so an older key takes the next kind.
+pub const PROFILE_KINDS: std::ops::Range<u8> = 0..4;
 
 /// A name and a title, each one line of text. Either may be empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

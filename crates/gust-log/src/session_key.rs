@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Delegated, Delegation, SecretKey, SessionRecord, Signed};
+use crate::{AddedFields, Delegated, Delegation, SecretKey, SessionRecord, Signed};
 
 /// The serial of the identity key's delegation to itself. Only the floor that retires the channel revokes it.
 pub const IDENTITY_SERIAL: u64 = u64::MAX - 1;
@@ -22,8 +22,17 @@ pub struct SessionKey {
 impl SessionKey {
     /// Signs `content` and attaches the delegation.
     pub fn sign_record<T: SessionRecord>(&self, content: T) -> Delegated<T> {
+        self.sign_with_fields(content, AddedFields::default())
+    }
+
+    /// The same with added `fields`.
+    pub fn sign_with_fields<T: SessionRecord>(
+        &self,
+        content: T,
+        fields: AddedFields,
+    ) -> Delegated<T> {
         Delegated {
-            record: Signed::sign(content, &self.secret_key),
+            record: Signed::sign_with_fields(content, fields, &self.secret_key),
             delegation: self.delegation.clone(),
         }
     }

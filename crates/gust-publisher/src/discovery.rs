@@ -76,6 +76,8 @@ pub(crate) struct Discovery {
     extension_count: u32,
     /// The most entries of the storage order that one answer held.
     max_answer_length: usize,
+    /// The connections of the open lookups for every rank. `None` once one has been answered.
+    wide_lookups: Option<Vec<ConnectionId>>,
     rng: Rng,
 }
 
@@ -99,6 +101,7 @@ impl Discovery {
             responder: None,
             extension_count: 0,
             max_answer_length: 0,
+            wide_lookups: Some(Vec::new()),
             rng,
         }
     }
@@ -138,6 +141,15 @@ impl Discovery {
             self.max_answer_length,
             SHORT_QUERY_LENGTH | LONG_QUERY_LENGTH
         ) && self.extension_count < 2
+    }
+
+    /// Returns whether an answer shows that no query's length has truncated the order.
+    pub fn is_order_whole(&self) -> bool {
+        self.wide_lookups.is_none()
+            || !matches!(
+                self.max_answer_length,
+                SHORT_QUERY_LENGTH | LONG_QUERY_LENGTH
+            )
     }
 
     /// Returns whether some relay refused a lookup for lack of capacity, and so is running.
@@ -276,6 +288,9 @@ impl Discovery {
                 }
                 self.responder = Some(self.lookups[index].contact().clone());
                 if is_synchronized {
+                    let connection = self.lookups[index].connection();
+                    (self.wide_lookups)
+                        .take_if(|wide| connection.is_some_and(|id| wide.contains(&id)));
                     self.lookups.complete_request(index, outbox);
                     self.answer_count = self.answer_count.max(self.lookups.count_answers());
                 } else {
@@ -377,6 +392,16 @@ impl Discovery {
             .map(|request| BroadcastMessage::GetRecords(request).into());
         let messages = record_request.into_iter().chain(messages);
         self.lookups.start_request(now, index, messages, outbox);
+        if let Some(wide) =
+            (self.wide_lookups.as_mut()).filter(|_| order_length > LONG_QUERY_LENGTH)
+        {
+            wide.retain(|&id| {
+                self.lookups
+                    .iter()
+                    .any(|entry| entry.connection() == Some(id))
+            });
+            wide.extend(self.lookups[index].connection());
+        }
         self.next_records_at = now + MIN_LOOKUP_INTERVAL;
     }
 }

@@ -80,12 +80,19 @@ fn is_doubt_expected(check: &ReadCheck, doubt: StatusDoubt) -> bool {
         StatusDoubt::NoQuorum(_) => check.read.kind == ReadKind::PinnedStatus && !is_live,
         StatusDoubt::ExportedKey(_) => false,
         StatusDoubt::OpenShow => {
-            let segments = (log.segments.iter())
-                .filter(|segment| !log.is_revoked_thief(segment.run_index, *times.start()));
-            let newest = segments.max_by_key(|segment| segment.parts[0].1.header.broadcast);
-            !is_live
-                && newest
+            let is_newest_open = |is_revoked: &dyn Fn(&Segment) -> bool| {
+                let segments = log.segments.iter().filter(|segment| !is_revoked(segment));
+                (segments.max_by_key(|segment| segment.parts[0].1.header.broadcast))
                     .is_some_and(|segment| !log.is_closed_by(segment.run_index, *times.start()))
+            };
+            // A revocation that its command could not confirm may have reached the relays, or not.
+            !is_live
+                && (is_newest_open(&|segment| {
+                    log.is_revoked_thief(segment.run_index, *times.start())
+                }) || is_newest_open(&|segment| {
+                    log.get_run(segment.run_index).role == Role::Thief
+                        && log.may_be_revoked(segment, *times.end())
+                }))
         }
     }
 }

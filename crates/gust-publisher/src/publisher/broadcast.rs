@@ -277,7 +277,7 @@ impl Publisher {
                 .emit_event(PublisherEvent::KeyChanged(delegation));
         }
         if let Some(key) = self.keys.current_key() {
-            if !self.profile.sign_profile(key, sequence, &self.control) {
+            if !self.profile.sign_profile(key, sequence, &mut self.control) {
                 self.output.emit_warning(PublisherWarning::ProfileOutranked);
             }
             self.thumbnail.sign_image(key, sequence, &self.control);

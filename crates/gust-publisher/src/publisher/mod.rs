@@ -450,8 +450,8 @@ impl Publisher {
                 || self.homes.iter_responsive(now).next().is_some()
                 || (self.homes.iter_failures()).any(|failure| failure == LinkFailure::NotAdmitted));
         let needs_relays = needs_relays
-            || (self.spreading.needs_candidates() || self.spool.needs_whole_order())
-                && self.discovery.is_order_truncated()
+            || self.spreading.needs_candidates() && self.discovery.is_order_truncated()
+            || self.spool.needs_whole_order() && !self.discovery.is_order_whole()
             || self.spreading.needs_current_order() && order.len() >= LONG_QUERY_LENGTH;
         if needs_relays {
             let responsive = self.homes.iter_responsive(now).map(|home| &home.relay);
@@ -493,7 +493,7 @@ impl Publisher {
                     && !self.homes.is_order_short()
                     && order.iter().all(|relay| relay.id() != id)
             };
-            if !self.discovery.is_order_truncated() {
+            if self.discovery.is_order_whole() {
                 self.spool.add_whole_order(order);
             }
             (self.spool).check_recovered(now, records, has_left, &self.homes, &mut self.output);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gust_log::{
-    ChannelAttribute, ChannelControl, ChannelProfile, ControlRecord, RecordKey, SAVED_DOMAIN_COUNT,
-    SessionKey, SessionRecord,
+    ChannelControl, ChannelProfile, ControlRecord, Hash, RecordKey, SAVED_DOMAIN_COUNT, SessionKey,
+    SessionRecord,
 };
 use gust_wire::{ConnectionId, ControlMessage, Instant, Outbox};
 
@@ -15,67 +15,78 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct ProfileSender {
+    /// The profile with which each show of this run begins.
+    initial_profile: ChannelProfile,
+    /// That one, or the streamer's latest change during this show.
     profile: ChannelProfile,
-    /// The signed profile, and the serial of its key.
-    record: Option<(ControlRecord, u64)>,
+    /// The last record that this publisher signed, unless another has replaced it.
+    record: Option<ControlRecord>,
     /// The links that have stored it. Any honest one floods it.
     holders: Vec<ConnectionId>,
     retry_at: Instant,
-    /// The first sequence of this show.
-    first_sequence: Option<u64>,
+    /// The first sequence of this show, and the hash of the record that was the newest before it.
+    start: Option<(u64, Option<Hash>)>,
+    has_warned: bool,
 }
 
 impl ProfileSender {
     pub fn new(profile: ChannelProfile) -> Self {
         Self {
+            initial_profile: profile.clone(),
             profile,
             record: None,
             holders: Vec::new(),
             retry_at: Instant::default(),
-            first_sequence: None,
+            start: None,
+            has_warned: false,
         }
     }
 
     /// Makes the profile due as at the start of a run.
     pub fn start_show(&mut self) {
-        (self.record, self.first_sequence) = (None, None);
+        *self = Self::new(self.initial_profile.clone());
     }
 
     pub fn is_replaced(&self, control: &ChannelControl) -> bool {
         control.profile() != self.profile
     }
 
-    /// Signs the profile unless the network has it already, and again if its key is revoked. One that the
-    /// streamer has set during this show stays. Returns `false` if a newer key's profile outranks the signed one.
+    /// Signs the profile unless the network has it already. A change during this show stays, and is signed again
+    /// after a revocation unless a stolen key may have made it. Returns `false` the first time that `key` cannot set it.
     pub fn sign_profile(
         &mut self,
         key: &SessionKey,
         sequence: u64,
-        control: &ChannelControl,
+        control: &mut ChannelControl,
     ) -> bool {
-        let is_due = match self.record {
-            Some((_, serial)) => control.is_revoked(serial),
-            None => self.is_replaced(control),
-        };
-        let first_sequence = *self.first_sequence.get_or_insert(sequence);
-        let is_set_later = control.profile_record().is_some_and(|attribute| {
-            attribute.sequence() > first_sequence && !control.is_revoked(attribute.serial())
+        let newest = control.profile_record();
+        let (first_sequence, earlier_hash) = *(self.start)
+            .get_or_insert_with(|| (sequence, newest.map(|attribute| attribute.hash())));
+        let change = newest.filter(|attribute| {
+            attribute.sequence() >= first_sequence && Some(attribute.hash()) != earlier_hash
         });
-        if is_due && !is_set_later {
-            let attribute = ChannelAttribute::sign(key, sequence, &self.profile);
-            self.record = Some((
-                ControlRecord::ChannelAttribute(attribute),
-                key.delegation.serial,
-            ));
-            (self.holders, self.retry_at) = Default::default();
-            return (control.profile_record())
-                .is_none_or(|other| other.serial() <= key.delegation.serial);
+        if let Some(attribute) = change {
+            let was_exported = attribute.delegation.may_sign_freshness();
+            if !was_exported || attribute.delegation == key.delegation {
+                self.profile = attribute.decode_profile().unwrap_or_default();
+            }
+            if !control.is_revoked(attribute.serial()) {
+                (self.record)
+                    .take_if(|own| *own != ControlRecord::ChannelAttribute(attribute.clone()));
+                return true;
+            }
         }
-        true
+        if !self.is_replaced(control) {
+            return true;
+        }
+        let may_succeed_later = newest.is_some_and(|attribute| attribute.sequence() == sequence);
+        self.record = control.sign_profile(key, sequence, &self.profile);
+        (self.holders, self.retry_at) = Default::default();
+        self.record.is_some() || may_succeed_later || std::mem::replace(&mut self.has_warned, true)
     }
 
     pub fn send_record(&mut self, now: Instant, homes: &Homes, outbox: &mut Outbox) {
-        if let Some((record, _)) = &self.record
+        if let Some(record) = &self.record
             && self.holders.len() < SAVED_DOMAIN_COUNT
             && now >= self.retry_at
         {
@@ -88,8 +99,7 @@ impl ProfileSender {
     }
 
     pub fn handle_stored(&mut self, connection: ConnectionId, key: RecordKey, version: u64) {
-        let is_match =
-            |(record, _): &(ControlRecord, u64)| record.key() == key && version >= record.version();
+        let is_match = |record: &ControlRecord| record.key() == key && version >= record.version();
         if self.record.as_ref().is_some_and(is_match) && !self.holders.contains(&connection) {
             self.holders.push(connection);
         }

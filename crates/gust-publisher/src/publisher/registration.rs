@@ -161,7 +161,11 @@ impl Registration {
     fn observe_event(&mut self, now: Instant, event: &PublisherEvent) {
         match event {
             PublisherEvent::Saved { last, .. } => {
-                (self.log).resolve_segment(now, last.position.sequence, SaveState::Saved)
+                let sequence = last.position.sequence;
+                if let Some(clock) = self.clock {
+                    (self.log).record_save_time(now, sequence, clock.to_unix_ms(now));
+                }
+                (self.log).resolve_segment(now, sequence, SaveState::Saved)
             }
             PublisherEvent::Abandoned {
                 sequence,

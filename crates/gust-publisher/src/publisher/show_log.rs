@@ -4,10 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastId, BroadcastRecord, BroadcastSet, BroadcastState, DirectoryListing, Hash,
-    MAX_HOLDER_COUNT, MAX_INDEX_RUN_COUNT, MAX_RECORD_RUN_COUNT, NetworkId, Progress,
-    RECORD_RENEWAL_INTERVAL, RelayId, SaveState, SessionKey, SignedBroadcastRecord, SignedHeader,
-    VerifiedBroadcastRecord,
+    AddedFields, BroadcastId, BroadcastRecord, BroadcastSet, BroadcastState, DirectoryListing,
+    Hash, MAX_HOLDER_COUNT, MAX_INDEX_RUN_COUNT, MAX_RECORD_RUN_COUNT, MIN_SAVE_DELAY_SECONDS,
+    NetworkId, Progress, RECORD_RENEWAL_INTERVAL, RelayId, SaveDelay, SaveState, SessionKey,
+    SignedBroadcastRecord, SignedHeader, VerifiedBroadcastRecord,
 };
 use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
 
@@ -69,6 +69,8 @@ struct Entry {
     high_water_sequence: u64,
     /// The last version was signed after the last change.
     is_settled: bool,
+    /// See [`SaveDelay`].
+    save_delay_seconds: u64,
 }
 
 impl ShowLog {
@@ -258,6 +260,20 @@ impl ShowLog {
         }
     }
 
+    /// Records that `sequence` was saved at `unix_ms`. The stated delay doubles, so a long backlog needs few versions.
+    pub fn record_save_time(&mut self, now: Instant, sequence: u64, unix_ms: u64) {
+        let delay_seconds = (unix_ms / 1000).saturating_sub(sequence);
+        for entry in &mut self.entries {
+            if entry.awaited.contains(&sequence)
+                && delay_seconds > entry.save_delay_seconds.max(MIN_SAVE_DELAY_SECONDS)
+            {
+                entry.save_delay_seconds = delay_seconds.next_power_of_two();
+                let earliest = entry.compute_next_time(UPDATE_INTERVAL);
+                entry.schedule_version(earliest.max(now + COALESCING_DELAY));
+            }
+        }
+    }
+
     /// Records that `sequence` is saved or abandoned.
     pub fn resolve_segment(&mut self, now: Instant, sequence: u64, state: SaveState) {
         for entry in &mut self.entries {
@@ -333,6 +349,8 @@ impl ShowLog {
                 {
                     return false;
                 }
+                entry.save_delay_seconds =
+                    (entry.save_delay_seconds).max(held.record.get_save_delay_seconds());
                 let content = &mut entry.content;
                 content.progress = content.progress.merge(&held.progress);
                 content.state = content.state.max(held.state);
@@ -393,7 +411,12 @@ impl ShowLog {
                 return true;
             }
             has_urgent |= is_due || entry.latest.is_none();
-            let record = (self.key).sign_record(entry.create_version(unix_ms, homes, &self.key));
+            let fields = match entry.save_delay_seconds {
+                0 => AddedFields::default(),
+                seconds => AddedFields::default().with_field(&SaveDelay(seconds)),
+            };
+            let content = entry.create_version(unix_ms, homes, &self.key);
+            let record = self.key.sign_with_fields(content, fields);
             // An exported key cannot speak for later sequences than its own, or long after its expiry.
             if VerifiedBroadcastRecord::verify(record.clone(), self.network).is_err() {
                 return false;
@@ -491,6 +514,7 @@ impl Entry {
             is_recovered: false,
             high_water_sequence: 0,
             is_settled: false,
+            save_delay_seconds: 0,
         }
     }
 

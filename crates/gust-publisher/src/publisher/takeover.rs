@@ -89,7 +89,7 @@ impl Publisher {
         }
     }
 
-    /// Ends the show before `successor`. The next one has this run's profile again, which only a newer key can restore.
+    /// Ends the show before `successor`. The next one has this run's profile again, which a newer key restores in the first kind.
     fn abort_show(&mut self, now: Instant, successor: BroadcastId) {
         self.registration.abort_show(now, successor);
         self.profile.start_show();

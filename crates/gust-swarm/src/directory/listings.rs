@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use gust_log::{
-    AttributeValue, BroadcastState, ChannelId, ChannelProfile, LISTING_LIFETIME, ListedChannel,
+    BroadcastState, ChannelId, ControlRecord, LISTING_LIFETIME, ListedChannel, PROFILE_KINDS,
     RecordKey, RecordKind, VerifiedBroadcastRecord,
 };
 use gust_wire::{Instant, ListingPage, MAX_LISTING_CHANGE_COUNT, Now};
@@ -117,15 +117,23 @@ pub(super) fn find_listed(
         (is_unrevoked, record.broadcast, record.get_retention_order())
     };
     let record = listed.max_by_key(get_order)?.to_signed();
-    let kinds = [
-        RecordKind::Floor,
-        RecordKind::Conflict,
-        RecordKind::ChannelAttribute(ChannelProfile::KIND),
-    ];
+    let kinds = [RecordKind::Floor, RecordKind::Conflict];
     let subject = channel.into();
     let find_record = |kind| control.records().get(RecordKey { subject, kind }).cloned();
+    let profile = (control.records().iter_channel_attributes(channel))
+        .filter_map(|record| match record {
+            ControlRecord::ChannelAttribute(attribute) => Some(attribute),
+            _ => None,
+        })
+        .filter(|attribute| PROFILE_KINDS.contains(&attribute.kind()))
+        .max_by_key(|attribute| attribute.get_profile_order(control.records().floor(channel)))
+        .map(|attribute| ControlRecord::ChannelAttribute(attribute.clone()));
     Some(ListedChannel {
         record,
-        control_records: kinds.into_iter().filter_map(find_record).collect(),
+        control_records: kinds
+            .into_iter()
+            .filter_map(find_record)
+            .chain(profile)
+            .collect(),
     })
 }

@@ -1,12 +1,12 @@
 //! Relays and fetchers together in virtual time: saving, repair, expiry and fetching.
 
+mod absent_holders;
 mod departures;
 mod fetching;
 mod fixture;
 mod full_relays;
 mod handover;
 mod indexes;
-mod known_issues;
 mod late_end;
 mod limited_relays;
 mod proxy_queue;

@@ -592,3 +592,18 @@ fn a_pause_that_outlasts_the_exported_key_still_closes_the_show() {
         get_last_sequence(&network, publisher)
     );
 }
+
+#[test]
+fn record_states_the_delay_of_a_late_backlog_while_the_broadcast_runs() {
+    for (outage_seconds, expected) in [(20, None), (100, Some(gust_log::SaveDelay(128)))] {
+        let mut network = start_network(5);
+        let publisher = start_with_identity(&mut network, Spool::default());
+        network.run_for_seconds(5);
+        network.partition_hosts([publisher]);
+        network.run_for_seconds(outage_seconds);
+        network.heal_partitions();
+        network.run_for_seconds(40);
+        let record = list_registered(&network, publisher).pop().unwrap();
+        assert_eq!((record.state, record.get_field()), (Open, Ok(expected)));
+    }
+}

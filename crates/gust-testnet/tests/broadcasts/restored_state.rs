@@ -97,7 +97,7 @@ fn disk_snapshot_does_not_close_a_show_that_three_substitutes_have_continued() {
 
 #[test]
 fn disk_snapshot_does_not_close_a_show_whose_substitutes_follow_the_ranks_that_it_names() {
-    assert_eq!(fetch_after_failover(45, &[38, 40, 42], Spool::clone), 4);
+    assert_eq!(fetch_after_failover(45, &[6, 38, 42], Spool::clone), 4);
 }
 
 #[test]

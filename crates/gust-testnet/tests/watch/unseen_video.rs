@@ -7,7 +7,7 @@ use gust_publisher::{Credentials, SignedSegment};
 use gust_testnet::{Client, Spool, Streamer, WatchOutcome, Zone, run_fetch};
 use gust_viewer::fetch::Bound;
 use gust_viewer::{Gap, GapReason, Playback, StartAt, ViewerEvent};
-use gust_wire::{LiveMessage, Message};
+use gust_wire::{BroadcastMessage, LiveMessage, Message, RegistrarRefusal};
 
 use crate::fixture::{Channel, RELAY_COUNT, SECOND, assert_parts, describe_events, list_losses};
 
@@ -439,4 +439,31 @@ fn late_freshness_proof_does_not_postdate_the_start_of_a_file() {
         "{}",
         describe_events(&outcome)
     );
+}
+
+#[test]
+fn pinned_file_confirms_a_restart_gap_only_if_its_relay_confirms_its_records() {
+    for (is_refused, exit_code) in [(false, 0), (true, 4)] {
+        let mut channel = Channel::start(0);
+        let contact = channel.get_contact(0);
+        let viewer = channel.start_viewer_with(StartAt::Live, |config| {
+            *config = config.clone().with_only_relay(contact);
+            config.playback = Playback::Lossless;
+        });
+        let first = channel.start_show();
+        channel.run_for_seconds(6);
+        channel.kill_publisher(first);
+        channel.run_for_seconds(8);
+        let second = channel.restart_show(first);
+        channel.run_for_seconds(10);
+        channel.set_message_filter(0, move |_, message| match message {
+            Message::Broadcast(BroadcastMessage::Records { answer, .. }) if is_refused => {
+                answer.refusal = Some(RegistrarRefusal::Unknown);
+                Some(Duration::ZERO)
+            }
+            _ => Some(Duration::ZERO),
+        });
+        channel.finish_show(second, 1);
+        channel.wait_for_exit(viewer, 5 * SECOND, exit_code);
+    }
 }

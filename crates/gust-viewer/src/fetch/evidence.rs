@@ -237,7 +237,8 @@ impl Evidence {
         times.max()
     }
 
-    fn count_started(&self, sequence: u64) -> usize {
+    /// Returns how many recorded broadcasts begin by `sequence`.
+    pub fn count_started(&self, sequence: u64) -> usize {
         (self.merged).partition_point(|broadcast| broadcast.id().first_sequence <= sequence)
     }
 

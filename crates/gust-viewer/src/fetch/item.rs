@@ -76,6 +76,7 @@ impl ItemBuilder<'_> {
             is_withheld: search.is_withheld(&(cursor..=last_sequence), |id| {
                 window.lacks_segment(search, id)
             }),
+            lacks_home_answers: search.lacks_home_answers(&(cursor..=last_sequence)),
             current: retained_from..match mode {
                 FetchMode::Playback => u64::MAX,
                 _ => self.start_sequence + 1,

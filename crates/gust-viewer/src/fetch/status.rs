@@ -31,6 +31,8 @@ pub(super) struct Surroundings<'a> {
     pub has_silent_holder: bool,
     /// Enough holders to have saved one of them list it, and do not send it. It may have no record.
     pub is_withheld: bool,
+    /// A release without records may have stored them, and too few homes have answered.
+    pub lacks_home_answers: bool,
     /// The sequences that are neither past retention, nor later than the start of a fetch.
     pub current: Range<u64>,
 }
@@ -54,7 +56,15 @@ impl Surroundings<'_> {
             .resolver
             .find_run_end(first_sequence)
             .min(last_sequence);
-        let changes = (boundaries.into_iter().flatten().chain(vouches)).filter(|&sequence| {
+        let late_starts = (self.resolver.iter_broadcasts()).map(|merged| {
+            (self.current.start).saturating_sub(merged.record.get_save_delay_seconds())
+        });
+        let changes = (boundaries
+            .into_iter()
+            .flatten()
+            .chain(vouches)
+            .chain(late_starts))
+        .filter(|&sequence| {
             sequence > first_sequence
                 && sequence <= run_end
                 && self.explain_sequence(sequence) != reason
@@ -156,7 +166,7 @@ impl Surroundings<'_> {
             SegmentStatus::Published(segment) => {
                 let may_be_held = segment.state == SaveState::Saved
                     && self.has_silent_holder
-                    && self.is_saved_late(segment.broadcast);
+                    && self.is_saved_late(segment.broadcast, sequence);
                 let is_retained = self.is_retained(segment.broadcast);
                 if is_expired && may_be_held && !is_retained {
                     return Some(MissingReason::Unconfirmed);
@@ -231,7 +241,9 @@ impl Surroundings<'_> {
             }
             SegmentStatus::Unknown => self.require_denial(MissingReason::Unclosed),
             _ if self.may_be_unrecorded(sequence) => self.require_denial(MissingReason::Unclosed),
-            _ if self.is_withheld => MissingReason::Unconfirmed,
+            _ if self.is_withheld || self.lacks_home_answers && !self.has_denial => {
+                MissingReason::Unconfirmed
+            }
             _ if has_later_broadcast => MissingReason::NeverPublished,
             _ => MissingReason::BeyondHead,
         }
@@ -267,12 +279,15 @@ impl Surroundings<'_> {
         (self.previous).is_some_and(|previous| previous.broadcast == broadcast)
     }
 
-    /// Returns whether `broadcast` may have been saved long after its end, and within the retention, which counts from
-    /// the save.
-    fn is_saved_late(&self, broadcast: BroadcastId) -> bool {
+    /// Returns whether `sequence` of `broadcast` may have been saved late, and within the retention, which counts from
+    /// the save. A record shows that by its stated delay, or by a signature long after the broadcast's end.
+    fn is_saved_late(&self, broadcast: BroadcastId, sequence: u64) -> bool {
         self.resolver.iter_broadcasts().any(|merged| {
             let earliest = (merged.sequences().end + CLOSING_SECONDS).max(self.current.start);
-            merged.id() == broadcast && merged.record.signed_at_ms / 1000 >= earliest
+            let delay_seconds = merged.record.get_save_delay_seconds();
+            merged.id() == broadcast
+                && (merged.record.signed_at_ms / 1000 >= earliest
+                    || sequence.saturating_add(delay_seconds) >= self.current.start)
         })
     }
 

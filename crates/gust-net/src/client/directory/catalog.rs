@@ -234,8 +234,13 @@ impl Entry {
             self.control.apply_record(&record)?;
         }
         let known = (self.pending_profile.as_ref()).or(self.control.profile_record());
-        let profile = (control.profile_record())
-            .filter(|profile| known.is_none_or(|known| profile.version() > known.version()));
+        let floor = self.control.floor();
+        let profile = (control.profile_record()).filter(|profile| {
+            known.is_none_or(|known| match known.kind() == profile.kind() {
+                true => profile.version() > known.version(),
+                false => profile.get_profile_order(floor) > known.get_profile_order(floor),
+            })
+        });
         let is_new = profile.is_some();
         self.pending_profile = profile.cloned().or(self.pending_profile.take());
         Ok(is_new)

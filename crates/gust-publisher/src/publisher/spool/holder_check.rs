@@ -186,7 +186,8 @@ impl HolderCheck {
 
     /// Returns whether an exit should no longer wait for the result.
     pub fn is_overdue(&self) -> bool {
-        self.total_query_count >= MAX_QUERY_COUNT && !self.awaited_holders.is_empty()
+        self.total_query_count >= MAX_QUERY_COUNT
+            && (self.needs_whole_order || !self.awaited_holders.is_empty())
     }
 
     pub fn awaited_holders(&self) -> &[RelayId] {

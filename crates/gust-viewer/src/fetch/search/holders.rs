@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use gust_log::{Advertisement, RelayId};
-use gust_wire::{Instant, Now, SEARCH_STEP_DURATION};
+use gust_wire::{Instant, Listing, Now, SEARCH_STEP_DURATION};
 
 use super::holder::{Holder, RESPONSE_TIMEOUT};
 
@@ -84,8 +84,17 @@ impl Holders {
 
     /// Returns the median of the relays' retention boundaries, which a minority cannot move.
     pub fn estimate_retained_from(&self) -> u64 {
+        self.compute_median(|listing| listing.retained_from_sequence)
+    }
+
+    /// The same for the sequences at which they started.
+    pub fn estimate_start_sequence(&self) -> u64 {
+        self.compute_median(|listing| listing.started_at_sequence)
+    }
+
+    fn compute_median(&self, get_sequence: fn(&Listing) -> u64) -> u64 {
         let listings = self.iter().flat_map(|holder| &holder.listing);
-        let mut sequences = Vec::from_iter(listings.map(|listing| listing.retained_from_sequence));
+        let mut sequences = Vec::from_iter(listings.map(get_sequence));
         sequences.sort_unstable();
         (sequences
             .get(sequences.len().saturating_sub(1) / 2)

@@ -52,6 +52,8 @@ pub struct Search {
     order: StorageOrder,
     /// The holders that records name for the first needed sequence.
     named_ids: Vec<RelayId>,
+    /// The named holders of a broadcast that homes in three domains list. The homes answer for those that have no rank.
+    handed_over_ids: Vec<RelayId>,
     /// The roster entries of named holders that `order` lacked.
     named_relays: Vec<Advertisement>,
     evidence: Evidence,
@@ -85,6 +87,7 @@ impl Search {
             holders: Holders::default(),
             order: StorageOrder::new(config.channel, config.authorities.clone()),
             named_ids: Vec::new(),
+            handed_over_ids: Vec::new(),
             named_relays: Vec::new(),
             evidence: Evidence::new(&config),
             started_at: now,
@@ -178,6 +181,12 @@ impl Search {
             true => Vec::new(),
             false => self.evidence.list_holders(*self.sequences.start()),
         };
+        let first_sequence = *self.sequences.start();
+        if self.handed_over_ids != self.named_ids
+            && self.is_withheld(&(first_sequence..=first_sequence), |_| true)
+        {
+            self.handed_over_ids = self.named_ids.clone();
+        }
         self.update_width(now);
         while self.needs_introducer(now)
             && let Some(contact) = self.unused_bootstrap.pop()
@@ -493,6 +502,17 @@ impl Search {
         count_domains(self.order.iter().map(|relay| relay.domain()))
     }
 
+    /// Returns whether `sequences` precede every record and the start of most relays, and under two homes have listed
+    /// them. A release without records may have run then, and it copied its video to every home.
+    pub fn lacks_home_answers(&self, sequences: &RangeInclusive<u64>) -> bool {
+        let homes = self.order.iter().take(HOME_COUNT);
+        let holders = homes.filter_map(|relay| self.holders.find_holder(relay));
+        let answers = holders.filter_map(|home| home.find_full_answer(sequences, |_| false));
+        self.evidence.count_started(*sequences.start()) == 0
+            && *sequences.start() < self.holders.estimate_start_sequence()
+            && answers.count() < 2
+    }
+
     /// Returns the holders of `sequences`, by their records or else the homes, that may have acknowledged a segment
     /// that `is_needed` and do not offer it: because they are silent or refuse it (`true`), or are rebuilding.
     pub fn list_possible_holders(
@@ -507,8 +527,17 @@ impl Search {
         };
         let mut relays =
             Vec::from_iter(self.named_ids.iter().filter_map(|&id| self.find_entry(id)));
-        if relays.is_empty() {
-            relays.extend(self.order.iter().take(HOME_COUNT));
+        let named_count = relays.len();
+        if (self.named_ids.iter()).all(|id| self.handed_over_ids.contains(id)) {
+            relays.retain(|relay| self.order.iter().any(|ranked| ranked.id() == relay.id()));
+        }
+        if self.lacks_home_answers(sequences) {
+            relays.clear();
+        }
+        if relays.len() < named_count.max(1) {
+            let homes = self.order.iter().take(HOME_COUNT);
+            let is_new = |home: &&Advertisement| relays.iter().all(|relay| relay.id() != home.id());
+            relays.extend(Vec::from_iter(homes.filter(is_new)));
         }
         let classify_relay = |relay| {
             let holder = self.holders.find_holder(relay);

@@ -29,7 +29,7 @@ use self::entry::Entry;
 use self::flood_read::{FloodRead, ReadDemand};
 use self::pauses::Pauses;
 use self::source::{Need, Source};
-use self::wait::{Circumstances, VOUCH_TIMEOUT, Wait};
+use self::wait::{Circumstances, UPLOAD_TIMEOUT, VOUCH_TIMEOUT, Wait};
 use super::context::Context;
 use super::key_gate::KeyGate;
 use super::link::{Link, REPLY_TIMEOUT};
@@ -584,7 +584,11 @@ impl Cursor {
             .catalog
             .list_statuses(start.sequence..end.sequence, control, unix_seconds)
             .into_iter();
-        timeline.is_successor(&first.header)
+        // A primary that has only just supplied its backlog is about to state the rest.
+        let is_behind = timeline.playback() == Playback::Lossless
+            && !timeline.is_rewinding()
+            && now - first.seen_at >= UPLOAD_TIMEOUT;
+        timeline.is_successor(&first.header) && (is_stated || !is_behind)
             || is_stated
                 && statuses.all(|status| match status {
                     SegmentStatus::NotPublished if is_read => true,

@@ -235,7 +235,10 @@ impl Pauses {
         let may_get_record = !flood.has_read_since(check.started_at)
             || open_pause.is_some_and(|pause| unix_seconds < pause.end + SETTLED_SECONDS);
         if !may_get_record || now - check.started_at >= CLOSE_TIMEOUT {
-            self.has_failed |= open_pause.is_some();
+            // A pinned session has no quorum, so its relay must at least have caught up and be in the majority.
+            let is_refused =
+                context.pool.config.is_pinned && flood.confirmed_at() < Some(check.started_at);
+            self.has_failed |= open_pause.is_some() || is_refused;
             self.check = None;
         }
     }

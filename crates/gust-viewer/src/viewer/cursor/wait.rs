@@ -14,7 +14,7 @@ pub const VOUCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time for the record that closes a broadcast to follow the next one's start. It leaves time to be live within 5 s.
 pub const CLOSE_TIMEOUT: Duration = Duration::from_millis(3300);
 /// Time for a publisher or a repair to store a segment that nobody is known to have.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time for silent relays to tell whether anything was published.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(40);
 /// After this many seconds, a record that was to follow a broadcast's start has reached every relay.
@@ -96,14 +96,18 @@ pub fn compute_timeout(hole: Hole, circumstances: &Circumstances) -> Duration {
     } = *circumstances;
     let get_age = |sequence| Duration::from_secs(unix_seconds.saturating_sub(sequence));
     let takeover = catalog.find_takeover(hole.start);
-    // A file waits for an encoder that has closed its broadcast with a backlog, even if another show follows.
+    // A file waits for an encoder that had a backlog, even if another show follows.
     let is_replaced = takeover.is_some_and(|(sequence, is_other_directory)| {
         !circumstances.is_file
-            || is_other_directory && !catalog.is_closed_at(hole.start)
+            || is_other_directory && !catalog.has_backlog_at(hole.start)
             || get_age(sequence) >= max_timeout
     });
     let is_settled = takeover.is_some_and(|(sequence, is_other_directory)| {
-        is_other_directory
+        // A file that has waited for a backlog loses little by also waiting for the record that follows it.
+        let is_behind = circumstances.is_file
+            && !circumstances.is_rewinding
+            && get_age(sequence) >= UPLOAD_TIMEOUT;
+        is_other_directory && !is_behind
             || circumstances.is_rewinding && get_age(sequence).as_secs() >= SETTLED_SECONDS
     });
     let is_publisher_gone =

@@ -479,7 +479,14 @@ impl Timeline {
         let following = self.window.iter_from(next).next()?;
         if following.position == next && self.is_link_broken(&following.header) {
             if now.instant - following.seen_at >= HOLE_TIMEOUT {
-                self.skip_to(following.header.next_position(), GapReason::BrokenLink);
+                let header = following.header.clone();
+                // As for a saved part: a standby cannot link to what its primary uploads later.
+                if self.is_lossless() && header.is_broadcast_start() {
+                    self.record_broadcast_end();
+                }
+                if self.is_link_broken(&header) {
+                    self.skip_to(header.next_position(), GapReason::BrokenLink);
+                }
             }
         } else if (self.is_lossless() || self.find_restart(now.instant).is_none())
             && let Some(keyframe) = late::find_skip(self, now, next, following)

@@ -1,7 +1,7 @@
 //! A fetch doubts what a holder may still have, and nothing else.
 
 use gust_log::BroadcastState::{Aborted, Ended, Interrupted, Open};
-use gust_log::{BroadcastRecord, VerifiedBroadcastRecord};
+use gust_log::{AddedFields, BroadcastRecord, SaveDelay, VerifiedBroadcastRecord};
 use gust_viewer::fetch::{Bound, FetchItem, MissingReason, RecordingWriter};
 
 use super::network::{FIRST, create_relays, sign_revocation};
@@ -26,6 +26,35 @@ fn segment_of_a_late_backlog_has_not_expired_while_its_holders_are_silent() {
         silence_relays(&mut relays[..silent_count]);
         let items = start_fetch(&relays, create_bounds(0, 5)).finish_fetch();
         assert_eq!(items.iter().find_map(FetchItem::get_defect), Some(reason));
+    }
+}
+
+#[test]
+fn segment_has_not_expired_within_the_stated_save_delay_while_its_holders_are_silent() {
+    let (key, parts) = (get_identity_key(), sign_broadcast(&[], 1, 0, 6, true));
+    for (delay_seconds, is_failure) in [(128, true), (97, true), (64, false)] {
+        let mut relays = create_relays();
+        let record = create_record(&key, &parts, Ended, 0..3);
+        add_broadcast(
+            &mut relays,
+            &key,
+            &parts[..2 * PARTS_PER_SEGMENT],
+            record.clone(),
+        );
+        let fields = AddedFields::default().with_field(&SaveDelay(delay_seconds));
+        let record = key.sign_with_fields(record, fields);
+        for relay in &mut relays {
+            relay.broadcasts = vec![record.clone()];
+            relay.retained_from_sequence = FIRST + 100;
+        }
+        silence_relays(&mut relays[..2]);
+        let items = start_fetch(&relays, create_bounds(0, 5)).finish_fetch();
+        let mut defects = items.iter().filter_map(FetchItem::get_defect);
+        assert_eq!(
+            defects.any(MissingReason::is_failure),
+            is_failure,
+            "{delay_seconds}"
+        );
     }
 }
 

@@ -1,4 +1,4 @@
-//! A primary that returns after a takeover. Only the last assertion of an expected failure says "known issue".
+//! A primary that returns after a takeover.
 
 use gust_log::{Part, SessionKey};
 use gust_net::client::exchange_statements;
@@ -81,8 +81,7 @@ fn rewind_has_the_video_of_a_returned_primary_after_a_vouch_for_its_standby() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_file_gives_up_the_backlog_that_a_returned_primary_saves() {
+fn file_waits_for_the_backlog_that_a_returned_primary_saves() {
     let mut channel = Channel::start(0);
     let viewer = channel.start_viewer(Playback::Lossless, StartAt::Live);
     let primary = channel.start_show();
@@ -107,8 +106,11 @@ fn known_issue_file_gives_up_the_backlog_that_a_returned_primary_saves() {
 
     let outcome = channel.wait_for_task(viewer);
     let parts = outcome.list_parts();
-    assert!(parts.starts_with(&expected[..10]) && parts.ends_with(&standby_parts));
+    assert!(
+        parts.starts_with(&expected[..10]) && parts.ends_with(&standby_parts),
+        "{}",
+        describe_events(&outcome)
+    );
     let is_complete = parts.starts_with(&expected);
-    assert!(is_complete || outcome.exit_code == Some(4));
-    assert!(is_complete, "known issue\n{}", describe_events(&outcome));
+    assert!(is_complete, "{}", describe_events(&outcome));
 }

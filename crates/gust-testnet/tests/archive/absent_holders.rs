@@ -1,4 +1,4 @@
-//! Expected failures. Only the last assertion of each says "known issue".
+//! Fetches of video whose holders have left or are silent.
 
 use gust_log::fixtures::create_session_key;
 use gust_log::{BroadcastState, ControlRecord, HOME_COUNT, Revocation, Signed, compute_min_serial};
@@ -12,8 +12,7 @@ use super::handover::leave_network;
 use super::streams::{START, get_channel, sign_stream};
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_fetch_after_a_revocation_waits_for_holders_that_have_left() {
+fn fetch_after_a_revocation_asks_the_successors_of_holders_that_have_left() {
     let mut network = TestNetwork::start(5);
     let (identity, channel) = create_channel(0);
     let publisher = network.start_publisher(&identity);
@@ -50,18 +49,13 @@ fn known_issue_fetch_after_a_revocation_waits_for_holders_that_have_left() {
 
     (0..5).for_each(|index| network.kill_process(index));
     let outcome = fetch_show(&mut network);
-    assert!(
-        [0, 4].contains(&outcome.exit_code),
-        "{:?}",
-        outcome.messages
-    );
-    assert_eq!(outcome.exit_code, 0, "known issue: {:?}", outcome.messages);
+    assert_eq!(outcome.exit_code, 0, "{:?}", outcome.messages);
+    assert!(outcome.list_parts() == expected);
 }
 
 /// Publishers of the releases before broadcast records confirmed their video without one.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_fetch_exits_0_without_video_of_an_earlier_release_whose_holders_are_silent() {
+fn fetch_exits_4_without_video_of_an_earlier_release_whose_holders_are_silent() {
     let mut network = ArchiveNetwork::start(12);
     let (order, sequences) = (network.get_order(), START - 60..=START - 55);
     let (holders, others) = order.split_at(HOME_COUNT);
@@ -83,6 +77,6 @@ fn known_issue_fetch_exits_0_without_video_of_an_earlier_release_whose_holders_a
     network.store_parts(&others[..HOME_COUNT], &new_parts);
     network.register_broadcast(&others[..HOME_COUNT], &new_parts, BroadcastState::Ended);
     let outcome = fetch_through(&mut network, START);
-    assert!(outcome.exit_code != 0 || outcome.list_parts() == new_parts);
-    assert_ne!(outcome.exit_code, 0, "known issue: {:?}", outcome.messages);
+    assert_eq!(outcome.exit_code, 4, "{:?}", outcome.messages);
+    assert!(outcome.list_parts() == new_parts);
 }
