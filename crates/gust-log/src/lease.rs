@@ -1,14 +1,17 @@
 //! The leases by which certified relays keep their ranks. See `docs/membership.md`.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Record, RelayId, SecretKey, Signed};
+use crate::{AddedFields, Field, Record, RelayId, SecretKey, Signed};
 
 /// A departure is dated this far ahead, so that it replaces a renewal that the relay signs meanwhile.
 /// Every [`LeaseDuration`] tolerates it.
 pub const DEPARTURE_LEAD_SECONDS: u64 = 2;
+/// Most periods in [`EarlierRanks`].
+const MAX_EARLIER_PERIOD_COUNT: usize = 16;
 
 /// A relay's statement of its own standing. Signed by the relay. All times are Unix seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,17 +32,82 @@ impl Record for RelayLease {
     const DOMAIN_TAG: &'static str = "gust/relay-lease";
 }
 
+/// The periods in which a relay had ranks before it lapsed or departed, in Unix seconds and oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct EarlierRanks(Vec<RangeInclusive<u64>>);
+
+impl Field for EarlierRanks {
+    type Record = RelayLease;
+    const NUMBER: u8 = 0;
+}
+
 impl RelayLease {
-    /// Signs the departure of the relay that has `key`.
+    /// Signs the departure of the relay that has `key`, whose previous lease is unknown.
     pub fn sign_departure(key: &SecretKey, now_ms: u64) -> Signed<Self> {
+        Self::sign_departure_after(None, key, LeaseDuration::default(), now_ms)
+    }
+
+    /// Signs the departure that replaces the `previous` lease of the relay that has `key`.
+    pub fn sign_departure_after(
+        previous: Option<&Signed<Self>>,
+        key: &SecretKey,
+        duration: LeaseDuration,
+        now_ms: u64,
+    ) -> Signed<Self> {
         let lease = Self {
             relay: key.public_key().into(),
-            signed_at_seconds: now_ms / 1000 + DEPARTURE_LEAD_SECONDS,
+            signed_at_seconds: (now_ms / 1000 + DEPARTURE_LEAD_SECONDS)
+                .max(Self::compute_next_version(previous, duration, now_ms)),
             standing: LeaseStanding::Departed,
             ranked_since_seconds: 0,
-            horizon: LeaseHorizon::default(),
+            horizon: previous.map_or_else(LeaseHorizon::default, |lease| lease.horizon),
         };
-        Signed::sign(lease, key)
+        lease.sign_after(previous, key, duration, now_ms)
+    }
+
+    /// Returns the `signed_at_seconds` of a lease that replaces `previous` at `now_ms`. It need not exceed
+    /// a lease from the future, which no relay counts as a version.
+    pub fn compute_next_version(
+        previous: Option<&Signed<Self>>,
+        duration: LeaseDuration,
+        now_ms: u64,
+    ) -> u64 {
+        let previous =
+            previous.filter(|lease| !duration.is_in_future(lease.signed_at_seconds, now_ms));
+        (now_ms / 1000).max(previous.map_or(0, |lease| lease.signed_at_seconds + 1))
+    }
+
+    /// Signs this lease with the unsettled periods in which the relay had ranks according to `previous`.
+    pub fn sign_after(
+        self,
+        previous: Option<&Signed<Self>>,
+        key: &SecretKey,
+        duration: LeaseDuration,
+        now_ms: u64,
+    ) -> Signed<Self> {
+        let mut periods = previous.map_or(Vec::new(), Signed::list_earlier_periods);
+        if let Some(previous) = previous.filter(|lease| lease.standing.is_ranked())
+            && (!self.standing.is_ranked()
+                || self.ranked_since_seconds > previous.ranked_since_seconds)
+        {
+            let lapse_seconds = previous.signed_at_seconds.saturating_add(duration.seconds);
+            periods.push(previous.ranked_since_seconds..=lapse_seconds.min(now_ms / 1000));
+        }
+        periods.retain(|period| *period.end() >= self.horizon.settled_before_seconds);
+        periods.drain(..periods.len().saturating_sub(MAX_EARLIER_PERIOD_COUNT));
+        let fields = match periods.is_empty() {
+            true => AddedFields::default(),
+            false => AddedFields::default().with_field(&EarlierRanks(periods)),
+        };
+        Signed::sign_with_fields(self, fields, key)
+    }
+}
+
+impl Signed<RelayLease> {
+    /// Returns the periods, in Unix seconds, in which the relay had ranks before it last lapsed or departed.
+    pub fn list_earlier_periods(&self) -> Vec<RangeInclusive<u64>> {
+        let field = self.get_field::<EarlierRanks>().ok().flatten();
+        field.unwrap_or_default().0
     }
 }
 

@@ -4,10 +4,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ControlRecord, RelayLease};
-use gust_net::client::{DeliveryError, submit_record};
+use gust_log::{ChannelId, ControlRecord, PublicKey, RelayLease, Signed};
+use gust_net::client::{DeliveryError, query_records, submit_record};
 use gust_swarm::archive::Handover;
 use gust_transport::DriverOptions;
+use gust_wire::Network;
 use tokio::time::Instant;
 
 use super::doctor::probe::fetch_readiness;
@@ -115,6 +116,15 @@ fn has_handover_failed(body: &str, settled_duration: Duration) -> bool {
         }
 }
 
+/// Returns the latest lease of `relay`. A departure without it is valid, but omits when the relay had ranks.
+async fn query_lease(network: &Network, relay: PublicKey) -> Option<Signed<RelayLease>> {
+    let records = query_records(network, &[relay]).await.ok()?;
+    records.into_values().find_map(|record| match record {
+        ControlRecord::Lease(lease) => Some(lease),
+        _ => None,
+    })
+}
+
 /// Signs the departure of the running relay of `config`. Returns when the relay has handed its saved video
 /// over, or all of it that other relays take.
 pub async fn leave_network(
@@ -131,7 +141,10 @@ pub async fn leave_network(
     let seeded_contacts = identity.resolve_seeds().await;
     identity.network.bootstrap.extend(seeded_contacts);
     let options = DriverOptions::default();
-    let departure = RelayLease::sign_departure(&identity.key, options.clock.now().unix_ms);
+    let previous = query_lease(&identity.network, identity.key.public_key()).await;
+    let (key, duration) = (&identity.key, identity.network.lease);
+    let now_ms = options.clock.now().unix_ms;
+    let departure = RelayLease::sign_departure_after(previous.as_ref(), key, duration, now_ms);
     submit_record(
         &identity.network,
         ControlRecord::Lease(departure),

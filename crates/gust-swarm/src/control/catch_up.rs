@@ -7,7 +7,6 @@ use std::time::Duration;
 use gust_log::{ChannelId, SAVED_DOMAIN_COUNT};
 use gust_wire::{ConnectionId, ControlMessage, Instant, Now, Outbox};
 
-use super::lost_ranks::has_lost_most_ranks;
 use super::overlay::Overlay;
 use super::{ControlEvent, ControlPlane, DiskState};
 use crate::Budgets;
@@ -72,20 +71,6 @@ impl ControlPlane {
             .is_none_or(|catch_up| catch_up.synchronized_channels.contains(&channel))
             && !self.was_paused(now)
             && self.is_member(now)
-    }
-
-    /// Returns whether the relay may count toward a quorum of the first ranks of `channel`. Otherwise it
-    /// confirms no registration, and answers that it does not know.
-    pub fn has_quorum_basis(&self, now: Now, channel: ChannelId) -> bool {
-        self.is_synchronized(now)
-            && self.is_member(now)
-            && self.membership.is_in_majority()
-            && !has_lost_most_ranks(
-                &self.records,
-                self.membership.duration(),
-                now.unix_ms,
-                channel,
-            )
     }
 
     /// Returns whether the relay has caught up, and has recent renewals from half or fewer of the members.

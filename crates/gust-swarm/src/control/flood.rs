@@ -196,9 +196,8 @@ impl ControlPlane {
         if self.flood.muted.contains(&connection) {
             return Err(SubmitRefusal::Invalid);
         }
-        if !self.records.is_improved_by(record)
-            && self.records.find_superseded(record).is_none()
-            && !self.replaces_future_lease(now, record)
+        if !self.records.is_improved_by(record) && self.records.find_superseded(record).is_none()
+            || self.is_outdated_replacement(record)
         {
             return Ok(false);
         }
@@ -233,10 +232,18 @@ impl ControlPlane {
         Ok(true)
     }
 
-    /// Returns whether `record` is a lease of a relay whose held one lies ahead, since the clock was set back.
-    fn replaces_future_lease(&self, now: Now, record: &ControlRecord) -> bool {
-        matches!(record, ControlRecord::Lease(lease)
-            if self.records.get_lease(lease.relay).is_some_and(|held| self.is_in_future(now, held)))
+    /// Returns whether `record` is an old lease of a relay whose redated one has not lapsed. This relay's clock
+    /// may be the wrong one, and old leases would then make it drop the other members.
+    fn is_outdated_replacement(&self, record: &ControlRecord) -> bool {
+        let ControlRecord::Lease(lease) = record else {
+            return false;
+        };
+        let window = self.membership.duration().get_majority_window();
+        let entry = self.records.roster_table().get_entry(lease.relay);
+        (entry.and_then(|entry| entry.redated_seconds)).is_some_and(|redated_seconds| {
+            redated_seconds >= self.records.horizon().lapsed_before_seconds
+                && lease.signed_at_seconds < redated_seconds.saturating_sub(window.as_secs())
+        })
     }
 
     fn is_in_future(&self, now: Now, lease: &RelayLease) -> bool {
@@ -280,7 +287,7 @@ impl ControlPlane {
         arrival: Arrival,
     ) {
         if let ControlRecord::Lease(lease) = record {
-            return self.accept_lease(lease);
+            return self.accept_lease(now, lease);
         }
         if self.network.admission == Admission::Granted && self.records.lacks_grant(&record) {
             self.floor_exchange.record_change(record.origin_key());
@@ -310,8 +317,11 @@ impl ControlPlane {
     ///
     /// A lease is announced and never pushed. Pulling it takes a path in both directions, so a side that only
     /// receives does not count the other side as heard.
-    fn accept_lease(&mut self, lease: Signed<RelayLease>) {
+    fn accept_lease(&mut self, now: Now, lease: Signed<RelayLease>) {
         let is_own = lease.relay == self.advertisement.id();
+        if is_own {
+            self.membership.record_own_lease(now, &lease);
+        }
         let window = self.membership.duration().get_majority_window();
         let is_timely = match self.records.get_lease(lease.relay) {
             Some(held) => {

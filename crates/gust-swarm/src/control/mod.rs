@@ -14,6 +14,7 @@ mod overlay;
 mod persist;
 mod postponed;
 mod preferred;
+mod quorum_basis;
 mod reconcile;
 mod record_set;
 mod roster;
@@ -49,6 +50,7 @@ pub use membership::{MembershipMarker, UNKNOWN_ADDRESS};
 use overlay::Overlay;
 use persist::PersistQueue;
 use postponed::{PostponedProofs, get_pulled_tree};
+pub use quorum_basis::QuorumObstacle;
 pub use record_set::RecordSet;
 pub use roster::Roster;
 use roster_exchange::RosterExchange;
@@ -226,6 +228,10 @@ impl ControlPlane {
         self.next_expiry_at = now.instant;
         self.publish_advertisement(now, outbox);
         // The entries of a new authority were refused until now.
+        self.compare_rosters(outbox);
+    }
+
+    fn compare_rosters(&mut self, outbox: &mut Outbox) {
         for connection in self.overlay.established_connections() {
             (self.roster_exchange).compare_tables(outbox, self.records.roster_table(), connection);
         }
@@ -240,7 +246,7 @@ impl ControlPlane {
 
     /// Returns whether the operator has signed this relay's departure since its start.
     pub fn has_departed(&self) -> bool {
-        (self.membership).has_departed(&self.records, self.advertisement.id())
+        self.membership.has_departed()
     }
 
     /// Returns whether the relay has just started, and has found that most others were running meanwhile.
@@ -450,6 +456,9 @@ impl ControlPlane {
         }
         self.forward_coalesced(now.instant, outbox);
         self.exchange_ungranted_floors(outbox);
+        if (self.membership).redate_future_leases(now, &mut self.records) {
+            self.compare_rosters(outbox);
+        }
         self.update_catch_up(now, outbox, budgets);
         self.maintain_roster(now, outbox, budgets.is_late(now.instant));
         self.send_digests(now.instant, outbox, budgets.is_late(now.instant));
@@ -532,7 +541,9 @@ impl ControlPlane {
                     RecordKind::Conflict,
                     RecordKind::Advertisement,
                 ];
-                let records = self.collect_records(channel, &kinds);
+                let mut records = self.collect_records(channel, &kinds);
+                let lease = self.records.get_lease(RelayId(channel.0));
+                records.extend(lease.cloned().map(ControlRecord::Lease));
                 let is_synchronized =
                     self.is_channel_synchronized(now, channel) && !self.has_lost_state();
                 outbox.send_control(
@@ -686,7 +697,10 @@ impl ControlPlane {
             let (membership, environment) = self.borrow_membership(now, outbox);
             match membership.renew_lease(environment, is_late) {
                 Some(Change::Lease(lease)) => {
-                    let record = ControlRecord::Lease(Signed::sign(lease, &self.key));
+                    let previous = self.records.get_lease(lease.relay);
+                    let duration = self.membership.duration();
+                    let lease = lease.sign_after(previous, &self.key, duration, now.unix_ms);
+                    let record = ControlRecord::Lease(lease);
                     self.accept_record(now, outbox, record, None, Arrival::Pushed);
                 }
                 Some(Change::Address(address)) => self.publish_address(now, outbox, address),

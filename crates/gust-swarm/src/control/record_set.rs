@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gust_log::{
-    AttributeValue, ChannelId, ControlRecord, LeaseHorizon, NetworkAttribute, OriginKey, PublicKey,
-    RecordKey, RecordKind, RelayId, RelayLease, Signed, TierShape,
+    Advertisement, AttributeValue, ChannelId, ControlRecord, LeaseDuration, LeaseHorizon,
+    NetworkAttribute, OriginKey, PublicKey, RecordKey, RecordKind, RelayId, RelayLease, Signed,
+    TierShape,
 };
 use gust_wire::{Admission, Digest, Network};
 
 use super::Roster;
 use super::roster::RankState;
-use super::roster_table::RosterTable;
+use super::roster_table::{RosterEntry, RosterTable};
 use super::tree::RecordTree;
 
 /// Channels without a grant beyond which a neighbour can add no other: twice those of the largest planned network.
@@ -139,6 +140,11 @@ impl RecordSet {
         }
     }
 
+    /// See [`RosterTable::redate_future_leases`]. The ranks follow with the next horizon.
+    pub(super) fn redate_future_leases(&mut self, duration: LeaseDuration, now_ms: u64) -> bool {
+        self.roster_table.redate_future_leases(duration, now_ms)
+    }
+
     /// Returns the latest lease of relay `id`.
     pub fn get_lease(&self, id: RelayId) -> Option<&Signed<RelayLease>> {
         self.roster_table.get_lease(id)
@@ -179,13 +185,14 @@ impl RecordSet {
 
     /// A relay without a lease has ranks until the first leases lapse, as in a new or upgraded network.
     fn compute_rank_state(&self, id: RelayId) -> RankState {
-        let signed_at_seconds = match self.get_lease(id) {
-            Some(lease) if !lease.standing.is_ranked() => return RankState::Unranked,
-            lease => lease.map_or(0, |lease| lease.signed_at_seconds),
-        };
-        if signed_at_seconds >= self.horizon.lapsed_before_seconds {
+        let entry = self.roster_table.get_entry(id);
+        let lease = entry.and_then(|entry| entry.lease.as_ref());
+        let renewal_seconds = entry.map_or(0, RosterEntry::get_renewal_seconds);
+        if lease.is_some_and(|lease| !lease.standing.is_ranked()) {
+            RankState::Unranked
+        } else if renewal_seconds >= self.horizon.lapsed_before_seconds {
             RankState::Ranked
-        } else if signed_at_seconds >= self.horizon.settled_before_seconds {
+        } else if renewal_seconds >= self.horizon.settled_before_seconds {
             RankState::Unsettled
         } else {
             RankState::Unranked
@@ -260,6 +267,17 @@ impl RecordSet {
     /// Returns whether a channel or relay is on the deny list.
     pub fn is_denied(&self, subject: impl Into<PublicKey>) -> bool {
         matches!(self.get_register(subject, RecordKind::Denial), Some(ControlRecord::Denial(denial)) if denial.is_denied)
+    }
+
+    /// Returns the Unix time from which `relay` is denied or expired, which may lie ahead.
+    pub(super) fn get_exclusion_seconds(&self, relay: &Advertisement) -> u64 {
+        let expiry_seconds = relay.certificate.expires_at_seconds;
+        match self.get_register(relay.id(), RecordKind::Denial) {
+            Some(ControlRecord::Denial(denial)) if denial.is_denied => {
+                expiry_seconds.min(denial.serial / 1000)
+            }
+            _ => expiry_seconds,
+        }
     }
 
     /// Returns the attributes that `channel` has published, whatever their kinds.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use gust_log::{Advertisement, RelayId, RelayLease, Signed};
+use gust_log::{Advertisement, LeaseDuration, RelayId, RelayLease, Signed};
 use gust_wire::{ROSTER_BUCKET_COUNT, RelayPrefix, RosterVersion};
 
 /// Includes the relays that are denied or expired. Clones share unchanged buckets.
@@ -30,6 +30,9 @@ pub(super) struct RosterEntry {
     prefix: RelayPrefix,
     pub advertisement: Advertisement,
     pub lease: Option<Signed<RelayLease>>,
+    /// The time at which `lease` was found to lie in the future, because a clock was or is wrong. Such
+    /// a lease has no version, is not heard, and ages from this time.
+    pub redated_seconds: Option<u64>,
 }
 
 impl RosterEntry {
@@ -37,8 +40,14 @@ impl RosterEntry {
         RosterVersion {
             relay: self.prefix,
             advertisement: Some(self.advertisement.serial),
-            lease: self.lease.as_ref().map(|lease| lease.signed_at_seconds),
+            lease: (self.lease.as_ref().map(|lease| lease.signed_at_seconds))
+                .filter(|_| self.redated_seconds.is_none()),
         }
+    }
+
+    /// Returns the time from which the lease ages. A relay that never had one counts as silent from the start.
+    pub fn get_renewal_seconds(&self) -> u64 {
+        (self.redated_seconds.or(self.get_version().lease)).unwrap_or(0)
     }
 }
 
@@ -131,6 +140,7 @@ impl RosterTable {
                     prefix,
                     advertisement,
                     lease: None,
+                    redated_seconds: None,
                 };
                 entries.insert(index, entry);
             }
@@ -144,8 +154,22 @@ impl RosterTable {
         if let Ok(index) = find_index(entries, prefix)
             && entries[index].advertisement.id() == lease.relay
         {
-            entries[index].lease = Some(lease);
+            (entries[index].lease, entries[index].redated_seconds) = (Some(lease), None);
         }
+    }
+
+    /// Dates each lease that lies in the future at `now_ms` instead, and returns whether there was one.
+    pub fn redate_future_leases(&mut self, duration: LeaseDuration, now_ms: u64) -> bool {
+        let future = (self.iter_after(None))
+            .filter(|entry| duration.is_in_future(entry.get_renewal_seconds(), now_ms));
+        let prefixes = Vec::from_iter(future.map(|entry| entry.prefix));
+        for &prefix in &prefixes {
+            let entries = self.modify_bucket(prefix);
+            if let Ok(index) = find_index(entries, prefix) {
+                entries[index].redated_seconds = Some(now_ms / 1000);
+            }
+        }
+        !prefixes.is_empty()
     }
 
     fn modify_bucket(&mut self, prefix: RelayPrefix) -> &mut Vec<RosterEntry> {

@@ -262,6 +262,11 @@ impl Relay {
         self.context.control.has_quorum_basis(now, channel)
     }
 
+    /// Returns why the relay counts toward no quorum, for all channels or for a noticeable share of them.
+    pub fn find_quorum_obstacle(&self, now: Now) -> Option<crate::control::QuorumObstacle> {
+        self.context.control.find_quorum_obstacle(now)
+    }
+
     /// Returns whether a relay at another address runs with this relay's key.
     pub fn has_duplicate_key(&self, now: Now) -> bool {
         self.context.control.has_duplicate_key(now.instant)

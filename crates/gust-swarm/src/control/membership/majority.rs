@@ -7,6 +7,7 @@ use gust_log::{LeaseDuration, LeaseHorizon, LeaseStanding, RECORD_LIFETIME, Rela
 use gust_wire::Now;
 
 use crate::control::RecordSet;
+use crate::control::roster_table::RosterTable;
 
 /// A longer interval between two updates is a pause, which is not running time.
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +19,9 @@ pub(super) struct Majority {
     duration: LeaseDuration,
     own_id: RelayId,
     side: Side,
+    /// The figures of the last count.
+    pub heard_count: usize,
+    pub member_count: usize,
     /// The running time since which the relay has been on that side without a long pause.
     side_since: Duration,
     running_time: Duration,
@@ -26,6 +30,8 @@ pub(super) struct Majority {
     counted_at: Option<(u64, u64)>,
     /// Earlier values of `lapsed_before_seconds`, by running time.
     history: VecDeque<(Duration, u64)>,
+    /// The leases at the last step back of the clock, which makes old ones look recent. None of them is heard.
+    table_at_step: Option<RosterTable>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,11 +64,14 @@ impl Majority {
             duration,
             own_id,
             side: Side::Minority,
+            heard_count: 0,
+            member_count: 0,
             side_since: Duration::ZERO,
             running_time: Duration::ZERO,
             updated_at: now,
             counted_at: None,
             history: VecDeque::new(),
+            table_at_step: None,
         }
     }
 
@@ -95,6 +104,9 @@ impl Majority {
         if clock_change > self.duration.get_tolerance() && self.is_in_majority() {
             self.side_since = self.running_time;
         }
+        if clock_change > self.duration.get_tolerance() && now.unix_ms < previous.unix_ms {
+            self.table_at_step = Some(records.roster_table().clone());
+        }
         if !is_synchronized {
             self.counted_at = None;
             return;
@@ -117,6 +129,8 @@ impl Majority {
         let lifetime = self.duration.get_lifetime();
         let limit = (now_seconds - now_seconds % self.duration.get_step_seconds())
             .saturating_sub(lifetime.as_secs());
+        // A horizon from a clock that was ahead would settle later lapses early.
+        (self.history.iter_mut()).for_each(|(_, seconds)| *seconds = limit.min(*seconds));
         let mut tally = self.count_leases(now_seconds, records);
         let (held, median) = (records.horizon(), tally.compute_median_horizon());
         let mut horizon = LeaseHorizon {
@@ -131,6 +145,7 @@ impl Majority {
             tally = self.count_leases(now_seconds, records);
         }
         let side = tally.get_side();
+        (self.heard_count, self.member_count) = (tally.heard_count, tally.member_count);
         if std::mem::replace(&mut self.side, side) != side {
             self.side_since = self.running_time;
         }
@@ -139,6 +154,9 @@ impl Majority {
             Side::Majority => time_on_side >= lifetime || tally.is_most_advancing(),
             Side::Minority => time_on_side >= self.duration.get_minority_timeout(),
         };
+        if side == Side::Majority && time_on_side >= lifetime {
+            self.table_at_step = None;
+        }
         if is_advancing {
             horizon.lapsed_before_seconds = limit;
         }
@@ -160,8 +178,7 @@ impl Majority {
 
     fn count_leases(&self, now_seconds: u64, records: &RecordSet) -> Tally {
         let window = self.duration.get_majority_window();
-        let heard_times = now_seconds.saturating_sub(window.as_secs())
-            ..=now_seconds + self.duration.get_tolerance().as_secs();
+        let heard_from_seconds = now_seconds.saturating_sub(window.as_secs());
         let max_lag = self.compute_max_lag();
         let create_view = |horizon: LeaseHorizon, seconds: u64| {
             let lag = seconds.saturating_sub(horizon.lapsed_before_seconds);
@@ -169,12 +186,19 @@ impl Majority {
         };
         let mut tally = Tally::default();
         for relay in records.roster().relays() {
-            match records.get_lease(relay.id()) {
+            let Some(entry) = records.roster_table().get_entry(relay.id()) else {
+                continue;
+            };
+            match &entry.lease {
                 // A relay of a new or upgraded network, which gets one window for its first lease.
                 None => tally.member_count += usize::from(self.running_time >= window),
                 Some(lease) if lease.standing == LeaseStanding::Member => {
                     tally.member_count += 1;
-                    if heard_times.contains(&lease.signed_at_seconds) {
+                    let lease_at_step = (self.table_at_step.as_ref())
+                        .and_then(|table| table.get_lease(lease.relay));
+                    if entry.get_version().lease >= Some(heard_from_seconds)
+                        && lease_at_step != Some(lease)
+                    {
                         tally.heard_count += 1;
                         if lease.relay != self.own_id {
                             (tally.views).push(create_view(lease.horizon, lease.signed_at_seconds));

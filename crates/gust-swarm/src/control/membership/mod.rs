@@ -27,7 +27,7 @@ pub use marker::MembershipMarker;
 use reachability::ReachabilityCheck;
 
 use super::overlay::Overlay;
-use super::{ControlConfig, RecordSet};
+use super::{ControlConfig, QuorumObstacle, RecordSet};
 
 /// A renewal is due after a random share of the interval between these, so that relays drift apart.
 const RENEWAL_PERCENT: std::ops::RangeInclusive<u32> = 75..=100;
@@ -35,7 +35,14 @@ const RENEWAL_PERCENT: std::ops::RangeInclusive<u32> = 75..=100;
 #[derive(Debug)]
 pub(super) struct Membership {
     duration: LeaseDuration,
-    started_at_seconds: u64,
+    started_at: Instant,
+    /// The version of the relay's own lease on its disk at the start.
+    stored_version: Option<u64>,
+    /// The relay's latest lease is a departure that the operator has signed during this run.
+    has_departed: bool,
+    was_synchronized: bool,
+    /// The wall clock at the last call of [`Self::redate_future_leases`].
+    clock_seconds: u64,
     majority: Majority,
     recovery: DiskRecovery,
     check: ReachabilityCheck,
@@ -74,7 +81,11 @@ impl Membership {
         let (duration, own_id) = (config.network.lease, config.advertisement.id());
         Self {
             duration,
-            started_at_seconds: now.unix_ms / 1000,
+            started_at: now.instant,
+            stored_version: (records.get_lease(own_id)).map(|lease| lease.signed_at_seconds),
+            has_departed: false,
+            was_synchronized: false,
+            clock_seconds: u64::MAX,
             majority: Majority::new(now, duration, own_id, records),
             recovery: DiskRecovery::new(now, own_id, &config.network, config.marker, records),
             check: ReachabilityCheck::new(duration, rng.fork()),
@@ -90,8 +101,22 @@ impl Membership {
         self.duration
     }
 
+    /// Returns why the relay is not in the majority, if it is not.
+    pub fn find_obstacle(&self) -> Option<QuorumObstacle> {
+        if self.disk_state() == DiskState::Lost {
+            Some(QuorumObstacle::StateLost)
+        } else if !self.majority.is_in_majority() {
+            Some(QuorumObstacle::Minority {
+                heard_count: self.majority.heard_count,
+                member_count: self.majority.member_count,
+            })
+        } else {
+            (self.recovery.awaits_relays()).then_some(QuorumObstacle::AuthorityChange)
+        }
+    }
+
     pub fn is_in_majority(&self) -> bool {
-        self.majority.is_in_majority() && !self.recovery.awaits_relays()
+        self.find_obstacle().is_none()
     }
 
     pub fn disk_state(&self) -> DiskState {
@@ -115,13 +140,28 @@ impl Membership {
         self.check.is_unreachable()
     }
 
-    /// Returns whether the operator has signed the departure of relay `own_id` during this run. A relay
-    /// that is started after its departure joins again.
-    pub fn has_departed(&self, records: &RecordSet, own_id: RelayId) -> bool {
-        records.get_lease(own_id).is_some_and(|lease| {
-            lease.standing == LeaseStanding::Departed
-                && lease.signed_at_seconds > self.started_at_seconds + DEPARTURE_LEAD_SECONDS / 2
-        })
+    pub fn has_departed(&self) -> bool {
+        self.has_departed
+    }
+
+    /// Records a new lease of this relay. It obeys no departure from before its start, and so joins again.
+    pub fn record_own_lease(&mut self, now: Now, lease: &RelayLease) {
+        // The wall clock may have stepped since the start.
+        let uptime_ms = (now.instant - self.started_at).as_millis() as u64;
+        let start_seconds = now.unix_ms.saturating_sub(uptime_ms) / 1000;
+        // An earlier run's departure from the same second arrives with the first catch-up.
+        let first_version =
+            start_seconds + DEPARTURE_LEAD_SECONDS + u64::from(!self.was_synchronized);
+        self.has_departed = lease.standing == LeaseStanding::Departed
+            && lease.signed_at_seconds >= first_version
+            && Some(lease.signed_at_seconds) != self.stored_version;
+    }
+
+    /// Redates the leases from the future after a start or a step back of the clock. Returns whether there were any.
+    pub fn redate_future_leases(&mut self, now: Now, records: &mut RecordSet) -> bool {
+        let now_seconds = now.unix_ms / 1000;
+        now_seconds < std::mem::replace(&mut self.clock_seconds, now_seconds)
+            && records.redate_future_leases(self.duration, now.unix_ms)
     }
 
     /// Returns what a relay that learns its address advertises instead of the configured one.
@@ -143,6 +183,7 @@ impl Membership {
 
     /// See [`Majority::update`].
     pub fn update_majority(&mut self, now: Now, records: &mut RecordSet, is_synchronized: bool) {
+        self.was_synchronized |= is_synchronized;
         let has_roster = is_synchronized && self.disk_state() != DiskState::Lost;
         self.majority.update(now, records, has_roster);
     }
@@ -238,26 +279,36 @@ impl Membership {
             let address = learner.as_ref()?.choose_address(overlay, &own.address)?;
             Some(Change::Address(address))
         };
-        if self.has_departed(records, own.id()) {
+        if self.has_departed {
             return None;
         }
         if *own.address == *UNKNOWN_ADDRESS {
             return choose_address(&self.learner);
         }
-        let held = records.get_lease(own.id()).map(|lease| lease.content());
+        let held = records.get_lease(own.id());
         let current = held.filter(|_| records.roster().is_ranked(own.id()));
         let standing = match current.map(|lease| lease.standing) {
             Some(LeaseStanding::Member) => LeaseStanding::Member,
             _ if self.majority.is_in_majority() => LeaseStanding::Member,
             _ => LeaseStanding::Provisional,
         };
-        let can_sign = self.disk_state() != DiskState::Lost;
+        let version = RelayLease::compute_next_version(held, self.duration, now.unix_ms);
+        let can_sign = self.disk_state() != DiskState::Lost
+            && !self.duration.is_in_future(version, now.unix_ms);
+        let is_redated = records
+            .roster_table()
+            .get_version(own.id().into())
+            .lease
+            .is_none();
         let is_due = can_sign
             && current.is_none_or(|lease| {
                 let age_ms = now
                     .unix_ms
                     .abs_diff(lease.signed_at_seconds.saturating_mul(1000));
-                lease.standing != standing || Duration::from_millis(age_ms) >= self.renewal_age
+                lease.standing != standing
+                    || Duration::from_millis(age_ms) >= self.renewal_age
+                    || is_redated
+                    || self.is_renewal_awaited(lease, overlay, records)
             });
         self.check
             .start_round(now.instant, outbox, overlay, own, is_due);
@@ -285,16 +336,27 @@ impl Membership {
         self.renewal_age =
             self.duration.get_renewal_interval() * self.rng.u32(RENEWAL_PERCENT) / 100;
         let now_seconds = now.unix_ms / 1000;
-        // Other relays have refused a lease from the future, so the next need not exceed it.
-        let previous_seconds = (held.map(|lease| lease.signed_at_seconds))
-            .filter(|&seconds| !self.duration.is_in_future(seconds, now.unix_ms));
         Some(Change::Lease(RelayLease {
             relay: own.id(),
-            signed_at_seconds: previous_seconds
-                .map_or(now_seconds, |seconds| now_seconds.max(seconds + 1)),
+            signed_at_seconds: version,
             standing,
-            ranked_since_seconds: current.map_or(now_seconds, |lease| lease.ranked_since_seconds),
+            ranked_since_seconds: current
+                .map_or(now_seconds, |lease| lease.ranked_since_seconds.min(version)),
             horizon: records.horizon(),
         }))
+    }
+
+    /// Returns whether `lease` is the stored one, and a neighbour has signed an advertisement since. That
+    /// neighbour may have lost its state, with a lease that this relay missed, and then waits for a later one of this relay.
+    fn is_renewal_awaited(
+        &self,
+        lease: &RelayLease,
+        overlay: &Overlay,
+        records: &RecordSet,
+    ) -> bool {
+        let ids = overlay.links.values().filter_map(|link| link.contact.id);
+        let mut neighbours = ids.filter_map(|id| records.roster().get(id));
+        self.stored_version == Some(lease.signed_at_seconds)
+            && neighbours.any(|relay| relay.serial / 1000 > lease.signed_at_seconds)
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use gust_log::{LeaseDuration, RelayId};
 use gust_net::files::{Overwrite, TomlFile, write_atomically};
-use gust_relay::{RelayConfig, initialize_relay, raise_connection_limit};
+use gust_relay::{RelayConfig, initialize_relay, leave_network, raise_connection_limit};
 use gust_wire::{Admission, Contact, Network};
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,6 +24,8 @@ use crate::process::create_child_command;
 
 /// Covers 1,000 relays starting on two cores.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Relays that leave at once. Each takes up to 16 connections of this process.
+const MAX_LEAVING_COUNT: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Loopback has no link to fill, so admission control should not refuse viewers early.
 const WEIGHT_MBIT: u32 = 10_000;
@@ -41,6 +43,8 @@ pub enum BrowserTransport {
 pub struct LocalCluster {
     directory: PathBuf,
     network: Network,
+    relay_count: usize,
+    /// Until the cluster is ready, those of an earlier, larger cluster follow the first `relay_count`.
     relays: Vec<LocalRelay>,
     processes: Vec<Child>,
     _directory_lock: std::fs::File,
@@ -82,7 +86,13 @@ impl LocalCluster {
         raise_connection_limit();
         remove_stale_file(&directory.join("cluster.json"))?;
         let authority = load_authority(&directory)?;
+        // Omitted relays hold records and video, and count as members until they leave.
+        let omitted_indices = (relay_count..)
+            .map(|index| (index, directory.join(format!("relay-{index}"))))
+            .take_while(|(_, path)| path.exists())
+            .filter_map(|(index, path)| (!path.join(DEPARTED_FILE_NAME).exists()).then_some(index));
         let mut relays = (0..relay_count)
+            .chain(Vec::from_iter(omitted_indices))
             .map(|index| {
                 LocalRelay::create_files(
                     &directory.join(format!("relay-{index}")),
@@ -95,7 +105,11 @@ impl LocalCluster {
         let network = Network {
             authorities: [authority.public_key()].into(),
             admission: Admission::Open,
-            bootstrap: relays.iter().flat_map(LocalRelay::get_contacts).collect(),
+            bootstrap: Vec::from_iter(
+                relays[..relay_count]
+                    .iter()
+                    .flat_map(LocalRelay::get_contacts),
+            ),
             lease,
             ..Network::default()
         };
@@ -107,6 +121,7 @@ impl LocalCluster {
         Ok(Self {
             directory,
             network,
+            relay_count,
             relays,
             processes,
             _directory_lock: directory_lock,
@@ -125,6 +140,7 @@ impl LocalCluster {
                 .await
                 .with_context(|| format!("a relay is not ready; see {}", relay.log.display()))??;
         }
+        self.remove_omitted_relays().await?;
         if let Some(listener) = site_listener {
             self.network = spawn_site(listener, &self.network, self.directory.join("site")).await?;
         }
@@ -140,6 +156,27 @@ impl LocalCluster {
             Overwrite::Allow,
         )
         .context("cannot write cluster.json")
+    }
+
+    /// Makes the relays of an earlier, larger cluster hand their video over and leave, and stops them.
+    async fn remove_omitted_relays(&mut self) -> anyhow::Result<()> {
+        let omitted = &self.relays[self.relay_count..];
+        if !omitted.is_empty() {
+            eprintln!(
+                "{} relays of the earlier cluster are handing their video over.",
+                omitted.len()
+            );
+        }
+        for relays in omitted.chunks(MAX_LEAVING_COUNT) {
+            futures_util::future::try_join_all(relays.iter().map(LocalRelay::leave_cluster))
+                .await
+                .context("cannot shrink the cluster; pass more --relays or --domains, or another --directory")?;
+        }
+        self.relays.truncate(self.relay_count);
+        for mut process in self.processes.split_off(self.relay_count) {
+            process.kill().await?;
+        }
+        Ok(())
     }
 
     /// Returns the network that clients use.
@@ -180,6 +217,8 @@ impl LocalCluster {
 
 /// The relays read their own copy, since `network.toml` appears only once they are ready.
 const RELAY_NETWORK_FILE_NAME: &str = "relay-network.toml";
+/// An empty file in the directory of a relay that has left and has handed its video over.
+const DEPARTED_FILE_NAME: &str = "departed";
 
 impl LocalRelay {
     fn create_files(
@@ -201,6 +240,7 @@ impl LocalRelay {
         config.browser.webtransport = transports.contains(&BrowserTransport::WebTransport);
         let config_path = directory.join("relay.toml");
         remove_stale_file(&config_path)?;
+        remove_stale_file(&directory.join(DEPARTED_FILE_NAME))?;
         let id = initialize_relay(&config_path, &config)?;
         let terms = RelayTerms {
             domain: domain.as_str().into(),
@@ -242,6 +282,12 @@ impl LocalRelay {
             id: Some(self.id),
             address,
         })
+    }
+
+    async fn leave_cluster(&self) -> anyhow::Result<()> {
+        leave_network(&RelayConfig::load(&self.config)?, |_| {}).await?;
+        let path = self.config.with_file_name(DEPARTED_FILE_NAME);
+        std::fs::write(&path, []).with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn spawn_process(&mut self) -> anyhow::Result<Child> {
