@@ -106,6 +106,8 @@ pub enum RelayFault {
     RestoreDisk,
     /// It never returns.
     Depart,
+    /// Its operator runs `gust relay leave`. Its recovery is a restart.
+    Leave,
 }
 
 /// Which packets a partition loses.
@@ -193,6 +195,11 @@ pub enum Action {
     /// Ends the temporary faults of these relays.
     Recover {
         targets: Vec<Target>,
+    },
+    /// Makes the clocks of these relays wrong by `offset_ms` until they recover.
+    StepClock {
+        targets: Vec<Target>,
+        offset_ms: i64,
     },
     BackUpRelays,
     /// New relays, with weights that give them the first ranks if `is_heavy`.

@@ -5,12 +5,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, derive_key};
-use gust_log::{ChannelId, RelayId, SecretKey, Signed};
+use gust_log::{ChannelId, ControlRecord, RelayId, RelayLease, SecretKey, Signed};
 use gust_malicious::{AttackSettings, Behaviour};
 use gust_publisher::{Credentials, PublisherConfig};
 use gust_swarm::{Relay, RelaySettings};
 use gust_viewer::ViewerConfig;
-use gust_wire::{Admission, ConnectionId, Contact, Input, Message, Network, Node, Now};
+use gust_wire::{
+    Admission, ConnectionId, Contact, ControlMessage, Input, Message, Network, Node, Now,
+};
 
 use crate::host::{Client, Host, Zone};
 use crate::probe::Probe;
@@ -239,6 +241,17 @@ impl TestNetwork {
     pub fn replace_disk(&mut self, index: usize, disk: RelayDisk) {
         self.cut_power(index);
         self.update_relay(index, |host, _| host.replace_disk(disk));
+    }
+
+    /// Sends a running relay its departure, as `gust relay leave` signs it, from the returned probe.
+    pub fn submit_departure(&mut self, index: usize) -> Client<Probe> {
+        let settings = &self.get_relay_host(index).settings;
+        let previous = (self.get_relay(index).records()).get_lease(settings.advertisement.id());
+        let (duration, now_ms) = (settings.network.lease, self.now().unix_ms);
+        let lease = RelayLease::sign_departure_after(previous, &settings.key, duration, now_ms);
+        let probe = self.connect_probe(index);
+        self.send_message(probe, ControlMessage::Submit(ControlRecord::Lease(lease)));
+        probe
     }
 
     /// Makes the relays at `indices` collude, with each of `behaviours` at every opportunity.

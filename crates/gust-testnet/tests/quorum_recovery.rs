@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use gust_log::{
-    ChannelId, ControlRecord, Denial, LeaseDuration, RecordKind, RelayLease, SEARCHED_RANK_COUNT,
-    Signed,
+    ChannelId, ControlRecord, Denial, LeaseDuration, RecordKind, SEARCHED_RANK_COUNT, Signed,
 };
 use gust_swarm::control::QuorumObstacle;
 use gust_testnet::{NetworkConfig, RelayDisk, TestNetwork, create_channel};
@@ -51,16 +50,8 @@ fn submit_record(network: &mut TestNetwork, index: usize, record: ControlRecord)
     network.send_message(probe, ControlMessage::Submit(record));
 }
 
-fn submit_departure(network: &mut TestNetwork, index: usize) {
-    let settings = &network.get_relay_host(index).settings;
-    let previous = (network.get_relay(index).records()).get_lease(settings.advertisement.id());
-    let (duration, now_ms) = (settings.network.lease, network.now().unix_ms);
-    let departure = RelayLease::sign_departure_after(previous, &settings.key, duration, now_ms);
-    submit_record(network, index, ControlRecord::Lease(departure));
-}
-
 fn remove_relay(network: &mut TestNetwork, index: usize) {
-    submit_departure(network, index);
+    network.submit_departure(index);
     network.run_for_seconds(2);
     network.kill_process(index);
 }
@@ -259,7 +250,7 @@ fn relay_that_starts_in_the_second_of_its_departure_joins_again() {
         let mut network = start_network(5, Duration::from_secs(lease));
         network.run_for(Duration::from_millis(1000 - network.now().unix_ms % 1000));
         let disk = network.get_relay_host(0).disk.clone();
-        submit_departure(&mut network, 0);
+        network.submit_departure(0);
         network.run_for(Duration::from_millis(700));
         assert!(network.get_relay(0).get_handover().is_some());
         if !has_stored {
@@ -280,7 +271,7 @@ fn relay_that_started_with_a_fast_clock_obeys_its_departure() {
     network.run_for_seconds(8);
     network.set_clock_offset(0, 0);
     network.run_for(LEASE);
-    submit_departure(&mut network, 0);
+    network.submit_departure(0);
     network.run_for(LEASE / 2);
     assert!(network.get_relay(0).get_handover().is_some());
     wait_for_network_of(&mut network, Duration::ZERO, &[1, 2, 3, 4]);

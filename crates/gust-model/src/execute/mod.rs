@@ -231,6 +231,11 @@ impl Execution {
                     relays.recover_relay(network, index);
                 }
             }
+            Action::StepClock { targets, offset_ms } => {
+                for index in relays.resolve_targets(&targets) {
+                    relays.step_clock(network, index, offset_ms);
+                }
+            }
             Action::BackUpRelays => relays.back_up_disks(network),
             Action::Join {
                 count,

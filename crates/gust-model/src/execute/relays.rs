@@ -17,6 +17,7 @@ pub struct Relays {
     history: RelayHistory,
     state: NetworkState,
     departed: BTreeSet<usize>,
+    leaving: BTreeSet<usize>,
     backups: BTreeMap<usize, RelayDisk>,
     disk_latency: Duration,
     other_zone: Zone,
@@ -37,6 +38,7 @@ impl Relays {
             },
             state: NetworkState::default(),
             departed: BTreeSet::new(),
+            leaving: BTreeSet::new(),
             backups: BTreeMap::new(),
             disk_latency: network.get_relay_host(0).disk_latency,
             other_zone: network.create_zone(no_hosts),
@@ -100,6 +102,11 @@ impl Relays {
                 let backup = self.backups.get(&index).cloned().unwrap_or_default();
                 return self.replace_disk(network, index, backup);
             }
+            RelayFault::Leave => {
+                let probe = network.submit_departure(index);
+                network.set_zone(probe, self.spanning_zone);
+                self.leaving.insert(index);
+            }
             RelayFault::Depart => {
                 network.cut_power(index);
                 self.departed.insert(index);
@@ -111,11 +118,20 @@ impl Relays {
         self.state.impaired.insert(index);
     }
 
+    pub fn step_clock(&mut self, network: &mut TestNetwork, index: usize, offset_ms: i64) {
+        network.set_clock_offset(index, offset_ms);
+        self.state.impaired.insert(index);
+    }
+
     pub fn recover_relay(&mut self, network: &mut TestNetwork, index: usize) {
         if self.departed.contains(&index) {
             return;
         }
         network.set_accepts_inbound(index, true);
+        network.set_clock_offset(index, 0);
+        if self.leaving.remove(&index) {
+            network.kill_process(index);
+        }
         network.update_relay(index, |host, _| host.disk_latency = self.disk_latency);
         match network.get_state(index) {
             HostState::Running | HostState::Paused => network.resume_process(index),

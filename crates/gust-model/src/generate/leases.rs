@@ -3,16 +3,19 @@
 use gust_testnet::NetworkConfig;
 
 use super::Builder;
+use super::administration::add_administration;
 use super::faults::{add_read, add_recovery, draw_side, draw_targets};
 use crate::scenario::{
     Action, Cut, Ending, KeyKind, Phase, ReadKind, RelayFault, Role, Side, SpoolSource, Target,
 };
 
 pub const LEASE_SECONDS: u64 = 30;
-const LEASE_MS: u64 = LEASE_SECONDS * 1000;
-const DAY_MS: u64 = 86_400_000;
+pub const LEASE_MS: u64 = LEASE_SECONDS * 1000;
+pub const DAY_MS: u64 = 86_400_000;
+/// The odd seeds from this one on have departures, rejoins and clock steps.
+const FIRST_ADMINISTRATION_SEED: u64 = 1000;
 
-pub fn add_steps(builder: &mut Builder) -> (NetworkConfig, Vec<KeyKind>) {
+pub fn add_steps(builder: &mut Builder, seed: u64) -> (NetworkConfig, Vec<KeyKind>) {
     let network = builder.draw_network(&[3, 4, 5, 6, 7, 8, 9, 10, 14, 24]);
     let relay_count = network.relay_count;
     if builder.draw_chance(30) {
@@ -30,6 +33,9 @@ pub fn add_steps(builder: &mut Builder) -> (NetworkConfig, Vec<KeyKind>) {
     let start_ms = builder.draw_ms(LEASE_SECONDS..=LEASE_SECONDS * 3 / 2);
     let start_ms = add_show(builder, start_ms, Side::Main);
     let end_ms = match builder.rng.u8(..5) {
+        _ if seed >= FIRST_ADMINISTRATION_SEED && seed % 2 == 1 => {
+            add_administration(builder, relay_count, start_ms)
+        }
         0 => add_shutdown(builder, relay_count, start_ms),
         1 if relay_count >= 8 => add_replacements(builder, relay_count, start_ms),
         _ => add_partition(builder, relay_count, start_ms),
@@ -39,7 +45,7 @@ pub fn add_steps(builder: &mut Builder) -> (NetworkConfig, Vec<KeyKind>) {
 }
 
 /// Returns a time at which a show that starts at `start_ms` has ended.
-fn add_show(builder: &mut Builder, start_ms: u64, side: Side) -> u64 {
+pub fn add_show(builder: &mut Builder, start_ms: u64, side: Side) -> u64 {
     let (channel, role, spool) = (0, Role::Streamer, SpoolSource::Previous);
     builder.add_step(
         start_ms,
@@ -64,7 +70,7 @@ fn add_show(builder: &mut Builder, start_ms: u64, side: Side) -> u64 {
 }
 
 /// Reads on both sides of any partition, between the two times.
-fn add_reads(builder: &mut Builder, start_ms: u64, end_ms: u64) {
+pub fn add_reads(builder: &mut Builder, start_ms: u64, end_ms: u64) {
     for side in [Side::Main, Side::Other] {
         for kind in [ReadKind::DefaultFetch, ReadKind::Status, ReadKind::Shows] {
             let (time_ms, phase) = (builder.rng.u64(start_ms..end_ms), Phase::Faults);

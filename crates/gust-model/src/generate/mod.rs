@@ -1,5 +1,6 @@
 //! Turns a seed into a scenario.
 
+mod administration;
 mod availability;
 mod faults;
 mod leases;
@@ -45,7 +46,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     let family = Family::from_seed(seed);
     let (network, channel_keys) = match family {
         Family::Faults => faults::add_steps(&mut builder),
-        Family::Leases => leases::add_steps(&mut builder),
+        Family::Leases => leases::add_steps(&mut builder, seed),
         Family::Volunteers => volunteers::add_steps(&mut builder),
         Family::Absent | Family::Colluding => availability::add_steps(&mut builder, family),
     };
