@@ -6,7 +6,8 @@ use gust_log::{
     ChannelId, ControlRecord, Denial, LeaseDuration, RecordKind, SEARCHED_RANK_COUNT, Signed,
 };
 use gust_swarm::control::QuorumObstacle;
-use gust_testnet::{NetworkConfig, RelayDisk, TestNetwork, create_channel};
+use gust_testnet::{NetworkConfig, RelayDisk, TestNetwork, create_channel, run_fetch};
+use gust_viewer::fetch::Bound;
 use gust_wire::ControlMessage;
 
 const LEASE: Duration = Duration::from_secs(30);
@@ -184,6 +185,28 @@ fn relays_have_a_quorum_after_a_clock_error_on_all_of_them() {
             network.run_for(2 * LEASE);
             wait_for_network_of(&mut network, Duration::ZERO, &all);
         }
+    }
+}
+
+#[test]
+fn fetch_of_an_open_show_has_the_video_beyond_the_relays_slow_clocks() {
+    let mut network = start_network(5, LEASE);
+    let (identity, channel) = create_channel(0);
+    let publisher = network.start_publisher(&identity);
+    network.run_for_seconds(15);
+    network.kill_process(publisher);
+    let saved_sequences = network.get_client(publisher).list_saved_sequences();
+    assert!(saved_sequences.len() > 10);
+    for offset_ms in [-10_000, -DAY_MS] {
+        set_clock_offsets(&mut network, &[0, 1, 2, 3, 4], offset_ms);
+        network.run_for_seconds(3);
+        let config = network.configure_viewer();
+        let fetched = network.run_task(run_fetch(config, channel, Bound::LastBroadcast, None));
+        let last = fetched.list_parts().pop().unwrap().header.position.sequence;
+        assert!(
+            Some(&last) >= saved_sequences.last(),
+            "offset_ms={offset_ms}"
+        );
     }
 }
 

@@ -268,7 +268,9 @@ impl Execution {
     fn draw_network_file(&mut self) -> (Network, Vec<usize>) {
         let mut file = self.network.get_network().clone();
         let peers = (0..KNOWN_PEER_COUNT).map(|_| self.rng.usize(..self.network.count_relays()));
-        let contacts = Vec::from_iter(BTreeSet::from_iter((0..file.bootstrap.len()).chain(peers)));
+        let mut contacts = BTreeSet::from_iter((0..file.bootstrap.len()).chain(peers));
+        contacts.extend(self.relays.list_successors());
+        let contacts = Vec::from_iter(contacts);
         file.bootstrap = contacts
             .iter()
             .map(|&index| self.network.get_contact(index))

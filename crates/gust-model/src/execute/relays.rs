@@ -11,6 +11,7 @@ use crate::history::{NetworkState, Partition, RelayHistory};
 use crate::scenario::{Cut, RelayFault, Side, Target};
 
 const SLOW_DISK_LATENCY: Duration = Duration::from_secs(3);
+const MAX_SUCCESSOR_COUNT: usize = 5;
 const HEAVY_WEIGHT_MBIT: u32 = 100_000;
 
 pub struct Relays {
@@ -70,6 +71,14 @@ impl Relays {
             Target::Rank(rank) => self.history.storage_order[rank],
         });
         indices.collect()
+    }
+
+    /// Returns the relays that an operator adds to the network file: the newest one for each that has left for good.
+    pub fn list_successors(&self) -> impl Iterator<Item = usize> {
+        let count = self.leaving.intersection(&self.departed).count();
+        (0..self.state.relay_count)
+            .rev()
+            .take(count.min(MAX_SUCCESSOR_COUNT))
     }
 
     /// Appends the present state to the history, if it has changed.

@@ -436,11 +436,13 @@ impl RangeFetcher {
     }
 
     /// Returns the highest sequence that can have begun by then. Beside the time of a read quorum, the local clock
-    /// adds at most the second that rounding can lose.
+    /// adds only the second that rounding can lose, and the sequences that relays list, whose clocks may all be slow.
     pub(super) fn estimate_last_sequence(&self) -> u64 {
         let relay_sequence = self.estimate_start_sequences().1;
         let max_sequence = match self.has_read_quorum() {
-            true => relay_sequence + 1,
+            true => (self.search.holders().iter())
+                .filter_map(Holder::get_last_claimed_sequence)
+                .fold(relay_sequence + 1, u64::max),
             false => u64::MAX,
         };
         (self.started_at.unix_ms / 1000).clamp(relay_sequence, max_sequence)

@@ -170,6 +170,11 @@ impl Holder {
         self.coded_sequences.contains(&sequence)
     }
 
+    /// Returns the highest sequence that the relay has listed.
+    pub fn get_last_claimed_sequence(&self) -> Option<u64> {
+        self.claims.back().map(|claim| claim.sequence)
+    }
+
     /// Returns the claims for `sequence`. They remain after a failure.
     pub fn get_claims(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
         self.get_claims_from(sequence)
