@@ -60,7 +60,11 @@ pub trait TomlFile: Serialize + DeserializeOwned {
                 .take(offset)
                 .filter(|&byte| byte == b'\n')
                 .count();
-            FileErrorKind::Invalid(format!("line {line}: {}", error.message()))
+            let message = error.message();
+            // This span is the name of a key or table, and never a value.
+            let name = (error.span().filter(|_| message == "duplicate key"))
+                .map_or(String::new(), |span| format!(" {:?}", &text[span]));
+            FileErrorKind::Invalid(format!("line {line}: {message}{name}"))
         })?;
         let is_expected = |format: &toml::Value| {
             format

@@ -94,6 +94,10 @@ pub enum PublisherWarning {
     )]
     NotSaved { sequence: u64 },
     #[error(
+        "the receipts of relay {relay} do not count, because it does not store this show's record; its operator should run `gust relay doctor`"
+    )]
+    RecordNotKept { relay: gust_log::RelayId },
+    #[error(
         "not saved: relays refuse to store segment {sequence}, most likely because their disks are full. The stream stays live; the oldest unsaved segments are dropped once the spool is full"
     )]
     StorageRefused { sequence: u64 },

@@ -229,6 +229,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn repeated_table_is_named() {
+        let text = include_str!("template.toml").to_owned() + "[limits]\nstorage = false\n";
+        let error = RelayConfig::parse_text(&text).unwrap_err().to_string();
+        assert!(error.contains("duplicate key \"limits\""), "{error}");
+    }
+
+    #[test]
     fn memory_limit_below_the_minimum_is_refused() {
         let parse_limit = |memory_mb: u32| {
             let text = include_str!("template.toml");

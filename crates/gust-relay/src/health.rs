@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gust_swarm::MIN_CLOCK_OFFSET_MS;
 use gust_swarm::archive::DiskError;
 
 use super::config::BYTES_PER_MB;
@@ -50,21 +51,30 @@ pub(super) enum Problem {
         "its data directory is empty or old, and it has found no relay that has the network's state, so it cannot confirm which shows exist; look for a partition, or if no relay has that state, delete the marker file beside each key and restart"
     )]
     StateLost,
+    #[error(
+        "most of its neighbours do not answer, so saves and reads may fail; look for a partition or an outage"
+    )]
+    NeighboursSilent,
+    #[error(
+        "its clock differs from those of its neighbours by {} s or more, and beyond 5 minutes it loses its ranks; enable NTP",
+        MIN_CLOCK_OFFSET_MS / 1000
+    )]
+    ClockWrong,
     #[error("storage is full, so it saves no new segment; raise limits.disk_mb or free disk space")]
     StorageFull,
-    #[error("writes to the data directory fail or hang, so it saves no new segment or revocation")]
+    #[error(
+        "writes to the data directory fail or hang, so its receipts do not count, or it saves no new segment or revocation; check the disk and the files' owner"
+    )]
     StorageFailed,
     #[error(
         "no space for all shards and copies beyond the fifth, which protect saved video from colluders; raise limits.disk_mb or free disk space"
     )]
     StorageLow,
     #[error(
-        "cannot write its marker file, so it would not detect a lost data directory; set `marker` to a writable path outside that directory"
+        "cannot write its marker file or the traffic credit beside it, so it would not detect a lost data directory, or saves up no credit; set `marker` to a writable path outside that directory"
     )]
     MarkerFailed,
-    #[error(
-        "a relay at another address runs with the same key, so peers find only one of them; stop the other"
-    )]
+    #[error("another relay runs with the same key, so peers find only one of them; stop the other")]
     DuplicateKey,
     #[error(
         "the certificate file is ignored, because the authority has since changed its domain; ask for `gust network certify --domain`"
@@ -93,7 +103,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 24] = [
         Self::Denied,
         Self::Expired,
         Self::Leaving,
@@ -104,6 +114,8 @@ impl Problem {
         Self::Synchronizing,
         Self::Minority,
         Self::StateLost,
+        Self::NeighboursSilent,
+        Self::ClockWrong,
         Self::StorageFull,
         Self::StorageFailed,
         Self::StorageLow,
@@ -131,6 +143,8 @@ impl Problem {
             Self::Synchronizing => "synchronizing",
             Self::Minority => "minority",
             Self::StateLost => "state_lost",
+            Self::NeighboursSilent => "neighbours_silent",
+            Self::ClockWrong => "clock_wrong",
             Self::StorageFull => "storage_full",
             Self::StorageFailed => "storage_failed",
             Self::StorageLow => "storage_low",
@@ -186,6 +200,9 @@ pub(super) struct HealthFacts {
     pub is_serving: bool,
     pub has_all_broadcast_records: bool,
     pub has_neighbour: bool,
+    /// Over half of the neighbours that the relay has chosen do not answer.
+    pub has_silent_majority: bool,
+    pub is_clock_wrong: bool,
     pub is_unreachable: bool,
     /// The relay learns its address, and no neighbour has reported it yet.
     pub lacks_address: bool,
@@ -196,7 +213,7 @@ pub(super) struct HealthFacts {
     pub is_certificate_superseded: bool,
     pub knows_other_relay: bool,
     pub write_error: Option<DiskError>,
-    /// Control records cannot be written, or a save hangs.
+    /// Control or broadcast records cannot be written, or a save hangs.
     pub is_store_blocked: bool,
     pub is_quota_exhausted: bool,
     pub has_space_shortage: bool,
@@ -236,6 +253,13 @@ impl HealthFacts {
             Problem::Draining => self.is_draining,
             Problem::Minority => is_without_quorum && !self.has_lost_state,
             Problem::StateLost => is_without_quorum && self.has_lost_state,
+            Problem::NeighboursSilent => {
+                is_member
+                    && self.has_silent_majority
+                    && self.has_neighbour
+                    && self.uptime > START_UP_TIME
+            }
+            Problem::ClockWrong => self.is_clock_wrong,
             Problem::MarkerFailed => self.has_marker_write_failed,
             Problem::Synchronizing => {
                 is_member && (is_synchronizing || awaits_records) && !is_cut_off

@@ -3,10 +3,7 @@
 use std::borrow::BorrowMut;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::RecvTimeoutError;
-use std::sync::{Arc, OnceLock, mpsc};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
 use gust_log::{ControlRecord, RelayId};
 use gust_store::{BroadcastStore, ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
@@ -19,11 +16,9 @@ use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 use super::certificate_expiry::CertificateExpiry;
 use super::limits::Limits;
 use super::marker::write_marker;
+use super::store_thread::{StoreThread, StoreWriter};
 use super::traffic_quota::Allowance;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
-
-/// Period at which an idle control store that is closed or deleted is opened again.
-const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A [`Relay`], or a wrapper that observes or alters one.
 pub trait RelayNode: Node + BorrowMut<Relay> + Send + 'static {}
@@ -55,10 +50,8 @@ pub(super) struct HostStatus {
     pub is_draining: bool,
     /// Why the latest write of a segment failed, and the bytes that were stored then.
     pub write_failure: Option<(DiskError, u64)>,
-    /// The latest write of control records failed. It is repeated every second.
-    pub has_control_write_failed: bool,
-    /// The latest write of the marker failed. It is repeated with the next lease.
-    pub has_marker_write_failed: bool,
+    /// The latest write of the traffic credit failed.
+    has_credit_write_failed: bool,
 }
 
 impl HostStatus {
@@ -70,8 +63,7 @@ impl HostStatus {
             is_webtransport_enabled: false,
             is_draining: false,
             write_failure: None,
-            has_control_write_failed: false,
-            has_marker_write_failed: false,
+            has_credit_write_failed: false,
         }
     }
 }
@@ -121,17 +113,9 @@ impl<N: RelayNode> RelayHost<N> {
             marker_path,
         } = stores;
         let handle = segments.handle.get_or_init(|| handle.clone()).clone();
-        let broadcast_writer = StoreThread::spawn({
-            let handle = handle.clone();
-            move |writes| write_broadcast_records(broadcast_store, &writes, &handle)
-        });
-        let marker_writer = StoreThread::spawn({
-            let handle = handle.clone();
-            move |markers| write_markers(&marker_path, &markers, &handle)
-        });
-        let control_writer = StoreThread::spawn(move |batches| {
-            write_control_records(control_store, &batches, &handle)
-        });
+        let broadcast_writer = StoreThread::spawn(BroadcastWriter(broadcast_store, handle.clone()));
+        let marker_writer = StoreThread::spawn(MarkerWriter(marker_path));
+        let control_writer = StoreThread::spawn(ControlWriter(control_store, handle));
         Self {
             node,
             control_writer,
@@ -155,6 +139,21 @@ impl<N: RelayNode> RelayHost<N> {
 
     pub(super) fn status(&self) -> &HostStatus {
         &self.status
+    }
+
+    /// Returns whether a write of control or broadcast records has failed or hangs.
+    pub(super) fn is_record_store_blocked(&self) -> bool {
+        self.control_writer.is_blocked() || self.broadcast_writer.is_blocked()
+    }
+
+    /// Returns whether a write of the marker, or of the traffic credit beside it, has failed or hangs.
+    pub(super) fn is_marker_blocked(&self) -> bool {
+        self.marker_writer.is_blocked()
+            || self.status.has_credit_write_failed && self.status.limits.allowance.is_some()
+    }
+
+    pub(super) fn record_credit_write(&mut self, has_failed: bool) {
+        self.status.has_credit_write_failed = has_failed;
     }
 
     pub(super) fn apply_settings(&mut self, now: Now, settings: RelaySettings, limits: Limits) {
@@ -255,88 +254,64 @@ impl<N: RelayNode> ServedNode for RelayHost<N> {
     }
 }
 
-fn write_control_records<N: RelayNode>(
-    mut store: ControlStore,
-    batches: &mpsc::Receiver<(u64, Vec<ControlRecord>)>,
-    handle: &ServerHandle<RelayHost<N>>,
-) {
-    loop {
-        let (batch, records) = match batches.recv_timeout(STORE_CHECK_INTERVAL) {
-            Ok((batch, records)) => (Some(batch), records),
-            Err(RecvTimeoutError::Timeout) if store.needs_reopening() => (None, Vec::new()),
-            Err(RecvTimeoutError::Timeout) => continue,
-            Err(RecvTimeoutError::Disconnected) => return,
-        };
-        let result = store.write_records(&records);
-        let is_durable = result
+struct ControlWriter<N>(ControlStore, ServerHandle<RelayHost<N>>);
+
+impl<N: RelayNode> StoreWriter for ControlWriter<N> {
+    type Job = (u64, Vec<ControlRecord>);
+
+    fn needs_reopening(&self) -> bool {
+        self.0.needs_reopening()
+    }
+
+    fn write_job(&mut self, job: Option<Self::Job>) -> bool {
+        let (batch, records) = job.unzip();
+        let is_durable = (self.0.write_records(&records.unwrap_or_default()))
             .inspect_err(|error| tracing::error!(%error, "cannot store control records"))
             .is_ok();
-        handle.submit_task(move |host, now| {
-            host.status.has_control_write_failed = !is_durable;
-            if let Some(batch) = batch {
-                host.relay_mut().handle_persisted(now, batch, is_durable);
-            }
-        });
+        if let Some(batch) = batch {
+            (self.1).submit_task(move |host, now| {
+                host.relay_mut().handle_persisted(now, batch, is_durable)
+            });
+        }
+        is_durable
     }
 }
 
-fn write_broadcast_records<N: RelayNode>(
-    mut store: BroadcastStore,
-    writes: &mpsc::Receiver<BroadcastWrite>,
-    handle: &ServerHandle<RelayHost<N>>,
-) {
-    for write in writes {
-        let is_durable = (store.apply_write(&write))
+struct BroadcastWriter<N>(BroadcastStore, ServerHandle<RelayHost<N>>);
+
+impl<N: RelayNode> StoreWriter for BroadcastWriter<N> {
+    type Job = BroadcastWrite;
+
+    fn needs_reopening(&self) -> bool {
+        self.0.needs_reopening()
+    }
+
+    fn write_job(&mut self, job: Option<Self::Job>) -> bool {
+        let is_requested = job.is_some();
+        let is_durable = (self.0.apply_write(&job.unwrap_or_default()))
             .inspect_err(|error| tracing::error!(%error, "cannot store broadcast records"))
             .is_ok();
-        handle
-            .submit_task(move |host, now| host.relay_mut().handle_broadcast_write(now, is_durable));
-    }
-}
-
-fn write_markers<N: RelayNode>(
-    path: &Path,
-    markers: &mpsc::Receiver<MembershipMarker>,
-    handle: &ServerHandle<RelayHost<N>>,
-) {
-    while let Ok(marker) = markers.recv() {
-        let has_failed = write_marker(path, markers.try_iter().last().unwrap_or(marker))
-            .inspect_err(|error| tracing::error!("{error}"))
-            .is_err();
-        handle.submit_task(move |host, _| host.status.has_marker_write_failed = has_failed);
-    }
-}
-
-/// A thread that processes jobs. Dropping it waits until the queued jobs are done, so the store is
-/// closed when the server has stopped. The relay bounds its outstanding jobs.
-struct StoreThread<J> {
-    state: Option<(mpsc::Sender<J>, JoinHandle<()>)>,
-}
-
-impl<J: Send + 'static> StoreThread<J> {
-    fn spawn(run: impl FnOnce(mpsc::Receiver<J>) + Send + 'static) -> Self {
-        let (sender, receiver) = mpsc::channel();
-        Self {
-            state: Some((sender, thread::spawn(|| run(receiver)))),
+        if is_requested {
+            (self.1).submit_task(move |host, now| {
+                host.relay_mut().handle_broadcast_write(now, is_durable)
+            });
         }
-    }
-
-    fn submit_job(&self, job: J) {
-        let is_submitted = self
-            .state
-            .as_ref()
-            .is_some_and(|(jobs, _)| jobs.send(job).is_ok());
-        // A relay without its store must exit, so that its supervisor restarts it.
-        assert!(is_submitted, "a store thread has panicked");
+        is_durable
     }
 }
 
-impl<J> Drop for StoreThread<J> {
-    fn drop(&mut self) {
-        if let Some((jobs, thread)) = self.state.take() {
-            drop(jobs);
-            // A thread that panicked has already printed its message.
-            let _ = thread.join();
-        }
+/// A failed write is repeated with the next lease.
+struct MarkerWriter(PathBuf);
+
+impl StoreWriter for MarkerWriter {
+    type Job = MembershipMarker;
+
+    fn needs_reopening(&self) -> bool {
+        false
+    }
+
+    fn write_job(&mut self, job: Option<Self::Job>) -> bool {
+        let result = job.map_or(Ok(()), |marker| write_marker(&self.0, marker));
+        (result.inspect_err(|error| tracing::error!("{error}"))).is_ok()
     }
 }

@@ -18,10 +18,12 @@ mod leave;
 mod limits;
 mod marker;
 mod reload;
+mod reloadable;
 pub mod schedule;
 mod seeds;
 pub mod server;
 mod sockets;
+mod store_thread;
 mod traffic_quota;
 
 use std::io;
@@ -38,6 +40,7 @@ use gust_store::{
 use gust_swarm::Relay;
 use gust_swarm::archive::DiskError;
 use gust_swarm::control::RecordSet;
+use gust_transport::{Clock, SystemClock};
 use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -213,8 +216,9 @@ impl<N: RelayNode> RunningRelay<N> {
         let records = RecordSet::from_stored(control_store.load_records()?, &identity.network);
         let broadcasts = broadcast_store.load_stored()?;
         let now = server_options.clock.now();
-        let mut quota = TrafficQuota::open(config.get_traffic_path(), now.unix_ms / 1000);
-        quota.record_usage(config.limits.monthly_traffic_gb, now.unix_ms / 1000, 0, 0);
+        let system_now = SystemClock.now();
+        let mut quota = TrafficQuota::open(config.get_traffic_path(), system_now);
+        quota.record_usage(config.limits.monthly_traffic_gb, system_now, 0, 0);
         let (mut settings, limits) =
             identity.build_settings(config, &sockets.addresses, now.unix_ms, &quota)?;
         settings.retention = retention;
@@ -296,7 +300,7 @@ impl<N: RelayNode> RunningRelay<N> {
 
     /// Applies `config` and the files that it names, without dropping a connection. Returns the
     /// changes that wait for a restart. After an error nothing has changed.
-    pub fn reload_config(&self, config: &RelayConfig) -> Result<Vec<&'static str>, RelayError> {
+    pub fn reload_config(&self, config: &RelayConfig) -> Result<Vec<String>, RelayError> {
         let reloader = self.reloader.lock();
         (reloader.unwrap_or_else(PoisonError::into_inner)).apply_config(config)
     }

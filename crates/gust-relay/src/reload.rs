@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use gust_wire::Contact;
 
+use super::reloadable::{merge_config, merge_network};
 use super::seeds::{apply_seeded_contacts, cache_seeded_contacts};
 use super::traffic_quota::{SAVE_INTERVAL, TrafficQuota};
 use super::{RelayAddresses, RelayConfig, RelayError, RelayHost, RelayIdentity, RelayNode};
@@ -69,7 +70,7 @@ impl<N: RelayNode> Reloader<N> {
 
     /// Applies what can change while running, and returns the other keys that differ. After an
     /// error nothing has changed.
-    pub fn apply_config(&mut self, config: &RelayConfig) -> Result<Vec<&'static str>, RelayError> {
+    pub fn apply_config(&mut self, config: &RelayConfig) -> Result<Vec<String>, RelayError> {
         config.validate()?;
         let mut identity = RelayIdentity::load(config)?;
         let (old, old_network) = (&self.config, &self.identity.network);
@@ -80,51 +81,18 @@ impl<N: RelayNode> Reloader<N> {
                 "another key or network ID needs a restart".into(),
             ));
         }
-        // A removed authority's records are dropped at the start, so until then it stays valid.
-        let network = &mut identity.network;
-        let old_authorities = old_network.authorities.iter();
-        let removed: Vec<_> = old_authorities
-            .filter(|key| !network.authorities.contains(key))
-            .collect();
-        let differences = [
-            ("listen", config.listen != old.listen),
-            (
-                "public_address",
-                config.public_address != old.public_address,
-            ),
-            ("admin_listen", config.admin_listen != old.admin_listen),
-            (
-                "data_directory",
-                config.data_directory != old.data_directory,
-            ),
-            ("marker", config.marker != old.marker),
-            ("limits.cores", config.limits.cores != old.limits.cores),
-            ("[browser]", config.browser != old.browser),
-            ("admission", network.admission != old_network.admission),
-            ("the removal of an authority", !removed.is_empty()),
-        ];
-        (network.id, network.admission) = (Some(old_network.id()), old_network.admission);
-        network.authorities = network.authorities.iter().chain(removed).copied().collect();
-
+        let (config, mut pending_keys) = merge_config(old, config);
+        let (network, network_keys) = merge_network(old_network, &identity.network);
+        pending_keys.extend(network_keys);
         let seeded_contacts = match network.seeds == old_network.seeds {
             true => self.seeded_contacts.clone(),
             false => Vec::new(),
         };
-        self.submit_settings(config, &identity, &seeded_contacts)?;
+        identity.network = network;
+        self.submit_settings(&config, &identity, &seeded_contacts)?;
+        (self.config, self.identity) = (config, identity);
         self.seeded_contacts = seeded_contacts;
-        self.identity = identity;
-        self.config.key.clone_from(&config.key);
-        self.config.network.clone_from(&config.network);
-        self.config.certificate.clone_from(&config.certificate);
-        self.config.channels.clone_from(&config.channels);
-        self.config.limits = super::LimitsConfig {
-            cores: self.config.limits.cores,
-            ..config.limits.clone()
-        };
-        let differences = differences.into_iter();
-        Ok(differences
-            .filter_map(|(key, is_changed)| is_changed.then_some(key))
-            .collect())
+        Ok(pending_keys)
     }
 
     fn submit_settings(
@@ -153,8 +121,7 @@ impl<N: RelayNode> Reloader<N> {
         let (quota_gb, metrics) = (self.config.limits.monthly_traffic_gb, self.handle.metrics());
         let transferred_bytes = metrics.sent_bytes.get() + metrics.received_bytes.get();
         let earlier = self.quota.compute_allowance(quota_gb);
-        let time_seconds = SystemClock.now().unix_ms / 1000;
-        (self.quota).record_usage(quota_gb, time_seconds, transferred_bytes, stored_bytes);
+        (self.quota).record_usage(quota_gb, SystemClock.now(), transferred_bytes, stored_bytes);
         let Some(allowance) = self.quota.compute_allowance(quota_gb) else {
             return Ok(());
         };
@@ -169,7 +136,7 @@ impl<N: RelayNode> Reloader<N> {
     }
 
     /// If the certificate file has changed, returns the changes of the network file that need a restart.
-    fn apply_changed_certificate(&mut self) -> Result<Option<Vec<&'static str>>, RelayError> {
+    fn apply_changed_certificate(&mut self) -> Result<Option<Vec<String>>, RelayError> {
         if self.identity.certificate == TomlFile::read_file(&self.config.certificate)? {
             return Ok(None);
         }
@@ -218,8 +185,12 @@ pub(super) async fn watch_traffic<N: RelayNode>(reloader: Arc<Mutex<Reloader<N>>
                 tracing::warn!("cannot apply the traffic quota: {error}");
             }
             if let Some(quota_gb) = reloader.config.limits.monthly_traffic_gb {
-                if let Some(Ok(Err(error))) = saves.try_join_next() {
-                    reloader.quota.record_save_failure(quota_gb, &error);
+                if let Some(Ok(result)) = saves.try_join_next() {
+                    let has_failed = Result::is_err(&result);
+                    handle.submit_task(move |host, _| host.record_credit_write(has_failed));
+                    if let Err(error) = result {
+                        reloader.quota.record_save_failure(quota_gb, &error);
+                    }
                 }
                 if saves.is_empty() && Instant::now() >= save_time {
                     save_time = Instant::now() + SAVE_INTERVAL - TRAFFIC_POLL_INTERVAL;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use gust_net::files::{FileError, TomlFile};
 use gust_swarm::archive::DEFAULT_RETENTION;
+use gust_wire::{Instant, Now};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BYTES_PER_MBIT;
@@ -50,6 +51,7 @@ impl Allowance {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Credit {
     byte_count: i64,
+    /// The Unix time up to which the refill is included. It never decreases, so no time is credited twice.
     time_seconds: u64,
 }
 
@@ -61,6 +63,9 @@ pub(super) struct TrafficQuota {
     path: PathBuf,
     /// A bucket that has never been used is full, whatever its size.
     credit: Credit,
+    /// The monotonic time of the last refill. The wall clock measures only the downtime before a start.
+    refilled_at: Instant,
+    uncredited_downtime_seconds: u64,
     /// What the sockets have transferred since the start, and what the store holds.
     transferred_bytes: u64,
     stored_bytes: u64,
@@ -69,7 +74,8 @@ pub(super) struct TrafficQuota {
 
 impl TrafficQuota {
     /// Reads the file at `path`. A damaged one counts as an empty bucket.
-    pub fn open(path: PathBuf, time_seconds: u64) -> Self {
+    pub fn open(path: PathBuf, now: Now) -> Self {
+        let time_seconds = now.unix_ms / 1000;
         let credit = Credit::read_file(&path).unwrap_or_else(|error| {
             let byte_count = if error.is_not_found() { i64::MAX } else { 0 };
             if byte_count == 0 {
@@ -83,6 +89,8 @@ impl TrafficQuota {
         Self {
             path,
             credit,
+            refilled_at: now.instant,
+            uncredited_downtime_seconds: time_seconds.saturating_sub(credit.time_seconds),
             transferred_bytes: 0,
             stored_bytes: 0,
             is_exhausted: true,
@@ -93,12 +101,12 @@ impl TrafficQuota {
         &self.path
     }
 
-    /// Refills the bucket until `time_seconds`, and charges the growth of `transferred_bytes`. Without a quota
+    /// Refills the bucket until `now`, and charges the growth of `transferred_bytes`. Without a quota
     /// the bucket stays as it is.
     pub fn record_usage(
         &mut self,
         quota_gb: Option<NonZeroU32>,
-        time_seconds: u64,
+        now: Now,
         transferred_bytes: u64,
         stored_bytes: u64,
     ) {
@@ -108,13 +116,16 @@ impl TrafficQuota {
         let Some(rate) = quota_gb.map(compute_refill_rate) else {
             return;
         };
-        let elapsed_seconds = time_seconds.saturating_sub(self.credit.time_seconds);
+        let running_seconds = (now.instant - self.refilled_at).as_secs();
+        self.refilled_at += Duration::from_secs(running_seconds);
+        let elapsed_seconds =
+            running_seconds + std::mem::take(&mut self.uncredited_downtime_seconds);
         let refill_bytes = rate * elapsed_seconds.min(MONTH_SECONDS as u64) as i64;
         let refilled_bytes =
             (self.get_credit_bytes(rate) + refill_bytes).min(rate * BUCKET_SECONDS);
         self.credit = Credit {
             byte_count: refilled_bytes - spent_bytes as i64,
-            time_seconds,
+            time_seconds: (self.credit.time_seconds + elapsed_seconds).max(now.unix_ms / 1000),
         };
         self.is_exhausted =
             (self.compute_allowance(quota_gb)).is_some_and(|allowance| allowance.is_exhausted());
@@ -179,17 +190,30 @@ mod tests {
     const STEP_SECONDS: u64 = 60;
     const DAY_STEP_COUNT: usize = 1440;
 
+    fn create_time(running_seconds: u64, unix_seconds: u64) -> Now {
+        Now {
+            instant: Instant::default() + Duration::from_secs(running_seconds),
+            unix_ms: unix_seconds * 1000,
+        }
+    }
+
     /// Runs a relay that fills its capacity while `is_busy` at a step, and receives and stores `received_percent`
     /// as much. Returns the billed bytes and the allowance of each step.
     fn simulate_relay(
         received_percent: u64,
         is_busy: impl Fn(usize) -> bool,
     ) -> Vec<(u64, Allowance)> {
-        let mut quota = TrafficQuota::open("/nonexistent/credit".into(), 0);
+        let mut quota = TrafficQuota::open("/nonexistent/credit".into(), create_time(0, 0));
         let (mut total_bytes, mut received) = (0, Vec::new());
         let run_step = |step: usize| {
             let stored_bytes = received.iter().rev().take(120).sum();
-            quota.record_usage(QUOTA, step as u64 * STEP_SECONDS, total_bytes, stored_bytes);
+            let seconds = step as u64 * STEP_SECONDS;
+            quota.record_usage(
+                QUOTA,
+                create_time(seconds, seconds),
+                total_bytes,
+                stored_bytes,
+            );
             let allowance = quota.compute_allowance(QUOTA).unwrap();
             assert!(allowance.credit_bytes >= stored_bytes, "step {step}");
             let sent_bytes = u64::from(allowance.live_mbit)
@@ -244,12 +268,12 @@ mod tests {
 
     #[test]
     fn exhausted_relay_can_send_what_it_stores_and_resumes_with_a_margin() {
-        let mut quota = TrafficQuota::open("/nonexistent/credit".into(), 0);
+        let mut quota = TrafficQuota::open("/nonexistent/credit".into(), create_time(0, 0));
         let rate = compute_refill_rate(QUOTA.unwrap());
         let mut advance = |time_seconds: i64, stored_bytes| {
             quota.record_usage(
                 QUOTA,
-                time_seconds as u64,
+                create_time(time_seconds as u64, time_seconds as u64),
                 (rate * BUCKET_SECONDS) as u64,
                 stored_bytes,
             );
@@ -262,12 +286,40 @@ mod tests {
     }
 
     #[test]
+    fn clock_steps_earn_no_credit_while_running_or_across_restarts() {
+        const START_SECONDS: u64 = 1_800_000_000;
+        const ERROR_SECONDS: u64 = 2 * 86_400;
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("credit");
+        let credit = Credit {
+            byte_count: 0,
+            time_seconds: START_SECONDS,
+        };
+        credit.write_file(&path).unwrap();
+        // Each run lasts 100 s, and has these clock errors at its start and at its end.
+        let [slow, fast] = [-1, 1].map(|sign| sign * ERROR_SECONDS as i64);
+        let runs = [(slow, 0), (slow, slow), (0, slow), (0, 0), (0, fast)];
+        for (index, (start_error, end_error)) in (0..).zip(runs) {
+            let read_clock = |seconds: u64, error_seconds| {
+                let unix_seconds = START_SECONDS + 100 * index + seconds;
+                create_time(seconds, unix_seconds.strict_add_signed(error_seconds))
+            };
+            let mut quota = TrafficQuota::open(path.clone(), read_clock(0, start_error));
+            quota.record_usage(QUOTA, read_clock(50, start_error), 0, 0);
+            quota.record_usage(QUOTA, read_clock(100, end_error), 0, 0);
+            let expected_bytes = compute_refill_rate(QUOTA.unwrap()) * 100 * (index as i64 + 1);
+            assert_eq!(quota.credit.byte_count, expected_bytes, "run {index}");
+            quota.credit.write_file(&path).unwrap();
+        }
+    }
+
+    #[test]
     fn restart_never_gains_credit() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("credit");
         let read_credit = |time_seconds| {
-            let mut quota = TrafficQuota::open(path.clone(), time_seconds);
-            quota.record_usage(QUOTA, time_seconds, 0, 0);
+            let mut quota = TrafficQuota::open(path.clone(), create_time(0, time_seconds));
+            quota.record_usage(QUOTA, create_time(0, time_seconds), 0, 0);
             (quota.compute_allowance(QUOTA).unwrap(), quota)
         };
         let (full, quota) = read_credit(1000);

@@ -43,6 +43,11 @@ impl BroadcastStore {
             || self.0.needs_reopening() && self.0.load_rows().is_ok_and(|rows| rows.is_empty())
     }
 
+    /// Returns whether the database is closed, deleted or replaced. An empty write then opens it again.
+    pub fn needs_reopening(&self) -> bool {
+        self.0.needs_reopening()
+    }
+
     /// Returns the content. A corrupt record is skipped, and the relay's catch-up restores it.
     pub fn load_stored(&self) -> Result<StoredBroadcasts, BroadcastStoreError> {
         let mut stored = StoredBroadcasts::default();

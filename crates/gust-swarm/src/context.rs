@@ -3,20 +3,22 @@
 use gust_log::{
     Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, RelayId, SignedHeader,
 };
-use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox, SilentRelays};
+use gust_wire::{ConnectionId, ControlMessage, Input, Message, Now, Outbox, SilentRelays};
 
 use crate::Budgets;
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
 use crate::links::Links;
+use crate::network_clock::NetworkClock;
 use crate::publisher_keys::PublisherKeys;
 use crate::witness::Environment;
 use crate::{ChannelPolicy, RelaySettings, RelayStats};
 
 #[derive(Debug)]
 pub(crate) struct Context {
-    /// The time of the call in progress.
+    /// The time of the call in progress, as `clock` compensates it.
     pub now: Now,
+    pub clock: NetworkClock,
     pub outbox: Outbox,
     pub control: ControlPlane,
     pub archive: Archive,
@@ -61,6 +63,7 @@ impl Context {
         archive.set_channel_policy(channel_policy.clone());
         Self {
             now,
+            clock: NetworkClock::new(now),
             outbox: Outbox::default(),
             control: ControlPlane::new(
                 ControlConfig {
@@ -97,7 +100,7 @@ impl Context {
             network: settings.network,
             seed: settings.seed,
         };
-        (self.control).apply_config(self.now, &mut self.outbox, config);
+        (self.control).apply_config(self.clock.get_system_now(), &mut self.outbox, config);
 
         self.archive.set_memory_bytes(settings.memory_bytes);
         self.archive.clear_space_shortage();
@@ -145,11 +148,25 @@ impl Context {
 
     /// Offers `input` to the control plane and the archive, and returns it unless one consumed it.
     pub fn offer_input(&mut self, input: Input) -> Option<Input> {
-        let input = self
-            .control
-            .handle_input(self.now, &mut self.outbox, input)?;
+        if let Input::Message {
+            connection,
+            message: Message::Session(message),
+        } = &input
+            && self.control.is_dialled(*connection)
+        {
+            (self.clock).handle_message(&mut self.outbox, *connection, message);
+        }
+        let system_now = self.clock.get_system_now();
+        let input = (self.control).handle_input(system_now, &mut self.outbox, input)?;
         let (archive, mut context) = self.borrow_archive();
         archive.handle_input(&mut context, input)
+    }
+
+    /// Compares the system clock with those of the neighbours.
+    pub fn update_clock(&mut self) {
+        let connections = self.control.iter_neighbour_connections();
+        let is_open = |connection| self.control.is_dialled(connection);
+        (self.clock).handle_tick(&mut self.outbox, connections, is_open);
     }
 
     /// Returns the newest stored header of an unrevoked key.
@@ -218,7 +235,7 @@ impl Context {
     /// Stores and floods `record`, and returns whether it was new.
     pub fn submit_record(&mut self, record: ControlRecord) -> bool {
         self.control
-            .submit_record(self.now, &mut self.outbox, record)
+            .submit_record(self.clock.get_system_now(), &mut self.outbox, record)
     }
 
     pub fn submit_proof(&mut self, proof: ConflictProof) {

@@ -14,6 +14,7 @@ mod directory;
 mod growth;
 mod links;
 mod live;
+mod network_clock;
 mod publisher_keys;
 mod recent_set;
 mod relay;
@@ -25,6 +26,7 @@ mod stats;
 mod witness;
 
 pub use budget::{Budgets, WorkClass};
+pub use network_clock::MIN_CLOCK_OFFSET_MS;
 pub use relay::{Relay, RelayEvent};
 pub use settings::{ChannelPolicy, RelaySettings};
 #[cfg(feature = "fixtures")]

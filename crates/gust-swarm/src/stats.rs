@@ -13,6 +13,12 @@ pub struct RelayStats {
     pub unranked_count: usize,
     /// Established links of the control overlay.
     pub neighbour_count: usize,
+    /// The relays that it has chosen by hash as its neighbours: eight, or all others.
+    pub chosen_neighbour_count: usize,
+    /// Those of them that do not answer.
+    pub silent_neighbour_count: usize,
+    /// The neighbours' time minus the system clock, or 0 below [`crate::MIN_CLOCK_OFFSET_MS`].
+    pub clock_offset_ms: i64,
     /// Control records held.
     pub record_count: usize,
     /// Broadcast records held.

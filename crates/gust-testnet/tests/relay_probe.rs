@@ -117,6 +117,24 @@ fn probe_accuses_nobody_when_its_channel_ends() {
 }
 
 #[test]
+fn probe_accuses_no_relay_that_openly_excludes_its_channel() {
+    let (identity, channel) = create_channel(0);
+    for probed_channel in [None, Some(channel)] {
+        let mut network = start_network(0);
+        network.update_relay(5, |host, _| match probed_channel {
+            None => host.settings.channel_policy.allowed = Some([channel].into()),
+            Some(_) => host.settings.channel_policy.blocked = [channel].into(),
+        });
+        network.start_relay(5);
+        network.start_publisher(&identity);
+        network.run_for_seconds(5);
+        let mut verdicts = run_probe(&mut network, probed_channel, |_| {});
+        assert_eq!(verdicts.remove(5), ProbeVerdict::Inconclusive);
+        assert_eq!(verdicts, vec![ProbeVerdict::Passed; RELAY_COUNT - 1]);
+    }
+}
+
+#[test]
 fn probe_of_a_closed_network_needs_a_channel() {
     let mut network = TestNetwork::start(3);
     let mut file = network.get_network().clone();

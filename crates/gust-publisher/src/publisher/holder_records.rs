@@ -4,10 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gust_log::{Hash, RelayId, SignedBroadcastRecord};
-use gust_wire::{BroadcastMessage, ConnectionId, Instant, Outbox};
+use gust_wire::{BroadcastMessage, ConnectionId, Instant};
+
+use super::output::Output;
+use crate::PublisherWarning;
 
 /// A holder refuses a record by not answering, and is sent it again after this long.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Unanswered requests after which a warning names the holder. They take the 10 s that a save may take.
+const WARNING_REQUEST_COUNT: u32 = 5;
 
 /// The state of one broadcast's record on each link that has given a receipt.
 #[derive(Debug, Default)]
@@ -18,7 +23,12 @@ enum Request {
     /// No version names the relay yet.
     Unnamed(RelayId),
     /// Retries repeat the same version, so that a late answer still counts.
-    Sent(SignedBroadcastRecord, Instant),
+    Sent {
+        relay: RelayId,
+        record: SignedBroadcastRecord,
+        retry_at: Instant,
+        request_count: u32,
+    },
     Kept,
 }
 
@@ -42,25 +52,38 @@ impl HolderRecords {
         &mut self,
         now: Instant,
         latest: &SignedBroadcastRecord,
-        outbox: &mut Outbox,
+        output: &mut Output,
     ) {
         let is_named = |relay: &RelayId| {
             latest.holders.contains(relay) || latest.former_holders.contains(relay)
         };
         for (&connection, request) in &mut self.0 {
-            let record = match request {
-                Request::Unnamed(relay) if is_named(relay) => latest.clone(),
-                Request::Sent(record, retry_at) if now >= *retry_at => record.clone(),
+            let (relay, record, request_count) = match request {
+                Request::Unnamed(relay) if is_named(relay) => (*relay, latest.clone(), 0),
+                Request::Sent {
+                    relay,
+                    record,
+                    retry_at,
+                    request_count,
+                } if now >= *retry_at => (*relay, record.clone(), *request_count),
                 _ => continue,
             };
-            outbox.send_control(connection, BroadcastMessage::Keep(record.clone()));
-            *request = Request::Sent(record, now + RETRY_INTERVAL);
+            if request_count == WARNING_REQUEST_COUNT {
+                output.emit_warning(PublisherWarning::RecordNotKept { relay });
+            }
+            (output.outbox).send_control(connection, BroadcastMessage::Keep(record.clone()));
+            *request = Request::Sent {
+                relay,
+                record,
+                retry_at: now + RETRY_INTERVAL,
+                request_count: request_count + 1,
+            };
         }
     }
 
     pub fn handle_kept(&mut self, connection: ConnectionId, hash: Hash) {
         if let Some(request) = self.0.get_mut(&connection)
-            && matches!(request, Request::Sent(record, _) if record.hash() == hash)
+            && matches!(request, Request::Sent { record, .. } if record.hash() == hash)
         {
             *request = Request::Kept;
         }

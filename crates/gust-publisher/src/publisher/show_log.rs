@@ -9,7 +9,7 @@ use gust_log::{
     NetworkId, Progress, RECORD_RENEWAL_INTERVAL, RelayId, SaveDelay, SaveState, SessionKey,
     SignedBroadcastRecord, SignedHeader, VerifiedBroadcastRecord,
 };
-use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT, Outbox};
+use gust_wire::{ConnectionId, Instant, MAX_REGISTERED_RECORD_COUNT};
 
 use super::holder_records::HolderRecords;
 use super::output::Output;
@@ -404,7 +404,7 @@ impl ShowLog {
         let mut has_urgent = false;
         self.entries.retain_mut(|entry| {
             entry.holder_records.retain_connections(&is_open);
-            entry.send_requests(now, &mut output.outbox);
+            entry.send_requests(now, output);
             let is_due = entry.is_due(now);
             let has_new_holder = entry.holder_records.iter_unnamed().next().is_some();
             if !is_due && (!has_new_holder || now < entry.compute_next_time(COALESCING_DELAY)) {
@@ -428,7 +428,7 @@ impl ShowLog {
             output.request_disk(DiskRequest::AppendJournal(journal_entry));
             output.emit_event(PublisherEvent::Recorded(record.clone()));
             entry.latest = Some((record, now));
-            entry.send_requests(now, &mut output.outbox);
+            entry.send_requests(now, output);
             true
         });
         has_urgent
@@ -536,9 +536,9 @@ impl Entry {
         (self.latest.as_ref()).map_or(Instant::default(), |(_, signed_at)| *signed_at + interval)
     }
 
-    fn send_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+    fn send_requests(&mut self, now: Instant, output: &mut Output) {
         if let Some((record, _)) = &self.latest {
-            self.holder_records.send_requests(now, record, outbox);
+            self.holder_records.send_requests(now, record, output);
         }
     }
 

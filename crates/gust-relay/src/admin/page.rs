@@ -80,6 +80,7 @@ fn render_gauges(snapshot: &Snapshot, monitor: &Monitor) -> Markup {
     let (stored, quota) = ((archive.stored_bytes + archive.shard_bytes) as f64, limits.disk_bytes as f64);
     let (connection_count, max_count) = (transport.connections.get(), limits.connection_count);
     let live_count = monitor.channels().iter().filter(|stats| stats.bytes_per_second > 0).count();
+    let answering_count = stats.chosen_neighbour_count - stats.silent_neighbour_count;
     let lifetime = snapshot.certificate_lifetime.map(format_duration);
     let gauges = [
         ("Sending", format_rate(sent), Some(sent / capacity), format!("of {}", format_rate(capacity))),
@@ -88,7 +89,7 @@ fn render_gauges(snapshot: &Snapshot, monitor: &Monitor) -> Markup {
         ("Connections", connection_count.to_string(), Some(connection_count as f64 / max_count as f64), format!("of {max_count}")),
         ("Live viewers", stats.viewer_count.to_string(), None, format!("and {} streams to other relays", stats.child_count)),
         ("Live channels", live_count.to_string(), None, format!("{} with saved segments", archive.channel_count)),
-        ("Control links", stats.neighbour_count.to_string(), None, format!("in a network of {} relays", stats.roster_size)),
+        ("Control links", format!("{answering_count} of {}", stats.chosen_neighbour_count), None, format!("neighbours answer, in a network of {} relays", stats.roster_size)),
         ("Certificate", lifetime.clone().unwrap_or("Expired".into()), None, lifetime.map_or("renew it", |_| "until it expires").into()),
     ];
     html! {

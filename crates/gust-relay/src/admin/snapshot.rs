@@ -54,11 +54,13 @@ impl Snapshot {
             is_serving: relay.is_ready(now),
             has_all_broadcast_records: stats.has_all_broadcast_records,
             has_neighbour: stats.neighbour_count > 0,
+            has_silent_majority: 2 * stats.silent_neighbour_count > stats.chosen_neighbour_count,
+            is_clock_wrong: stats.clock_offset_ms != 0,
             is_unreachable: relay.is_unreachable(),
             lacks_address: *advertisement.address == *UNKNOWN_ADDRESS,
             is_in_minority: relay.is_in_minority(now),
             has_lost_state: relay.has_lost_state(),
-            has_marker_write_failed: status.has_marker_write_failed,
+            has_marker_write_failed: host.is_marker_blocked(),
             has_duplicate_key: relay.has_duplicate_key(now),
             is_certificate_superseded: relay.is_certificate_superseded(),
             knows_other_relay: roster.any(|relay| relay.id() != id),
@@ -66,7 +68,7 @@ impl Snapshot {
             write_error: (status.write_failure)
                 .filter(|&(_, stored_bytes)| archive.stored_bytes >= stored_bytes)
                 .map(|(error, _)| error),
-            is_store_blocked: status.has_control_write_failed || archive.has_stalled_write,
+            is_store_blocked: host.is_record_store_blocked() || archive.has_stalled_write,
             is_quota_exhausted: is_quota_exhausted(
                 archive.stored_bytes - archive.evictable_bytes,
                 limits.disk_bytes,

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use gust_log::ControlRecord;
+use gust_swarm::MIN_CLOCK_OFFSET_MS;
 use gust_swarm::control::UNKNOWN_ADDRESS;
 use gust_wire::{Contact, DialBackOutcome, Network, Transport};
 
@@ -26,8 +27,6 @@ const MAX_PROBED_RELAYS: usize = 9;
 const REACHABILITY_ADVICE: &str = "check public_address, the firewall and port forwarding";
 /// NTP keeps a clock far closer than this.
 const CLOCK_WARNING_MS: i64 = 2_000;
-/// Half the tolerance beyond which a relay rejects valid parts.
-const CLOCK_FAILURE_MS: i64 = 30_000;
 /// A viewer at 2 Mbit/s holds about six connections across the network.
 const CONNECTIONS_PER_MBIT: usize = 3;
 
@@ -281,10 +280,18 @@ async fn check_network(identity: &RelayIdentity, own_address: &str) -> (Outcome,
             Verdict::Failed,
             format!("no relay answered: {}", error.detail),
         ),
-        Some(_) => (
-            Verdict::Passed,
-            format!("{} of {} relays answered", offsets.len(), results.len()),
-        ),
+        Some(_) => {
+            let detail = format!("{} of {} relays answered", offsets.len(), results.len());
+            let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+            match errors.find(|error| !error.is_busy) {
+                None => (Verdict::Passed, detail),
+                Some(error) => {
+                    let advice = "remove those that have left from `bootstrap`";
+                    let detail = format!("{detail} ({}); {advice}", error.detail);
+                    (Verdict::Warning, detail)
+                }
+            }
+        }
     };
     (
         bootstrap,
@@ -341,7 +348,7 @@ fn check_clock(offset_ms: i64) -> Outcome {
     let detail = format!("{offset_ms:+} ms from the median of the bootstrap relays");
     match offset_ms.saturating_abs() {
         ..CLOCK_WARNING_MS => (Verdict::Passed, detail),
-        CLOCK_WARNING_MS..CLOCK_FAILURE_MS => (Verdict::Warning, detail + "; enable NTP"),
+        CLOCK_WARNING_MS..MIN_CLOCK_OFFSET_MS => (Verdict::Warning, detail + "; enable NTP"),
         _ => (Verdict::Failed, detail + "; enable NTP"),
     }
 }

@@ -295,9 +295,11 @@ impl ControlPlane {
         &self.advertisement
     }
 
-    /// Returns whether a relay at another address keeps signing roster entries with this relay's key.
+    /// Returns whether a relay at another address keeps signing roster entries with this relay's key, or answers
+    /// the dials to its address with that key.
     pub fn has_duplicate_key(&self, now: Instant) -> bool {
         self.displaced_at[0].is_some_and(|instant| now - instant < DUPLICATE_KEY_WINDOW)
+            || self.membership.is_address_taken()
     }
 
     /// Returns whether the roster's certificate has replaced the configured one.
@@ -326,6 +328,11 @@ impl ControlPlane {
     /// Returns whether `connection` is an overlay link whose relay has been authenticated.
     pub fn is_neighbour(&self, connection: ConnectionId) -> bool {
         (self.overlay.links.get(&connection)).is_some_and(|link| link.is_established())
+    }
+
+    /// Returns the number of hash-chosen neighbours.
+    pub fn count_chosen_neighbours(&self) -> usize {
+        self.overlay.count_chosen_neighbours()
     }
 
     /// Returns the number of hash-chosen neighbours that have sent nothing recently.
@@ -809,7 +816,7 @@ impl ControlPlane {
                 .all(|relay| relay.id() == self.advertisement.id())
     }
 
-    fn is_dialled(&self, connection: ConnectionId) -> bool {
+    pub(crate) fn is_dialled(&self, connection: ConnectionId) -> bool {
         self.overlay
             .links
             .get(&connection)

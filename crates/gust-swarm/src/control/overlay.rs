@@ -185,12 +185,19 @@ impl Overlay {
             .map(|(&connection, _)| connection)
     }
 
+    pub fn count_chosen_neighbours(&self) -> usize {
+        self.preferred.contacts().len()
+    }
+
     pub fn count_silent_neighbours(&self) -> usize {
-        let is_heard = |link: &&Link| link.kind == LinkKind::Preferred && link.is_responsive();
-        self.preferred
-            .contacts()
-            .len()
-            .saturating_sub(self.links.values().filter(is_heard).count())
+        // A link that was dialled as a bootstrap address can lead to a preferred relay.
+        let is_heard = |contact: &Contact| {
+            (self.links.values()).any(|link| {
+                link.is_outbound() && link.is_responsive() && link.contact.id == contact.id
+            })
+        };
+        let contacts = self.preferred.contacts().iter();
+        contacts.filter(|contact| !is_heard(contact)).count()
     }
 
     /// Returns the links to probe with `digest`: the quietest one each second, and all quiet ones while an

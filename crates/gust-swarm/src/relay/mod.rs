@@ -267,7 +267,7 @@ impl Relay {
         self.context.control.find_quorum_obstacle(now)
     }
 
-    /// Returns whether a relay at another address runs with this relay's key.
+    /// Returns whether another relay runs with this relay's key.
     pub fn has_duplicate_key(&self, now: Now) -> bool {
         self.context.control.has_duplicate_key(now.instant)
     }
@@ -326,6 +326,9 @@ impl Relay {
                 roster_size: roster.len(),
                 unranked_count: roster.certified_relays().len() - roster.len(),
                 neighbour_count: self.context.control.neighbour_count(),
+                chosen_neighbour_count: self.context.control.count_chosen_neighbours(),
+                silent_neighbour_count: self.context.control.count_silent_neighbours(),
+                clock_offset_ms: self.context.clock.get_offset_ms(),
                 record_count: self.records().record_count(),
                 broadcast_record_count: self.broadcasts.record_count(),
                 has_all_broadcast_records: self.broadcasts.is_synchronized(),
@@ -386,7 +389,7 @@ impl Relay {
 
     /// Input comes before the overdue tick after a pause, so every call checks for lateness.
     fn advance_time(&mut self, now: Now) {
-        self.context.now = now;
+        self.context.now = self.context.clock.advance_time(now);
         self.context
             .budgets
             .record_wakeup(now.instant, self.next_tick_at);
@@ -523,7 +526,7 @@ impl Relay {
             SessionMessage::Ping => context.outbox.send_control(
                 connection,
                 SessionMessage::Pong {
-                    unix_ms: context.now.unix_ms,
+                    unix_ms: context.clock.get_system_now().unix_ms,
                 },
             ),
             SessionMessage::Pong { .. } => {
@@ -585,7 +588,7 @@ impl Relay {
                     .record_overhead(HANDSHAKE_BYTES * connection.get_weight());
                 let welcome = Welcome {
                     advertisement: context.control.advertisement().clone(),
-                    unix_ms: context.now.unix_ms,
+                    unix_ms: context.clock.get_system_now().unix_ms,
                 };
                 context
                     .outbox
@@ -647,6 +650,7 @@ impl Relay {
             self.close_connection(connection, LinkFailure::Unreachable);
         }
         self.announce_recovery();
+        self.context.update_clock();
         self.witness
             .handle_tick(&mut self.context.borrow_for_witness());
         (self.broadcasts).handle_tick(&mut self.context.borrow_for_broadcasts());

@@ -11,6 +11,7 @@ mod first_contact;
 mod first_show;
 mod forked_fetch;
 mod harness;
+mod health;
 mod history;
 mod ingest;
 mod input_age;

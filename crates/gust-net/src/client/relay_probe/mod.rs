@@ -44,7 +44,7 @@ pub enum ProbeVerdict {
     Passed,
     /// It has at least one finding.
     Failed(BTreeSet<ProbeFinding>),
-    /// It failed, but a fault or its load may explain that.
+    /// It failed, but a fault, its load or its list of channels may explain that.
     Inconclusive,
 }
 
@@ -155,7 +155,8 @@ async fn confirm_findings<'a>(
         let [trial, control_trial] =
             [relay, control].map(|relay| run_trial(network, sample, relay));
         let (trial, control_trial) = try_join(trial, control_trial).await?;
-        confirmation_count += usize::from(trial.is_healthy && control_trial.findings.is_empty());
+        let is_conclusive = trial.is_healthy && !trial.is_channel_excluded;
+        confirmation_count += usize::from(is_conclusive && control_trial.findings.is_empty());
         findings = trial.findings;
     }
 }

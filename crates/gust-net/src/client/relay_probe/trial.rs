@@ -42,6 +42,8 @@ pub(super) struct Trial {
     pub findings: BTreeSet<ProbeFinding>,
     /// The relay answered throughout, and reported neither a problem nor a load that explains a refusal.
     pub is_healthy: bool,
+    /// The relay stated that it does not carry the channel, as its operator may decide.
+    pub is_channel_excluded: bool,
 }
 
 #[derive(Default)]
@@ -49,6 +51,7 @@ struct Viewing {
     /// The played share of [`WATCH_DURATION`].
     share: f64,
     is_refused: bool,
+    is_channel_excluded: bool,
     is_altered: bool,
 }
 
@@ -89,6 +92,7 @@ pub(super) async fn run_trial(
     Ok(Trial {
         findings,
         is_healthy: is_healthy && check_health(relay).await,
+        is_channel_excluded: viewings.iter().any(|viewing| viewing.is_channel_excluded),
     })
 }
 
@@ -108,6 +112,7 @@ async fn watch_channel(config: ViewerConfig, channel: ChannelId) -> io::Result<V
                 }
                 ViewerEvent::Rejected { relay: Some(_), .. } => viewing.is_altered = true,
                 ViewerEvent::Stall(StallReason::RelaysBusy) => viewing.is_refused = true,
+                ViewerEvent::Stall(StallReason::NotAdmitted) => viewing.is_channel_excluded = true,
                 _ => {}
             }
         }

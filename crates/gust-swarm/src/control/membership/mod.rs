@@ -140,6 +140,11 @@ impl Membership {
         self.check.is_unreachable()
     }
 
+    /// See [`ReachabilityCheck::is_address_taken`].
+    pub fn is_address_taken(&self) -> bool {
+        self.check.is_address_taken()
+    }
+
     pub fn has_departed(&self) -> bool {
         self.has_departed
     }
@@ -243,11 +248,11 @@ impl Membership {
                 let (now, outbox) = (environment.now.instant, environment.outbox);
                 (self.dial_backs).handle_request(now, outbox, connection, requester, relay);
             }
-            (ControlMessage::DialBackResult { address, outcome }, Some(neighbour))
-                if outcome != DialBackOutcome::Reached =>
+            (ControlMessage::DialBackResult { address, outcome }, Some(neighbour)) => match outcome
             {
-                self.check.record_outcome(neighbour, &address, outcome);
-            }
+                DialBackOutcome::Reached => self.check.record_reported_success(neighbour, &address),
+                _ => self.check.record_outcome(neighbour, &address, outcome),
+            },
             (ControlMessage::ObservedAddress(octets), _) => {
                 let ip = Ipv6Addr::from(octets).to_canonical();
                 if let Some(learner) = &mut self.learner

@@ -2,7 +2,7 @@
 //!
 //! Only a connection that arrives counts as a success, so no neighbour can vouch for a relay behind a firewall.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub(super) struct ReachabilityCheck {
     /// Whether the current address awaits its first success, or has failed since its last.
     is_unconfirmed: bool,
     failure_count: u32,
+    /// Rounds since the last success or failure whose dials reached another process with this relay's key.
+    diverted_count: u32,
     next_round_at: Instant,
     backoff: Backoff,
     rng: fastrand::Rng,
@@ -43,6 +45,8 @@ struct Round {
     required_count: usize,
     /// `None` until the neighbour has arrived or reported.
     outcomes: BTreeMap<RelayId, Option<DialBackOutcome>>,
+    /// The asked neighbours that report having authenticated this relay's key at `address`.
+    successful_diallers: BTreeSet<RelayId>,
     unasked: Vec<(RelayId, ConnectionId)>,
 }
 
@@ -52,6 +56,7 @@ impl ReachabilityCheck {
             round: None,
             is_unconfirmed: true,
             failure_count: 0,
+            diverted_count: 0,
             next_round_at: Instant::default(),
             backoff: Backoff::new(MIN_ROUND_INTERVAL, duration.get_renewal_interval() / 10),
             rng,
@@ -60,6 +65,11 @@ impl ReachabilityCheck {
 
     pub fn is_unreachable(&self) -> bool {
         self.failure_count >= MAX_FAILURE_COUNT
+    }
+
+    /// Returns whether most neighbours keep finding this relay's key at its address, while no dial arrives here.
+    pub fn is_address_taken(&self) -> bool {
+        self.diverted_count >= MAX_FAILURE_COUNT
     }
 
     /// Makes a round due, because the address may no longer work.
@@ -104,6 +114,7 @@ impl ReachabilityCheck {
                 started_at: now,
                 required_count: unasked.len().min(REQUIRED_COUNT),
                 outcomes: BTreeMap::new(),
+                successful_diallers: BTreeSet::new(),
                 unasked,
             });
             round.ask_neighbours(outbox, own.id(), FIRST_ASKED_COUNT);
@@ -125,6 +136,16 @@ impl ReachabilityCheck {
         }
     }
 
+    /// Records that `neighbour` reports a successful dial to `address`, which confirms nothing.
+    pub fn record_reported_success(&mut self, neighbour: RelayId, address: &str) {
+        if let Some(round) = &mut self.round
+            && round.outcomes.contains_key(&neighbour)
+            && *round.address == *address
+        {
+            round.successful_diallers.insert(neighbour);
+        }
+    }
+
     /// Continues the round, and returns its outcome once it has ended. A relay that `is_late` may
     /// have failed to accept in time, which says nothing about its address.
     pub fn advance_round(
@@ -138,6 +159,7 @@ impl ReachabilityCheck {
         let elapsed = now - round.started_at;
         if round.count_outcomes(Some(DialBackOutcome::Reached)) >= round.required_count {
             (self.round, self.is_unconfirmed, self.failure_count) = (None, false, 0);
+            self.diverted_count = 0;
             self.next_round_at = now + MIN_ROUND_INTERVAL;
             self.backoff.reset();
             return Some(DialBackOutcome::Reached);
@@ -150,6 +172,13 @@ impl ReachabilityCheck {
         }
         let failed_count = round.count_outcomes(Some(DialBackOutcome::Failed));
         let has_failed = !is_late && 2 * failed_count >= round.outcomes.len();
+        let is_diverted = !is_late
+            && round.count_outcomes(Some(DialBackOutcome::Reached)) == 0
+            && 2 * round.successful_diallers.len() > round.outcomes.len();
+        self.diverted_count = match has_failed {
+            true => 0,
+            false => self.diverted_count.saturating_add(is_diverted.into()),
+        };
         (self.round, self.is_unconfirmed) = (None, true);
         self.failure_count = self.failure_count.saturating_add(has_failed.into());
         self.next_round_at = now + MIN_ROUND_INTERVAL + self.backoff.draw_delay(&mut self.rng);
