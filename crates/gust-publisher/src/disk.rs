@@ -78,6 +78,8 @@ pub struct StoredState {
     pub journal: Journal,
     /// The files of [`DiskRequest::KeepSpread`].
     pub spread_files: Vec<SpreadFile>,
+    /// Up to this sequence, a release that kept no such files may have published. Their absence shows no removal.
+    pub last_unkept_sequence: u64,
 }
 
 /// An output of [`crate::Publisher::poll_disk_request`]. Appends and reads are executed in order,
@@ -259,6 +261,7 @@ impl MemoryDisk {
             journal: self.journal.clone(),
             unreadable_sequences: Vec::new(),
             failed_sequences: Vec::new(),
+            last_unkept_sequence: 0,
             spread_files: self.spread_files.values().map(|(file, _)| *file).collect(),
             segments: segments
                 .filter_map(|parts| SpooledSegment::from_parts(parts))

@@ -11,10 +11,10 @@ use gust_publisher::{
     SpreadFile, StoredState,
 };
 use gust_viewer::fetch::RecordingWriter;
-use gust_wire::Network;
+use gust_wire::{Contact, Network};
 
 use super::journal_files::{JournalWriter, read_journal};
-use super::spread_directory::SpreadDirectory;
+use super::spread_directory::{OrderFile, SpreadDirectory};
 use super::sync_thread::{SyncRequest, SyncThread, is_newest_state};
 use crate::files::{FileErrorKind, TomlFile};
 
@@ -66,6 +66,9 @@ pub(super) struct StateDirectory {
     state_path: PathBuf,
     spool_directory: PathBuf,
     spread_directory: SpreadDirectory,
+    last_unkept_sequence: u64,
+    /// The relays of this run's latest [`OrderFile`].
+    written_relays: Option<Vec<Contact>>,
     journal: JournalWriter,
     sync_thread: SyncThread,
     /// Holds the parts that could not be written, so that a full disk loses nothing.
@@ -101,12 +104,14 @@ impl StateDirectory {
         let spread_path = channel_directory.join(format!("spread-{:.16}", network.id()));
         gust_platform::create_directory(&spread_path, 0o700).map_err(create_error)?;
         let state_path = channel_directory.join("state.toml");
-        let directory = Self {
+        let mut directory = Self {
             channel,
             sync_thread: SyncThread::spawn(state_path.clone()),
             state_path,
             spool_directory,
             spread_directory: SpreadDirectory(spread_path),
+            last_unkept_sequence: 0,
+            written_relays: None,
             journal: JournalWriter::new(root, channel, network.id()),
             unwritten: MemoryDisk::default(),
             unwritten_entries: VecDeque::new(),
@@ -116,8 +121,11 @@ impl StateDirectory {
             has_reported_read_failure: false,
             _lock: lock,
         };
+        let (state, last_unkept_sequence) = directory.read_state().map_err(create_error)?;
+        directory.last_unkept_sequence = last_unkept_sequence;
         let stored = StoredState {
-            state: directory.read_state().map_err(create_error)?,
+            state,
+            last_unkept_sequence,
             journal,
             spread_files: (directory.spread_directory.list_files()).map_err(create_error)?,
             ..directory.scan_spool().map_err(create_error)?
@@ -136,7 +144,17 @@ impl StateDirectory {
     /// Executes one request. A failure is logged once, and publishing continues from memory.
     pub fn execute_request(&mut self, request: DiskRequest) -> Option<DiskResponse> {
         let sync_request = match request {
-            DiskRequest::WriteState(state) => Ok(Some(SyncRequest::WriteState(state))),
+            DiskRequest::WriteState(state) => {
+                if self.written_relays.as_ref() != Some(&state.relays) {
+                    let order = OrderFile {
+                        last_unkept_sequence: self.last_unkept_sequence,
+                        relays: self.written_relays.insert(state.relays.clone()).clone(),
+                    };
+                    let path = self.spread_directory.get_order_path();
+                    (self.sync_thread).submit_request(SyncRequest::WriteOrder(path, order));
+                }
+                Ok(Some(SyncRequest::WriteState(state)))
+            }
             DiskRequest::AppendPart(part) => self.append_part(part).map(|()| None),
             DiskRequest::AppendJournal(entry) => {
                 if self.unwritten_entries.len() == MAX_UNWRITTEN_ENTRY_COUNT {
@@ -287,9 +305,23 @@ impl StateDirectory {
         }
     }
 
+    /// Returns the state with this network's relays, and [`StoredState::last_unkept_sequence`].
+    fn read_state(&self) -> io::Result<(PublisherState, u64)> {
+        let mut state = self.read_state_file()?;
+        let order = self.spread_directory.read_order(&state);
+        // The default, as after a lost file, knows no relays on any network.
+        if state.broadcast.is_some() {
+            state.relays = order.relays;
+        }
+        if !state.unsettled_broadcasts.is_empty() && !is_newest_state(&self.state_path)? {
+            state.mark_copied();
+        }
+        Ok((state, order.last_unkept_sequence))
+    }
+
     /// Returns the default only for a missing or damaged file. After any other error it would replace a good one.
-    fn read_state(&self) -> io::Result<PublisherState> {
-        let mut state = match PublisherState::read_file(&self.state_path) {
+    fn read_state_file(&self) -> io::Result<PublisherState> {
+        let state = match PublisherState::read_file(&self.state_path) {
             Ok(state) => state,
             Err(error) if error.is_not_found() => PublisherState::default(),
             Err(error) if is_damage(&error.kind) => {
@@ -298,9 +330,6 @@ impl StateDirectory {
             }
             Err(error) => return Err(io::Error::other(error)),
         };
-        if !state.unsettled_broadcasts.is_empty() && !is_newest_state(&self.state_path)? {
-            state.mark_copied();
-        }
         if state.is_consistent() {
             return Ok(state);
         }

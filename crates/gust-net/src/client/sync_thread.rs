@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use gust_publisher::PublisherState;
 
+use super::spread_directory::OrderFile;
 use crate::files::{Overwrite, TomlFile, write_atomically_with};
 
 /// A round that takes longer is reported.
@@ -22,6 +23,7 @@ const MARKER_DIRECTORY: &str = "/dev/shm";
 
 pub(super) enum SyncRequest {
     WriteState(PublisherState),
+    WriteOrder(PathBuf, OrderFile),
     SyncPaths(Vec<PathBuf>),
     /// Is repeated in each round until it succeeds.
     SyncJournal(Vec<PathBuf>),
@@ -118,16 +120,19 @@ fn execute_requests(
     let (mut journal_paths, mut removed) = (BTreeSet::new(), BTreeSet::new());
     while let Ok(first) = requests.recv() {
         let started_at = Instant::now();
-        let (mut state, mut synced) = (None, BTreeSet::new());
+        let (mut state, mut order, mut synced) = (None, None, BTreeSet::new());
         for request in [first].into_iter().chain(requests.try_iter()) {
             match request {
                 SyncRequest::WriteState(newer) => state = Some(newer),
+                SyncRequest::WriteOrder(path, newer) => order = Some((path, newer)),
                 SyncRequest::SyncPaths(paths) => synced.extend(paths),
                 SyncRequest::SyncJournal(paths) => journal_paths.extend(paths),
                 SyncRequest::RemoveFile(path) => removed.extend([path]),
             }
         }
-        let writes = (state.into_iter()).map(|state| write_state(state, &state_path));
+        let writes = (state.into_iter())
+            .map(|state| write_state(state, &state_path))
+            .chain(order.map(|(path, order)| order.write_file(&path).map_err(io::Error::other)));
         removed.retain(|path| lock_removals(pending_removals).contains(path));
         let syncs = synced
             .difference(&removed)

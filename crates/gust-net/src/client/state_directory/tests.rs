@@ -148,7 +148,7 @@ fn a_high_water_mark_that_contradicts_the_rest_of_the_state_is_discarded() {
         };
         state.write_file(&directory.state_path).unwrap();
         assert_eq!(
-            directory.read_state().unwrap().high_water_sequence,
+            directory.read_state().unwrap().0.high_water_sequence,
             expected
         );
     }
@@ -336,7 +336,7 @@ fn a_copy_or_a_snapshot_of_the_state_file_is_recognized() {
     fs::rename(&path, &newest_path).unwrap();
     for restored_path in [snapshot_path, copy_path] {
         fs::rename(restored_path, &path).unwrap();
-        assert_eq!(directory.read_state().unwrap().possible_holders, [relay]);
+        assert_eq!(directory.read_state().unwrap().0.possible_holders, [relay]);
     }
 
     // A state without unsettled broadcasts removes the marker.
@@ -345,6 +345,39 @@ fn a_copy_or_a_snapshot_of_the_state_file_is_recognized() {
     directory.execute_request(DiskRequest::WriteState(PublisherState::default()));
     directory.close();
     assert!(!is_newest_state(&newest_path).unwrap() && !is_newest_state(&path).unwrap());
+}
+
+#[test]
+fn each_network_keeps_its_relays_and_the_sequence_after_which_it_has_spread_files() {
+    let root = tempfile::tempdir().unwrap();
+    let create_state = |byte: u8| PublisherState {
+        high_water_sequence: byte.into(),
+        broadcast: Some(create_parts()[0].header.broadcast),
+        relays: vec![Contact {
+            id: Some(gust_log::RelayId([byte; 32])),
+            address: "relay.example:4100".into(),
+        }],
+        ..PublisherState::default()
+    };
+    // A release without spread files wrote only the state.
+    let (directory, _) = open_directory(root.path(), 0);
+    create_state(10).write_file(&directory.state_path).unwrap();
+    directory.close();
+    for (network_index, known, last_unkept_sequence, written) in [
+        (0, Some(10), 10, 20),
+        (1, None, 20, 30),
+        (0, Some(20), 10, 40),
+        (1, Some(30), 20, 50),
+    ] {
+        let (mut directory, stored) = open_directory(root.path(), network_index);
+        let expected = known.map_or(Vec::new(), |byte| create_state(byte).relays);
+        assert_eq!(
+            (stored.state.relays, stored.last_unkept_sequence),
+            (expected, last_unkept_sequence)
+        );
+        directory.execute_request(DiskRequest::WriteState(create_state(written)));
+        directory.close();
+    }
 }
 
 #[test]

@@ -50,7 +50,8 @@ impl SpreadFiles {
                 (record.broadcast.compute_sequences(&record.progress).end).min(first_sequence);
             let retained = first_sequence
                 .saturating_sub(RETENTION.as_secs())
-                .max(start)..end;
+                .max(start)
+                .max(stored.last_unkept_sequence.saturating_add(1))..end;
             evicted.extend(retained.filter(|sequence| {
                 record.progress.get_state(sequence - start) == Some(SaveState::Saved)
             }));
