@@ -22,29 +22,55 @@ pub use self::report::{Report, Tolerance};
 pub use self::scenario::Family;
 use self::scenario::ReadKind;
 
-/// Runs `seeds` on all cores. With `family`, it skips the seeds of the others.
+/// The length of the publishers' parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum PartLength {
+    /// That of `gust publish`
+    #[default]
+    Default,
+    /// Mostly 200 ms, which is faster, and some of 50 ms and 1 s
+    Mixed,
+}
+
+/// Runs `seeds` on all cores with [`PartLength::Mixed`]. With `family`, it skips the seeds of the others.
 pub fn run_seeds(seeds: Range<u64>, family: Option<Family>) -> Report {
+    run_seeds_with(seeds, family, PartLength::Mixed)
+}
+
+/// The same with `part_length`.
+pub fn run_seeds_with(
+    seeds: Range<u64>,
+    family: Option<Family>,
+    part_length: PartLength,
+) -> Report {
     let seeds = seeds.filter(|&seed| family.is_none_or(|family| Family::from_seed(seed) == family));
     let verdicts = Vec::from_iter(seeds)
         .into_par_iter()
         .with_max_len(1)
         .map(|seed| {
-            let verdict = catch_unwind(|| judge_seed(seed, None).1);
+            let verdict = catch_unwind(|| judge_seed(seed, part_length, None).1);
             (seed, verdict.unwrap_or_else(|_| Verdict::from_panic()))
         });
     Report::from_verdicts(verdicts.collect())
 }
 
 /// Runs one seed, and returns its history and findings as text. It prints the messages that `trace` selects.
-pub fn replay_seed(seed: u64, trace: Option<MessageTrace>) -> String {
-    let (history, verdict) = judge_seed(seed, trace);
+pub fn replay_seed(seed: u64, part_length: PartLength, trace: Option<MessageTrace>) -> String {
+    let (history, verdict) = judge_seed(seed, part_length, trace);
     trace::describe_history(&history, &verdict)
 }
 
 /// A file waits for pending video for longer than a scenario lasts. If one may still be doing so at the end, the seed
 /// runs again with that much more time.
-fn judge_seed(seed: u64, trace: Option<MessageTrace>) -> (History, Verdict) {
+fn judge_seed(
+    seed: u64,
+    part_length: PartLength,
+    trace: Option<MessageTrace>,
+) -> (History, Verdict) {
     let mut scenario = generate::generate_scenario(seed);
+    if part_length == PartLength::Default {
+        scenario.part_duration_ms = gust_publisher::DEFAULT_PART_DURATION.as_millis() as u64;
+    }
     let history = execute::run_scenario(scenario.clone(), trace);
     let verdict = oracle::judge_history(&history);
     let is_waiting = |violation: &Violation| {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use gust_model::{Family, MessageTrace, replay_seed, run_seeds};
+use gust_model::{Family, MessageTrace, PartLength, replay_seed, run_seeds_with};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,9 @@ enum Command {
         /// Run only the seeds of this family
         #[arg(long)]
         family: Option<Family>,
+        /// The length of the publishers' parts
+        #[arg(long, value_enum, default_value_t)]
+        part_length: PartLength,
         /// Print every violation
         #[arg(long)]
         verbose: bool,
@@ -28,6 +31,9 @@ enum Command {
     Replay {
         /// The seed
         seed: u64,
+        /// The length of the publishers' parts
+        #[arg(long, value_enum, default_value_t)]
+        part_length: PartLength,
         /// Also print each message to or from this host, such as relay-3 or client-7
         #[arg(long)]
         host: Option<String>,
@@ -42,9 +48,10 @@ fn main() -> ExitCode {
         Command::Run {
             seeds,
             family,
+            part_length,
             verbose,
         } => {
-            let report = run_seeds(seeds, family);
+            let report = run_seeds_with(seeds, family, part_length);
             if verbose {
                 report
                     .describe_violations()
@@ -59,12 +66,17 @@ fn main() -> ExitCode {
         }
         Command::Replay {
             seed,
+            part_length,
             host,
             seconds,
         } => {
             print!(
                 "{}",
-                replay_seed(seed, host.map(|host| MessageTrace { host, seconds }))
+                replay_seed(
+                    seed,
+                    part_length,
+                    host.map(|host| MessageTrace { host, seconds })
+                )
             );
             ExitCode::SUCCESS
         }

@@ -1,6 +1,8 @@
-//! The seeds that run in the test suite. `gust-model replay SEED` explains a failure.
+//! The seeds that run in the test suite. `gust-model replay --part-length mixed SEED` explains a failure.
 
-use gust_model::{Class, Expectation, Tolerance, replay_seed, run_seeds};
+use gust_model::{
+    Class, Expectation, PartLength, Tolerance, replay_seed, run_seeds, run_seeds_with,
+};
 use gust_net::client::query_shows;
 use gust_testnet::{RelayDisk, TestNetwork, create_channel};
 
@@ -41,9 +43,18 @@ fn seeds_show_each_frequent_known_issue_and_no_unknown_violation() {
 }
 
 #[test]
+fn seeds_with_the_default_part_length_have_no_violation() {
+    let report = run_seeds_with(SEED_COUNT..SEED_COUNT + 30, None, PartLength::Default);
+    assert!(report.list_seeds_by_class().is_empty(), "{report}");
+}
+
+#[test]
 fn replay_is_repeatable() {
     for seed in [1, 2] {
-        assert_eq!(replay_seed(seed, None), replay_seed(seed, None));
+        assert_eq!(
+            replay_seed(seed, PartLength::Mixed, None),
+            replay_seed(seed, PartLength::Mixed, None)
+        );
     }
 }
 
