@@ -140,6 +140,14 @@ impl Run {
         }
     }
 
+    /// Returns whether it has exited with the error that it keeps unspread files, and has that of `sequence`.
+    pub fn is_reported_unspread(&self, sequence: u64) -> bool {
+        matches!(
+            self.get_result(),
+            Some((_, Err(PublishError::NotSpread { .. })))
+        ) && self.final_sequences.contains(&sequence)
+    }
+
     /// Returns the ID of its show, which is that of its first broadcast.
     pub fn find_show_id(&self) -> Option<BroadcastId> {
         self.events.iter().find_map(|(_, event)| match event {

@@ -133,3 +133,12 @@ fn seeds_with_rare_ends_of_a_show_have_no_violation() {
         assert!(report.list_seeds_by_class().is_empty(), "{report}");
     }
 }
+
+/// A pipe learns of a revocation only after later shows, and a standby takes over from a backlog of under two seconds.
+#[test]
+fn seeds_with_a_late_revocation_or_a_short_backlog_have_no_violation() {
+    for seed in [61_002_308, 61_003_197, 61_000_444] {
+        let report = run_seeds(seed..seed + 1, None);
+        assert!(report.list_seeds_by_class().is_empty(), "{report}");
+    }
+}

@@ -204,7 +204,9 @@ fn is_protected(log: &ChannelLog, segment: &Segment) -> bool {
     let repair_times = first_loss_ms.unwrap_or(*times.start())..=*times.end();
     let is_tolerated = losses.count() <= TOLERATED_LOSS_COUNT
         && log.history.recovered_ms.is_some()
-        && is_spread_by(log, segment, *repair_times.start());
+        && is_spread_by(log, segment, *repair_times.start())
+        // That assumes the smallest roster. A publisher that knew a larger one has kept the file.
+        && !log.get_run(segment.run_index).is_reported_unspread(segment.sequence);
     is_tolerated
         || honest
             .iter()

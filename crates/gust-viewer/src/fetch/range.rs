@@ -165,6 +165,12 @@ impl RangeFetcher {
         self.search.lacks_holder_entries()
     }
 
+    /// Returns whether an unrevoked broadcast counts both `sequence` and the next.
+    pub(crate) fn is_counted_beyond(&self, sequence: u64) -> bool {
+        (self.evidence().iter_covering(sequence))
+            .any(|broadcast| !broadcast.is_revoked && broadcast.sequences().end > sequence + 1)
+    }
+
     /// Returns whether a valid segment after `sequence` has been retrieved.
     pub fn has_playable_after(&self, sequence: u64) -> bool {
         self.window.has_valid_after(&self.search, sequence)

@@ -17,8 +17,6 @@ const MAX_RECORD_COUNT: usize = 8 * MAX_CHANNEL_RECORD_COUNT;
 const MAX_HEAD_COUNT: usize = 8;
 /// A connected publisher's first record reaches every relay within this many seconds of the first part.
 const RECORD_DELAY_SECONDS: u64 = 10;
-/// A publisher whose headers are this far ahead of its parts has a backlog. A crash leaves less unsent.
-const MIN_BACKLOG_SEQUENCES: u64 = 2;
 
 #[derive(Debug)]
 pub struct Catalog {
@@ -396,12 +394,10 @@ impl Catalog {
             })
     }
 
-    /// Returns whether an unrevoked broadcast that has `position` is closed, or has continued for longer than a crash
-    /// can leave unsent.
-    pub fn has_backlog_at(&self, position: Position) -> bool {
+    /// Returns whether a record or an end marker closes an unrevoked broadcast that has `position`.
+    pub fn is_closed_at(&self, position: Position) -> bool {
         self.iter_unrevoked().any(|extent| {
-            (extent.state != BroadcastState::Open
-                || extent.end.sequence >= position.sequence + MIN_BACKLOG_SEQUENCES)
+            extent.state != BroadcastState::Open
                 && (extent.get_start()..extent.end).contains(&position)
         })
     }

@@ -266,7 +266,7 @@ impl Cursor {
     }
 
     /// Ends a pipe's `revoked` gap at the revocation, if it did not see the next broadcast begin. It may have missed
-    /// others too, so the rest is `late`.
+    /// others too, so the rest is `late`. All of it is, if the revocation arrived only after that start.
     fn limit_revoked_gap(&mut self, context: &mut Context, timeline: &mut Timeline) {
         let (now, now_sequence) = (context.now.instant, context.estimate_unix_ms() / 1000);
         if timeline.playback() == Playback::Streamed
@@ -276,11 +276,18 @@ impl Cursor {
             && let Some(head) = timeline.window.head()
             && let start_sequence = head.header.broadcast.first_sequence
             && let revoked_sequence = now_sequence - (now - revoked_at).as_secs()
-            && start_sequence > revoked_sequence + MEMORY_SEQUENCES
-            && head.position.sequence > start_sequence + MEMORY_SEQUENCES
         {
+            let released_sequence = now_sequence - (now - timeline.released_at()).as_secs();
+            if start_sequence > revoked_sequence + MEMORY_SEQUENCES
+                && head.position.sequence > start_sequence + MEMORY_SEQUENCES
+            {
+                timeline.declare_gap_before(Position::new(revoked_sequence + 1, 0), context.events);
+            } else if !(released_sequence + MEMORY_SEQUENCES + 1..revoked_sequence - 1)
+                .contains(&start_sequence)
+            {
+                return;
+            }
             self.revoked_at = None;
-            timeline.declare_gap_before(Position::new(revoked_sequence + 1, 0), context.events);
             timeline.record_interruption(now_sequence);
         }
     }
@@ -742,6 +749,7 @@ impl Cursor {
                     has_silent_holder: fetcher.is_busy(now)
                         || fetcher.lacks_holder_entries()
                         || !fetcher.list_silent_relays().is_empty(),
+                    has_backlog: fetcher.is_counted_beyond(hole.start.sequence),
                     is_rewinding: timeline.is_rewinding(),
                     is_file: timeline.playback() == Playback::Lossless,
                     max_timeout,

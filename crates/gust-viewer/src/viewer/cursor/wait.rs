@@ -38,6 +38,8 @@ pub struct Circumstances<'a> {
     pub unix_seconds: u64,
     /// A relay that may hold the video is silent or busy.
     pub has_silent_holder: bool,
+    /// The hole's broadcast has completed a later segment. A crash leaves less unsent.
+    pub has_backlog: bool,
     /// The session has waited for neither records nor vouches since the hole's time.
     pub is_rewinding: bool,
     /// Nobody watches the output, so a wait costs less than a gap.
@@ -99,7 +101,7 @@ pub fn compute_timeout(hole: Hole, circumstances: &Circumstances) -> Duration {
     // A file waits for an encoder that had a backlog, even if another show follows.
     let is_replaced = takeover.is_some_and(|(sequence, is_other_directory)| {
         !circumstances.is_file
-            || is_other_directory && !catalog.has_backlog_at(hole.start)
+            || is_other_directory && !catalog.is_closed_at(hole.start) && !circumstances.has_backlog
             || get_age(sequence) >= max_timeout
     });
     let is_settled = takeover.is_some_and(|(sequence, is_other_directory)| {
