@@ -144,6 +144,13 @@ impl FromStr for ChannelArgument {
     fn from_str(text: &str) -> anyhow::Result<Self> {
         match text.parse() {
             Err(LinkError::MissingScheme) => Ok(Self::Id(text.parse()?)),
+            Err(error @ LinkError::MissingFragment) => {
+                // The address of a channel's page in a directory.
+                let query = text.split_once('?').ok_or(error.clone())?.1;
+                let channel = form_urlencoded::parse(query.as_bytes())
+                    .find_map(|(name, value)| (name == "channel").then_some(value));
+                Ok(Self::Id(channel.ok_or(error)?.parse()?))
+            }
             link => Ok(Self::Link(link?)),
         }
     }

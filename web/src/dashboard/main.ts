@@ -4,48 +4,57 @@ import {
   createCopyField,
   getElement,
   renderEncoders,
+  renderOutcome,
+  renderSilence,
   renderStatus,
   renderWarnings,
-  showPhase,
   showResult,
   type State,
 } from "./view";
 import { sendStream, type WhipEndpoint } from "./whip";
 
 const POLL_INTERVAL_MS = 500;
+const POLL_TIMEOUT_MS = 3000;
+/** Longer than the command of any action waits for relays. */
+const ACTION_TIMEOUT_MS = 120_000;
+const FORCE_ADVICE = /\. Pass --force to raid it anyway$/;
 const VIDEO_CONSTRAINTS = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: 30 };
 
 const player = document.querySelector("gust-player")!;
-const nameInput = getElement<HTMLInputElement>("[name=name]");
-const titleInput = getElement<HTMLInputElement>("[name=title]");
+const profileFields = ["name", "title"] as const;
+/** The fields whose text the streamer has changed, and not yet saved. */
+const editedFields = new Set<string>();
 const stopButton = getElement("[name=stop]");
 let lastState: State | undefined;
 let whipEndpoint: WhipEndpoint | undefined;
 let capture: AbortController | undefined;
 let isEnding = false;
+let actionCount = 0;
 
 async function updatePage(): Promise<void> {
-  const state = await fetch("state")
+  const state = await fetch("state", { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) })
     .then((response) => response.json() as Promise<State>)
     .catch(() => undefined);
-  getElement<HTMLFieldSetElement>("fieldset").disabled = !state || isEnding;
-  if (!state) {
-    capture?.abort();
-    return showPhase(isEnding ? "Ended" : "gust publish is not running");
-  }
+  getElement<HTMLFieldSetElement>("fieldset").disabled = !state || isEnding || !!state.outcome;
+  if (!state) return renderSilence();
   if (!lastState) setUpControls(state);
   const [{ status }, previous] = [state, lastState?.status];
   lastState = state;
   renderWarnings(state.warnings);
+  if (state.outcome) return renderOutcome(state.outcome);
   if (!status) return;
   renderStatus(status, player.status.state === "live" ? player.status.delayMs : undefined);
   if (status.link && status.link !== previous?.link) {
     player.src = status.link;
     getElement("#share").replaceChildren(createCopyField("Link", status.share_link!));
   }
-  // A field that has been edited keeps its text.
-  nameInput.defaultValue = status.name ?? "";
-  titleInput.defaultValue = status.title ?? "";
+  for (const field of profileFields)
+    if (status[field] !== previous?.[field] && !editedFields.has(field))
+      getInput(field).value = status[field] ?? "";
+}
+
+function getInput(name: string): HTMLInputElement {
+  return getElement(`[name=${name}]`);
 }
 
 function setUpControls({ encoders, can_revoke }: State): void {
@@ -57,25 +66,50 @@ function setUpControls({ encoders, can_revoke }: State): void {
   getElement("#capture").hidden = !whipEndpoint || !navigator.mediaDevices;
 }
 
+async function postAction(request: object): Promise<void> {
+  const response = await fetch("action", {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(ACTION_TIMEOUT_MS),
+  }).catch(() => undefined);
+  if (!response) throw new Error("gust publish does not answer, so the result is unknown");
+  if (!response.ok) throw new Error(await response.text());
+}
+
+/** Shows the progress and the result of `perform`, and returns whether it succeeded. */
 async function runAction(
-  request: Record<string, string>,
   progressText: string,
   successText: string,
+  perform: () => Promise<void>,
 ): Promise<boolean> {
+  const actionNumber = ++actionCount;
   showResult(progressText);
   try {
-    const headers = { "Content-Type": "application/json" };
-    const response = await fetch("action", {
-      method: "POST",
-      headers,
-      body: JSON.stringify(request),
-    });
-    if (!response.ok) throw new Error(await response.text());
-    showResult(successText);
+    await perform();
+    if (actionNumber === actionCount) showResult(successText);
     return true;
   } catch (error) {
-    showResult(`Failed: ${(error as Error).message}`, true);
+    showResult(`${progressText} failed: ${(error as Error).message}`, true);
     return false;
+  }
+}
+
+/** Sends only the edited fields, since `gust profile` may have changed the other. */
+async function saveProfile(): Promise<void> {
+  const texts = Array.from(editedFields, (field) => [field, getInput(field).value] as const);
+  if (texts.length > 0) await postAction({ action: "profile", ...Object.fromEntries(texts) });
+  for (const [field, text] of texts) if (getInput(field).value === text) editedFields.delete(field);
+}
+
+async function raidChannel(target: string): Promise<void> {
+  try {
+    await postAction({ action: "raid", target });
+  } catch (error) {
+    const [reason, rest] = (error as Error).message.split(FORCE_ADVICE);
+    if (rest === undefined || !confirm(`Raid it anyway? Now ${reason}.`))
+      throw new Error(reason, { cause: error });
+    await postAction({ action: "raid", target, force: true });
   }
 }
 
@@ -123,32 +157,37 @@ handleEvent("[name=screen]", "click", () =>
   ),
 );
 handleEvent("[name=stop]", "click", () => capture?.abort());
-handleEvent("#profile", "submit", () =>
-  runAction(
-    { action: "profile", name: nameInput.value, title: titleInput.value },
-    "Saving",
-    "Saved",
+for (const field of profileFields)
+  handleEvent(`[name=${field}]`, "input", () => editedFields.add(field));
+// A correction outdates the last failure.
+handleEvent("fieldset", "input", () => getElement("#result").className && showResult(""));
+handleEvent("#profile", "submit", () => runAction("Saving", "Saved", saveProfile));
+handleEvent("#raid", "submit", () =>
+  runAction("Raiding", "Your viewers are on their way", () =>
+    raidChannel(getInput("target").value),
   ),
 );
-handleEvent("#raid", "submit", () => {
-  const target = getElement<HTMLInputElement>("[name=target]").value;
-  return runAction({ action: "raid", target }, "Raiding", "Your viewers are on their way");
-});
 handleEvent("[name=revoke]", "click", async () => {
   const question = "Revoke every session key issued so far? The show continues with a new key.";
-  if (confirm(question)) await runAction({ action: "revoke" }, "Revoking", "The keys are revoked");
+  if (confirm(question))
+    await runAction("Revoking", "The keys are revoked", () => postAction({ action: "revoke" }));
 });
 handleEvent("[name=end]", "click", async () => {
   if (!confirm("End the show?")) return;
   isEnding = true;
-  isEnding = await runAction({ action: "end" }, "Ending", "The show ends once it is saved");
+  isEnding = await runAction("Ending", "The show ends once it is saved", () =>
+    postAction({ action: "end" }),
+  );
   if (isEnding) capture?.abort();
 });
 // The preview stays on this channel.
 player.addEventListener("raid", () => player.load());
 addEventListener("beforeunload", (event) => capture && event.preventDefault());
 
-for (;;) {
-  await updatePage();
+for (await updatePage(); !lastState?.outcome; await updatePage())
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-}
+[isEnding, actionCount] = [true, actionCount + 1];
+capture?.abort();
+showResult("");
+// The process exits at once, perhaps before it has answered.
+await postAction({ action: "acknowledge" }).catch(() => undefined);

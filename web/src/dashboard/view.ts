@@ -6,6 +6,7 @@ export interface Status {
   bits_per_second: number;
   relay_count: number;
   viewer_count: number | null;
+  viewer_bound: number | null;
   has_saved: boolean;
   late_segment_count: number;
   abandoned_segment_count: number;
@@ -22,8 +23,15 @@ export interface Encoder {
   fields: [label: string, value: string][];
 }
 
+/** The result with which `gust publish` exits. */
+export interface Outcome {
+  error: string | null;
+  unsaved_segment_count: number;
+}
+
 export interface State {
   status: Status | null;
+  outcome: Outcome | null;
   encoders: Encoder[];
   can_revoke: boolean;
   warnings: { time_ms: number; message: string }[];
@@ -44,7 +52,7 @@ export function showResult(text: string, isFailure = false): void {
   Object.assign(getElement("#result"), { textContent: text, className: isFailure ? "failed" : "" });
 }
 
-export function showPhase(text: string): void {
+function showPhase(text: string): void {
   Object.assign(getElement("#phase"), {
     textContent: text,
     className: text === "Live" ? "live" : "",
@@ -59,9 +67,10 @@ export function renderStatus(status: Status, delayMs: number | undefined): void 
     status.late_segment_count > 0 && `${status.late_segment_count} s behind`,
     status.abandoned_segment_count > 0 && `${status.abandoned_segment_count} s lost`,
   ].filter(Boolean);
+  const estimateText = status.viewer_count === null ? "Unknown" : `~${status.viewer_count}`;
   const savedText = status.has_saved ? "Up to date" : "Not yet";
   for (const [id, text] of Object.entries({
-    viewers: status.viewer_count === null ? "Unknown" : `~${status.viewer_count}`,
+    viewers: status.viewer_bound === null ? estimateText : `Up to ${status.viewer_bound}`,
     bitrate: `${(status.bits_per_second / 1e6).toFixed(2)} Mbit/s`,
     delay: delayMs === undefined ? "Unknown" : `${(delayMs / 1000).toFixed(1)} s`,
     relays: String(status.relay_count),
@@ -70,6 +79,23 @@ export function renderStatus(status: Status, delayMs: number | undefined): void 
     detail: status.detail && `Encoder: ${status.detail}`,
   }))
     getElement(`#${id}`).textContent = text;
+}
+
+/** Replaces every figure, since the last ones that arrived may no longer be true. */
+function clearFigures(phase: string, detail: string): void {
+  showPhase(phase);
+  for (const figure of document.querySelectorAll("#figures dd")) figure.textContent = "Unknown";
+  getElement("#detail").textContent = detail;
+}
+
+export function renderSilence(): void {
+  clearFigures("gust publish does not answer", "Its terminal shows whether the show is saved.");
+}
+
+export function renderOutcome({ error, unsaved_segment_count: count }: Outcome): void {
+  const stoppedText = count > 0 ? `Stopped with ${count} s unsaved` : "Stopped";
+  clearFigures(error === null ? "Ended" : stoppedText, error ?? "The whole show is saved.");
+  getElement("#figures").hidden = true;
 }
 
 export function renderWarnings(warnings: State["warnings"]): void {
@@ -88,7 +114,9 @@ export function renderWarnings(warnings: State["warnings"]): void {
 export function renderEncoders(encoders: Encoder[]): void {
   const sections = encoders.map(({ service, fields }) => {
     const [section, heading] = [document.createElement("section"), document.createElement("h2")];
-    heading.textContent = `OBS: Settings > Stream > ${service}`;
+    const scheme = new Map(fields).get("Server")!.split(":")[0]!.toUpperCase();
+    const protocol = service === "WHIP" ? service : scheme;
+    heading.textContent = `${protocol}, in OBS: Settings > Stream > ${service}`;
     section.append(heading, ...fields.map(([label, value]) => createCopyField(label, value)));
     return section;
   });

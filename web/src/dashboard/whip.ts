@@ -2,6 +2,7 @@
 
 /** A browser's default of 2.5 Mbit/s blurs a screen's text. */
 const MAX_BITRATE = 4_000_000;
+const REQUEST_TIMEOUT_MS = 10_000;
 
 export interface WhipEndpoint {
   url: string;
@@ -19,14 +20,6 @@ export async function sendStream(
   let location: string | null = null;
   try {
     signal.throwIfAborted();
-    const ended = new Promise<void>((resolve, reject) => {
-      signal.addEventListener("abort", () => resolve());
-      stream.getVideoTracks()[0]?.addEventListener("ended", () => resolve());
-      peer.addEventListener("connectionstatechange", () => {
-        if (["failed", "closed"].includes(peer.connectionState))
-          reject(new Error("the connection to gust publish was lost"));
-      });
-    });
     for (const track of stream.getTracks())
       peer.addTransceiver(track, {
         direction: "sendonly",
@@ -34,21 +27,39 @@ export async function sendStream(
         sendEncodings: track.kind === "video" ? [{ maxBitrate: MAX_BITRATE }] : undefined,
       });
     await peer.setLocalDescription();
+    const ended = new Promise<void>((resolve, reject) => {
+      signal.addEventListener("abort", () => resolve());
+      stream.getVideoTracks()[0]?.addEventListener("ended", () => resolve());
+      peer.addEventListener("connectionstatechange", () => {
+        if (["failed", "closed"].includes(peer.connectionState))
+          reject(new Error("the connection to gust publish was lost"));
+      });
+      // The peer's own state follows only once its consent checks time out.
+      const transport = peer.getSenders()[0]!.transport!;
+      transport.addEventListener("statechange", () => {
+        if (transport.state === "closed")
+          reject(new Error("gust publish has closed the connection, as for another encoder"));
+      });
+    });
     const response = await fetch(url, {
       method: "POST",
       headers: { ...authorization, "Content-Type": "application/sdp" },
       body: peer.localDescription!.sdp,
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
     if (!response.ok) throw new Error(await response.text());
     location = response.headers.get("Location");
+    signal.throwIfAborted();
     await peer.setRemoteDescription({ type: "answer", sdp: await response.text() });
     await ended;
   } finally {
     for (const track of stream.getTracks()) track.stop();
     if (location)
-      await fetch(new URL(location, url), { method: "DELETE", headers: authorization }).catch(
-        () => undefined,
-      );
+      await fetch(new URL(location, url), {
+        method: "DELETE",
+        headers: authorization,
+        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      }).catch(() => undefined);
     peer.close();
   }
 }

@@ -6,16 +6,31 @@ const { verifyListing } = (await import(
   new URL("gust-player.js", import.meta.url).href
 )) as typeof import("../main");
 
+const REQUEST_TIMEOUT_MS = 15_000;
+
+/** An error that the directory has stated, unlike a failure to reach it. */
+export class ApiError extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
 interface Entry {
   link: string;
   records: string;
   viewer_count: number | null;
+  viewer_bound: number | null;
 }
 
 export interface Channel extends VerifiedListing {
   link: string;
   records: Uint8Array;
   viewerCount: number | null;
+  /** Replaces `viewerCount` where lying relays could move that by over a factor of two. */
+  viewerBound: number | null;
 }
 
 export interface ChannelPage {
@@ -27,6 +42,8 @@ export interface ChannelPage {
   categories: string[];
   /** If false, a live channel may be missing. */
   isConfirmed: boolean;
+  /** If false, the directory does not reach the network, so a channel may also have ended. */
+  isConnected: boolean;
 }
 
 export async function loadChannels(parameters: URLSearchParams): Promise<ChannelPage> {
@@ -36,6 +53,7 @@ export async function loadChannels(parameters: URLSearchParams): Promise<Channel
     total_count: number;
     categories: { name: string }[];
     is_confirmed: boolean;
+    is_connected: boolean;
   }>(`api/channels?${parameters}`);
   const results = await Promise.all(page.channels.map(verifyEntry));
   const channels = results.filter((channel) => channel !== undefined);
@@ -46,6 +64,7 @@ export async function loadChannels(parameters: URLSearchParams): Promise<Channel
     rejectedCount: results.length - channels.length,
     categories: page.categories.map(({ name }) => name),
     isConfirmed: page.is_confirmed,
+    isConnected: page.is_connected,
   };
 }
 
@@ -54,7 +73,7 @@ export async function loadChannel(id: string): Promise<{ link: string; live?: Ch
   const { link, live } = await downloadJson<{ link: string; live: Entry | null }>(
     `api/channels/${encodeURIComponent(id)}`,
   );
-  if (!link.startsWith(`gust://${id}?`)) throw new Error("the link names another channel");
+  if (!link.startsWith(`gust://${id}?`)) throw new ApiError(200, "the link names another channel");
   const verified = live ? await verifyEntry(live) : undefined;
   return { link, live: verified?.channel === id ? verified : undefined };
 }
@@ -62,7 +81,7 @@ export async function loadChannel(id: string): Promise<{ link: string; live?: Ch
 /** Returns the channel's picture, if it has a valid one. */
 export async function loadThumbnail(channel: Channel): Promise<Blob | undefined> {
   try {
-    const response = await fetch(`api/channels/${channel.channel}/thumbnail`);
+    const response = await sendRequest(`api/channels/${channel.channel}/thumbnail`);
     if (response.status !== 200) return undefined;
     const signed = new Uint8Array(await response.arrayBuffer());
     const { image } = await verifyListing(channel.link, channel.records, signed);
@@ -73,20 +92,30 @@ export async function loadThumbnail(channel: Channel): Promise<Blob | undefined>
 }
 
 /** Throws only if the verifier cannot be loaded. */
-async function verifyEntry({ link, records, viewer_count }: Entry): Promise<Channel | undefined> {
+async function verifyEntry({ link, records, ...entry }: Entry): Promise<Channel | undefined> {
   try {
     const bytes = Uint8Array.from(atob(records), (character) => character.charCodeAt(0));
     const listing = await verifyListing(link, bytes);
-    return { ...listing, link, records: bytes, viewerCount: viewer_count };
+    return {
+      ...listing,
+      link,
+      records: bytes,
+      viewerCount: entry.viewer_count,
+      viewerBound: entry.viewer_bound,
+    };
   } catch (error) {
     if ((error as { reason?: string }).reason === "load_failed") throw error;
     return undefined;
   }
 }
 
+function sendRequest(path: string): Promise<Response> {
+  return fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+}
+
 async function downloadJson<Value>(path: string): Promise<Value> {
-  const response = await fetch(path);
-  const body = (await response.json()) as Value & { error?: string };
-  if (!response.ok) throw new Error(body.error);
+  const response = await sendRequest(path);
+  const body = (await response.json()) as Value & { error: string };
+  if (!response.ok) throw new ApiError(response.status, body.error);
   return body;
 }

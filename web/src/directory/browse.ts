@@ -1,10 +1,11 @@
 // The grid of live channels, with its search and categories.
 
-import { type ChannelPage, loadChannels } from "./api";
+import { ApiError, type ChannelPage, loadChannels } from "./api";
 import { Card } from "./card";
 import { createText, setText } from "./format";
 
 const PAGE_LENGTH = 24;
+const DISCONNECTED_TEXT = "Cannot reach the network. Trying again.";
 
 export interface Filter {
   search: string;
@@ -23,22 +24,30 @@ export class BrowseView {
   #cards = new Map<string, Card>();
   /** Only the newest request is shown. */
   #requestCount = 0;
+  #isLoading = false;
+  #renderedFilter: Filter | undefined;
 
   constructor(readonly selectCategory: (category: string) => void) {
     moreButton.addEventListener("click", () => {
       this.#pageCount += 1;
-      void this.refresh();
+      void this.#load();
     });
   }
 
   setFilter(filter: Filter): void {
-    if (JSON.stringify(filter) !== JSON.stringify(this.#filter)) this.#pageCount = 1;
-    this.#filter = filter;
-    void this.refresh();
+    if (JSON.stringify(filter) !== JSON.stringify(this.#filter))
+      [this.#filter, this.#pageCount] = [filter, 1];
+    void this.#load();
   }
 
+  /** Lets a slow request finish, since a newer one would discard its answer. */
   async refresh(): Promise<void> {
+    if (!this.#isLoading) await this.#load();
+  }
+
+  async #load(): Promise<void> {
     const requestNumber = ++this.#requestCount;
+    this.#isLoading = true;
     const parameters = new URLSearchParams({ ...this.#filter, limit: String(PAGE_LENGTH) });
     const pages: ChannelPage[] = [];
     try {
@@ -49,14 +58,24 @@ export class BrowseView {
         parameters.set("after", page.next);
       }
       if (requestNumber === this.#requestCount) this.#render(pages);
-    } catch {
+    } catch (error) {
       if (requestNumber !== this.#requestCount) return;
-      this.#render([]);
-      setText(section, ".message", "The directory cannot be reached. Trying again.");
+      if (this.#renderedFilter !== this.#filter) this.#render([]);
+      this.#renderFailure(describeFailure(error));
     }
+    if (requestNumber === this.#requestCount) this.#isLoading = false;
+  }
+
+  /** The cards stay in place, but no longer claim to be live. */
+  #renderFailure(text: string): void {
+    grid.classList.add("stale");
+    setText(section, ".summary", this.#cards.size > 0 ? text : "");
+    setText(section, ".message", this.#cards.size > 0 ? "" : text);
   }
 
   #render(pages: ChannelPage[]): void {
+    this.#renderedFilter = this.#filter;
+    grid.classList.remove("stale");
     const cards = new Map<string, Card>();
     for (const channel of pages.flatMap((page) => page.channels)) {
       const key = `${channel.channel} ${channel.startedAt}`;
@@ -85,6 +104,7 @@ export class BrowseView {
     setText(section, ".message", count === 0 ? emptyText : "");
     moreButton.hidden = !pages.at(-1)?.next;
     this.#renderCategories(first?.categories ?? []);
+    if (first?.isConnected === false) this.#renderFailure(DISCONNECTED_TEXT);
   }
 
   #renderCategories(categories: string[]): void {
@@ -104,4 +124,9 @@ export class BrowseView {
     for (const [index, button] of [...categoryList.children].entries())
       button.setAttribute("aria-pressed", String(isSelected(names[index]!)));
   }
+}
+
+function describeFailure(error: unknown): string {
+  if (!(error instanceof ApiError)) return "The directory cannot be reached. Trying again.";
+  return error.status === 503 ? DISCONNECTED_TEXT : `The directory refuses this: ${error.message}`;
 }

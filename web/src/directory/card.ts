@@ -17,7 +17,7 @@ export class Card {
   update(channel: Channel): void {
     this.element.querySelector("a")!.href = `?channel=${channel.channel}`;
     renderChannel(this.element, channel);
-    setText(this.element, ".viewers", formatViewers(channel.viewerCount));
+    setText(this.element, ".viewers", formatViewers(channel));
     setText(this.element, ".uptime", formatDuration(Date.now() / 1000 - channel.startedAt));
     if (performance.now() >= this.#nextLoadMs) void this.#loadImage(channel);
   }

@@ -1,10 +1,15 @@
 // The texts of a channel. What a streamer wrote is only ever assigned as text.
 
+import type { Channel } from "./api";
+
+const BOUND_FORMAT = new Intl.NumberFormat("en");
 const COUNT_FORMAT = new Intl.NumberFormat("en", {
   notation: "compact",
   maximumSignificantDigits: 2,
 });
 const LANGUAGE_NAMES = new Intl.DisplayNames("en", { type: "language" });
+/** Firefox has it from version 125. */
+const GRAPHEMES = Intl.Segmenter && new Intl.Segmenter();
 /** Characters of the ID that are shown beside a name. */
 const SHORT_ID_LENGTH = 8;
 
@@ -21,7 +26,8 @@ export function renderChannel(element: HTMLElement, text: ChannelText): void {
   const name = text.name ?? "Unnamed channel";
   const hue = [...text.channel].reduce((sum, letter) => (sum * 31 + letter.charCodeAt(0)) % 360, 0);
   element.style.setProperty("--hue", String(hue));
-  setText(element, ".avatar, .initial", [...name][0]!.toUpperCase());
+  const initial = GRAPHEMES?.segment(name).containing(0)?.segment ?? [...name][0]!;
+  setText(element, ".avatar, .initial", initial.toUpperCase());
   setText(element, ".title", text.title ?? name);
   setText(element, ".name", name);
   setText(element, ".identity", `…${text.channel.slice(-SHORT_ID_LENGTH)}`);
@@ -46,8 +52,9 @@ export function createText<Name extends keyof HTMLElementTagNameMap>(
   return element;
 }
 
-export function formatViewers(viewerCount: number | null): string {
+export function formatViewers({ viewerCount, viewerBound }: Channel): string {
   if (!viewerCount) return "";
+  if (viewerBound) return `Up to ${BOUND_FORMAT.format(viewerBound)} viewers`;
   return `~${COUNT_FORMAT.format(viewerCount)} ${viewerCount === 1 ? "viewer" : "viewers"}`;
 }
 

@@ -15,11 +15,13 @@ let searchTimer: ReturnType<typeof setTimeout> | undefined;
 
 function renderLocation(): void {
   // A share link that names this site as its player may be of another network.
-  if (/^#(gust|http)/i.test(location.hash)) return location.replace(`index.html${location.hash}`);
   const parameters = new URLSearchParams(location.search);
+  const channel = parameters.get("channel")?.trim() ?? "";
+  if (!channel && /^#(gust|http)/i.test(location.hash))
+    return location.replace(`index.html${location.hash}`);
   const search = parameters.get("search") ?? "";
   if (searchInput.value !== search) searchInput.value = search;
-  watchView.open(parameters.get("channel")?.trim(), parseMoment(parameters));
+  watchView.open(channel || undefined, parseMoment(parameters));
   browseView.setFilter({ search, category: parameters.get("category") ?? "" });
 }
 
@@ -50,6 +52,7 @@ addEventListener("click", (event) => {
   const link = (event.target as Element).closest<HTMLAnchorElement>(".grid a, a.brand");
   if (!link || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
   event.preventDefault();
+  watchView.resumeLive(new URL(link.href).searchParams.get("channel"));
   navigate(link.href);
 });
 addEventListener("popstate", renderLocation);

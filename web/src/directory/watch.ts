@@ -2,7 +2,7 @@
 
 import { copyLink, getMoment, MISSING_MOMENT_TEXT, seekToMoment } from "../moment";
 import type { Show } from "../status";
-import { type Channel, loadChannel } from "./api";
+import { ApiError, type Channel, loadChannel } from "./api";
 import { createText, formatDuration, formatViewers, renderChannel, setText } from "./format";
 
 const RENDER_INTERVAL_MS = 500;
@@ -12,6 +12,11 @@ const section = document.querySelector<HTMLElement>("#watch")!;
 const player = section.querySelector("gust-player")!;
 const showSection = section.querySelector<HTMLElement>(".shows")!;
 const momentButton = section.querySelector<HTMLElement>("[name=moment]")!;
+
+function showNotice(text: string, isFailure = false): void {
+  setText(section, ".notice", text);
+  section.querySelector(".notice")!.classList.toggle("failed", isFailure);
+}
 
 export class WatchView {
   #id: string | undefined;
@@ -38,11 +43,19 @@ export class WatchView {
       [this.#id, this.#live, this.#moment, this.#hasLink] = [id, undefined, moment, false];
       player.src = "";
       section.hidden = id === undefined;
-      setText(section, ".notice", "");
+      showNotice("");
       scrollTo(0, 0);
     }
     this.#render();
     void this.refresh();
+  }
+
+  /** Leaves a replay or a pause, if `id` is the open channel. */
+  resumeLive(id: string | null): void {
+    if (id !== this.#id) return;
+    player.seekTo();
+    player.play();
+    scrollTo(0, 0);
   }
 
   async refresh(): Promise<void> {
@@ -55,24 +68,30 @@ export class WatchView {
       if (!this.#hasLink) void this.#startPlayer(link);
       this.#render();
     } catch (error) {
+      if (id !== this.#id) return;
+      if (this.#live) this.#live.viewerCount = null;
+      const reason = error instanceof ApiError ? error.message : "the directory cannot be reached";
       // Once it has the link, the player needs no directory.
-      if (id === this.#id && !this.#hasLink)
-        setText(section, ".notice", `The channel cannot be opened: ${(error as Error).message}`);
+      if (!this.#hasLink) showNotice(`The channel cannot be opened: ${reason}`, true);
     }
   }
 
   async #startPlayer(link: string): Promise<void> {
     this.#hasLink = true;
-    setText(section, ".notice", "");
+    showNotice("");
     player.src = link;
     player.focus({ preventScroll: true });
     if (this.#moment !== undefined && !(await seekToMoment(player, this.#moment)))
-      setText(section, ".notice", MISSING_MOMENT_TEXT);
+      showNotice(MISSING_MOMENT_TEXT, true);
   }
 
+  /** The query gives the link its preview, and the fragment makes it a share link for any other program. */
   async #share(moment?: number): Promise<void> {
-    const query = `?channel=${this.#id}${moment === undefined ? "" : `&t=${moment}`}`;
-    setText(section, ".notice", await copyLink(new URL(query, location.href).href));
+    const time = moment === undefined ? "" : `&t=${moment}`;
+    const fragment = player.currentSrc && `#${player.currentSrc}${time}`;
+    showNotice(
+      await copyLink(new URL(`?channel=${this.#id}${time}${fragment}`, location.href).href),
+    );
   }
 
   #render(): void {
@@ -82,8 +101,10 @@ export class WatchView {
     const [name, title] = [status.name ?? live?.name, status.title ?? live?.title];
     renderChannel(section, { ...live, channel: this.#id, name, title });
     document.title = [title, name, "Gust"].filter(Boolean).join(" · ");
-    setText(section, ".figures", formatViewers(live?.viewerCount ?? null));
-    momentButton.hidden = getMoment(player) === undefined;
+    const moment = getMoment(player);
+    const isEarlierShow = !live || (moment !== undefined && moment < live.startedAt);
+    setText(section, ".figures", isEarlierShow ? "" : formatViewers(live));
+    momentButton.hidden = moment === undefined;
     this.#renderShows((status.shows ?? []).toReversed());
   }
 

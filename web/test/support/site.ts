@@ -30,8 +30,8 @@ export async function serveDirectory(directory: string, tls?: ServerOptions): Pr
   return `${tls ? "https" : "http"}://127.0.0.1:${(server.address() as AddressInfo).port}/`;
 }
 
-/** Gives the relays `wss://` addresses, exports the player to `site`, and returns its HTTPS URL. */
-export async function exportSecureSite(cluster: Cluster): Promise<string> {
+/** Gives the relays `wss://` addresses, and returns their certificate and key. */
+export async function secureRelays(cluster: Cluster): Promise<ServerOptions> {
   await cluster.runCommand(`openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes
       -subj /CN=127.0.0.1 -keyout key.pem -out cert.pem`);
   const [cert, key] = ["cert.pem", "key.pem"].map((name) => path.join(cluster.directory, name));
@@ -42,7 +42,12 @@ export async function exportSecureSite(cluster: Cluster): Promise<string> {
   );
   const network = path.join(cluster.directory, "network.toml");
   writeFileSync(network, readFileSync(network, "utf8").replaceAll("ws://", "wss://"));
+  return { cert: readFileSync(cert!), key: readFileSync(key!) };
+}
+
+/** Gives the relays `wss://` addresses, exports the player to `site`, and returns its HTTPS URL. */
+export async function exportSecureSite(cluster: Cluster): Promise<string> {
+  const tls = await secureRelays(cluster);
   await cluster.runCommand("gust player export --network network.toml --output site");
-  const tls = { cert: readFileSync(cert!), key: readFileSync(key!) };
   return serveDirectory(path.join(cluster.directory, "site"), tls);
 }

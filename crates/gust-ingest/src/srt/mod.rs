@@ -43,6 +43,11 @@ impl SrtPassphrase {
     pub fn new(text: &str) -> Option<Self> {
         text.to_owned().try_into().ok().map(Self)
     }
+
+    /// Returns the secret.
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(self.0.as_bytes()).unwrap_or_default()
+    }
 }
 
 /// Admits the encoders that call `socket`, until the server stops.

@@ -26,8 +26,8 @@ mod sync_thread;
 mod watch;
 
 pub use directory::{
-    AudienceQuery, ChannelChange, ChannelList, LiveChannel, RelayCounts, estimate_audience,
-    follow_channels, list_channels,
+    AudienceQuery, ChannelChange, ChannelList, LiveChannel, RelayCounts, bound_audience,
+    estimate_audience, follow_channels, list_channels,
 };
 pub use download::download_text;
 pub use fetch::{Fetch, exchange_statements};

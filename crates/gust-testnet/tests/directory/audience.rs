@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gust_net::client::{AudienceQuery, RelayCounts, estimate_audience, list_channels};
+use gust_net::client::{
+    AudienceQuery, RelayCounts, bound_audience, estimate_audience, list_channels,
+};
 use gust_testnet::{Client, Task, TestNetwork, WatchOutcome, create_channel, run_watch};
 use gust_viewer::StartAt;
 use gust_wire::{DirectoryMessage, Message};
@@ -78,6 +80,29 @@ fn read_counts(network: &mut TestNetwork, index: u64) -> Vec<Option<RelayCounts>
     .collect()
 }
 
+/// Returns `counts` after each of [`LIES`] by a random fifth of `relay_count` relays.
+fn apply_lies(
+    counts: &[Option<RelayCounts>],
+    relay_count: usize,
+    seed: u64,
+) -> [Vec<Option<RelayCounts>>; LIES.len()] {
+    let colluders = fastrand::Rng::with_seed(seed).choose_multiple(0..relay_count, relay_count / 5);
+    LIES.map(|lie| {
+        let mut counts = counts.to_vec();
+        for &rank in colluders.iter().filter(|&&rank| rank < WIDE_RANK_COUNT) {
+            counts[rank] = lie.map(
+                |[pushed_count, subscriber_count, roster_weight]| RelayCounts {
+                    pushed_count,
+                    subscriber_count,
+                    weight_mbit: 1000,
+                    roster_weight,
+                },
+            );
+        }
+        counts
+    })
+}
+
 /// Returns the lowest and the highest estimate that any of [`LIES`] gives, for each of `draw_count` random
 /// fifths of `relay_count` relays.
 fn list_extremes(
@@ -86,26 +111,29 @@ fn list_extremes(
     draw_count: u64,
 ) -> Vec<[u64; 2]> {
     let find_extremes = |seed| {
-        let colluders =
-            fastrand::Rng::with_seed(seed).choose_multiple(0..relay_count, relay_count / 5);
-        let estimates = LIES.map(|lie| {
-            let mut counts = counts.to_vec();
-            for &rank in colluders.iter().filter(|&&rank| rank < WIDE_RANK_COUNT) {
-                counts[rank] =
-                    lie.map(
-                        |[pushed_count, subscriber_count, roster_weight]| RelayCounts {
-                            pushed_count,
-                            subscriber_count,
-                            weight_mbit: 1000,
-                            roster_weight,
-                        },
-                    );
-            }
-            estimate_audience(&counts).unwrap()
-        });
+        let estimates =
+            apply_lies(counts, relay_count, seed).map(|it| estimate_audience(&it).unwrap());
         [estimates.iter().min(), estimates.iter().max()].map(|it| *it.unwrap())
     };
     (0..draw_count).map(find_extremes).collect()
+}
+
+/// Returns in how many of `draw_count` draws a lie makes a bound false, or moves an estimate without one by over a factor of two.
+fn count_wrong_audiences(
+    counts: &[Option<RelayCounts>],
+    relay_count: usize,
+    viewer_count: u64,
+    draw_count: u64,
+) -> usize {
+    let is_wrong = |counts: &Vec<_>| match bound_audience(counts) {
+        Some(bound) => bound < viewer_count,
+        None => {
+            !(viewer_count / 2..=viewer_count * 2).contains(&estimate_audience(counts).unwrap())
+        }
+    };
+    (0..draw_count)
+        .filter(|&seed| apply_lies(counts, relay_count, seed).iter().any(is_wrong))
+        .count()
 }
 
 #[test]
@@ -180,7 +208,7 @@ fn print_row(relay_count: usize, viewer_count: usize, samples: &[Vec<Option<Rela
     let count_share = |count: usize, total: usize| 100.0 * count as f64 / total as f64;
     let is_moved = |it: &&[u64; 2]| to_ratio(it[0]) < 0.5 || to_ratio(it[1]) > 2.0;
     println!(
-        "| {relay_count} | {viewer_count} | {:.2} to {:.2}, {:.1}% beyond 30% | {:.2} to {:.2} | {:.1}% |",
+        "| {relay_count} | {viewer_count} | {:.2} to {:.2}, {:.1}% beyond 30% | {:.2} to {:.2} | {:.1}% | {:.2}% shown wrongly |",
         honest[0],
         honest[honest.len() - 1],
         count_share(
@@ -190,6 +218,13 @@ fn print_row(relay_count: usize, viewer_count: usize, samples: &[Vec<Option<Rela
         to_ratio(extremes.iter().map(|it| it[0]).min().unwrap()),
         to_ratio(extremes.iter().map(|it| it[1]).max().unwrap()),
         count_share(extremes.iter().filter(is_moved).count(), extremes.len()),
+        count_share(
+            samples
+                .iter()
+                .map(|it| count_wrong_audiences(it, relay_count, viewer_count as u64, draw_count))
+                .sum(),
+            extremes.len()
+        ),
     );
 }
 
@@ -249,21 +284,23 @@ fn an_audience_whose_swarm_is_wider_than_the_asked_ranks_is_estimated_from_the_s
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn colluders_move_a_small_audience_in_a_large_network_by_under_a_factor_of_two() {
-    for [lowest, highest] in list_extremes(&draw_counts(6000, 20, 0), 6000, 50) {
-        assert!(
-            lowest >= 10 && highest <= 40,
-            "known issue: {lowest} to {highest}"
+fn an_audience_that_colluders_can_move_by_over_a_factor_of_two_is_shown_as_a_true_bound() {
+    for viewer_count in [20, 400, 1000, 2000, 5000, 7000, 10_000, 20_000, 150_000] {
+        let counts = draw_counts(6000, viewer_count, 0);
+        assert_eq!(
+            count_wrong_audiences(&counts, 6000, viewer_count as u64, 50),
+            0,
+            "{viewer_count} viewers"
         );
     }
+    assert_eq!(bound_audience(&draw_counts(6000, 30_000, 0)), None);
 }
 
 /// Prints the extrapolated rows.
 #[test]
 #[ignore = "a measurement"]
 fn measure_extrapolated_estimates() {
-    for viewer_count in [20, 400, 1000, 2000, 10_000, 150_000] {
+    for viewer_count in [20, 400, 1000, 2000, 4000, 10_000, 150_000] {
         let samples = (0..200).map(|seed| draw_counts(6000, viewer_count, seed));
         print_row(6000, viewer_count, &Vec::from_iter(samples));
     }

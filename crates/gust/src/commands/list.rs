@@ -31,7 +31,8 @@ pub async fn run_list(args: ListArgs) -> anyhow::Result<()> {
         writeln!(stdout, "{:<56}  VIEWERS (ESTIMATE)  SHOW", "CHANNEL")?;
         for live in &list.channels {
             let (channel, show) = (live.channel().to_string(), format_show(live));
-            let viewer_count = (live.viewer_count()).map_or("unknown".into(), |it| it.to_string());
+            let viewer_count = format_audience(live.viewer_count(), live.viewer_bound());
+            let viewer_count = viewer_count.unwrap_or("unknown".into());
             writeln!(stdout, "{channel:<56}  {viewer_count:>18}  {show}")?;
         }
     }
@@ -52,9 +53,16 @@ pub fn describe_channel(live: &LiveChannel) -> Value {
         "category": live.category(),
         "language": live.language(),
         "viewer_count": live.viewer_count(),
+        "viewer_bound": live.viewer_bound(),
         "started_at": live.show().first_sequence,
         "show": live.show().to_string(),
     })
+}
+
+/// Returns the estimate `viewer_count`, or `viewer_bound` where there is one.
+pub fn format_audience(viewer_count: Option<u64>, viewer_bound: Option<u64>) -> Option<String> {
+    (viewer_bound.map(|bound| format!("up to {bound}")))
+        .or(viewer_count.map(|count| format!("about {count}")))
 }
 
 fn format_show(live: &LiveChannel) -> String {

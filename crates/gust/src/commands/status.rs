@@ -37,7 +37,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         Err(StatusError::UnconfirmedOffline { status, .. }) => *status,
         result => result?,
     };
-    let mut viewer_count = None;
+    let (mut viewer_count, mut viewer_bound) = (None, None);
     if status.state == ChannelState::Live && !config.is_pinned {
         let mut rng = fastrand::Rng::new();
         let network = Network {
@@ -48,9 +48,9 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             ),
             ..link.network
         };
-        viewer_count = AudienceQuery::new(network, link.channel)
-            .estimate_viewer_count()
-            .await;
+        let mut query = AudienceQuery::new(network, link.channel);
+        viewer_count = query.estimate_viewer_count().await;
+        viewer_bound = query.viewer_bound();
     }
     let head_sequence = status.find_head_sequence();
     let show = status.show.as_ref();
@@ -77,6 +77,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             "title": title,
             "show": show_id,
             "viewer_count": viewer_count,
+            "viewer_bound": viewer_bound,
             "renditions": renditions,
             "first_sequence": first_sequence,
             "head_sequence": head_sequence,
@@ -103,9 +104,11 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         if !renditions.is_empty() {
             writeln!(stdout, "renditions: {}", renditions.join(", "))?;
         }
+        if let Some(text) = super::list::format_audience(viewer_count, viewer_bound) {
+            writeln!(stdout, "viewers (estimate): {text}")?;
+        }
         let floor = Some(status.revocation_floor).filter(|&floor| floor > 0);
         let fields = [
-            ("viewers (estimate)", viewer_count),
             ("first sequence", first_sequence),
             ("head sequence", head_sequence),
             ("revocation floor", floor),

@@ -114,7 +114,7 @@ fn a_listed_show_is_found_renamed_and_removed() {
     let show = publisher.wait_for_events("registered", 1)["show"].take();
     let expected = json!({
         "channel": cluster.channel, "name": "Gunnvor", "title": TITLE, "category": "Games", "language": "nb-no",
-        "viewer_count": 1, "started_at": publisher.read_events("published")[0]["sequence"], "show": show,
+        "viewer_count": 1, "viewer_bound": 3, "started_at": publisher.read_events("published")[0]["sequence"], "show": show,
     });
     wait_until("`gust list`", TIMEOUT, || {
         let list = run_json(&cluster, &["list"]);

@@ -25,6 +25,7 @@ pub struct AudienceQuery {
     roster: Roster,
     next_lookup_at: Instant,
     viewer_count: Option<u64>,
+    viewer_bound: Option<u64>,
     is_wide: bool,
 }
 
@@ -37,6 +38,7 @@ impl AudienceQuery {
             roster: Roster::default(),
             next_lookup_at: Instant::default(),
             viewer_count: None,
+            viewer_bound: None,
             is_wide: false,
         }
     }
@@ -56,6 +58,11 @@ impl AudienceQuery {
         self.viewer_count
     }
 
+    /// Returns what to show in place of the last estimate: see [`super::bound_audience`].
+    pub fn viewer_bound(&self) -> Option<u64> {
+        self.viewer_bound
+    }
+
     async fn survey_ranks(&mut self) {
         let targets = [SurveyTarget {
             channel: self.channel,
@@ -64,6 +71,7 @@ impl AudienceQuery {
         }];
         let results = self.roster.survey_channels(&targets, |_, _| {}).await;
         (self.viewer_count, self.is_wide) = (results[0].viewer_count, results[0].is_wide);
+        self.viewer_bound = results[0].viewer_bound;
     }
 
     async fn look_up_ranks(&mut self) {

@@ -47,6 +47,7 @@ struct Entry {
     /// `None` until a survey has ended, since its last answer may bring a revocation.
     is_admitted: Option<bool>,
     viewer_count: Option<u64>,
+    viewer_bound: Option<u64>,
     is_wide: bool,
     /// At most half of the homes and holders answered the last survey.
     is_unobserved: bool,
@@ -122,6 +123,7 @@ impl Catalog {
             ended_broadcast: None,
             is_admitted: None,
             viewer_count: None,
+            viewer_bound: None,
             is_wide: false,
             is_unobserved: false,
             observed_at_ms: 0,
@@ -158,6 +160,7 @@ impl Catalog {
         if let Some(entry) = self.channels.get_mut(&channel) {
             entry.is_admitted = result.is_admitted.or(entry.is_admitted);
             (entry.viewer_count, entry.is_wide) = (result.viewer_count, result.is_wide);
+            entry.viewer_bound = result.viewer_bound;
             entry.is_unobserved = !result.has_head_answer;
         }
     }
@@ -355,6 +358,7 @@ impl Entry {
             floor: self.control.floor(),
             profile: self.control.get_show_profile(record.show, &record.title),
             viewer_count: self.viewer_count,
+            viewer_bound: self.viewer_bound,
             holders: holders.map(|relay| Contact::from_relay(relay)).collect(),
         }
     }

@@ -21,6 +21,10 @@ const MIN_RAISED_COUNT: f64 = 5.0;
 const MAX_ROUND_COUNT: usize = 200;
 /// An audience that may have this size needs more ranks. Colluders cannot make 20 viewers look so few.
 const WIDE_VIEWER_COUNT: f64 = 8.0;
+/// From this many estimated viewers for each relay on, a fifth of the relays move an estimate by under a factor of two.
+const RELIABLE_VIEWERS_PER_RELAY: f64 = 2.5;
+/// Below that, they can hide half of the viewers, and this many more for each relay.
+const HIDDEN_VIEWERS_PER_RELAY: f64 = 0.2;
 
 /// What one relay claims about a channel, and its certified weight.
 #[derive(Clone, Copy, Debug)]
@@ -41,11 +45,7 @@ pub fn estimate_audience(counts: &[Option<RelayCounts>]) -> Option<u64> {
     if answers.is_empty() || answers.len() * 2 < counts.len() {
         return None;
     }
-    let answered_weight: f64 = answers.iter().map(|it| get_weight(it)).sum();
-    let mut roster_weights = Vec::from_iter(answers.iter().map(|it| it.roster_weight));
-    roster_weights.sort_unstable();
-    let roster_weight = f64::from(roster_weights[answers.len() / 2]);
-    let coverage = (answered_weight / roster_weight).min(1.0);
+    let (answered_weight, coverage) = compute_coverage(&answers);
     let shares = (answers.iter()).map(|it| {
         (
             f64::from(it.subscriber_count),
@@ -68,6 +68,25 @@ pub fn estimate_audience(counts: &[Option<RelayCounts>]) -> Option<u64> {
     let lowest = Some(to_viewers(min_count)).filter(|&count| count >= MIN_RAISED_COUNT);
     let highest = to_viewers(total + margin + UNSEEN_COUNT);
     Some(pushed_count.clamp(lowest.unwrap_or(0.0), highest).round() as u64)
+}
+
+/// Returns a bound on the audience if the sample is so thin that lying relays could move [`estimate_audience`] by
+/// over a factor of two. People are then shown this bound, and not the estimate.
+pub fn bound_audience(counts: &[Option<RelayCounts>]) -> Option<u64> {
+    let viewer_count = estimate_audience(counts)? as f64;
+    let answers = Vec::from_iter(counts.iter().flatten());
+    let relay_count = answers.len() as f64 / compute_coverage(&answers).1;
+    (viewer_count < RELIABLE_VIEWERS_PER_RELAY * relay_count)
+        .then_some((2.0 * viewer_count + HIDDEN_VIEWERS_PER_RELAY * relay_count).ceil() as u64)
+}
+
+/// Returns the weight of `answers`, which is not empty, and its share of the roster's.
+fn compute_coverage(answers: &[&RelayCounts]) -> (f64, f64) {
+    let answered_weight: f64 = answers.iter().map(|it| get_weight(it)).sum();
+    let mut roster_weights = Vec::from_iter(answers.iter().map(|it| it.roster_weight));
+    roster_weights.sort_unstable();
+    let roster_weight = f64::from(roster_weights[answers.len() / 2]);
+    (answered_weight, (answered_weight / roster_weight).min(1.0))
 }
 
 /// Returns whether the plain sum of either count implies an audience that needs the counts of more ranks.

@@ -21,6 +21,7 @@ pub struct LiveChannel {
     pub(super) floor: u64,
     pub(super) profile: ChannelProfile,
     pub(super) viewer_count: Option<u64>,
+    pub(super) viewer_bound: Option<u64>,
     pub(super) holders: Vec<Contact>,
 }
 
@@ -74,6 +75,11 @@ impl LiveChannel {
     /// Returns the estimate of the audience, unless too few relays have answered.
     pub fn viewer_count(&self) -> Option<u64> {
         self.viewer_count
+    }
+
+    /// Returns what to show in place of that estimate: see [`super::bound_audience`].
+    pub fn viewer_bound(&self) -> Option<u64> {
+        self.viewer_bound
     }
 
     /// Returns the revocation floor.

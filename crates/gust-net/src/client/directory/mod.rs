@@ -11,6 +11,6 @@ mod survey;
 mod tracker;
 
 pub use audience::AudienceQuery;
-pub use estimate::{RelayCounts, estimate_audience};
+pub use estimate::{RelayCounts, bound_audience, estimate_audience};
 pub use live_channel::{ChannelChange, LiveChannel};
 pub use tracker::{ChannelList, follow_channels, list_channels};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RankKey, RelayId, compute_rank_order};
 use gust_wire::{ChannelReport, Contact, DirectoryMessage, MAX_QUERIED_CHANNEL_COUNT, Message};
 
-use super::estimate::{RelayCounts, estimate_audience, is_wide_audience};
+use super::estimate::{RelayCounts, bound_audience, estimate_audience, is_wide_audience};
 use super::exchange::exchange_messages;
 
 /// Ranks that are asked about a channel, and about one with a wide audience.
@@ -34,6 +34,7 @@ pub(super) struct SurveyTarget {
 pub(super) struct SurveyResult {
     /// `None` if too few have answered.
     pub viewer_count: Option<u64>,
+    pub viewer_bound: Option<u64>,
     /// The next survey should ask more ranks.
     pub is_wide: bool,
     /// What most of those that answered say, if any did.
@@ -144,6 +145,7 @@ impl Roster {
         exchange_messages(requests, handle_message).await;
         let conclude = |tally: Tally| SurveyResult {
             viewer_count: estimate_audience(&tally.counts),
+            viewer_bound: bound_audience(&tally.counts),
             is_wide: is_wide_audience(&tally.counts),
             is_admitted: (tally.counts.iter().any(Option::is_some))
                 .then_some(tally.admission_margin >= 0),

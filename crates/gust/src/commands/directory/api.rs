@@ -102,6 +102,7 @@ async fn list_channels(
         "total_count": page.total_count,
         "categories": index.categories(),
         "is_confirmed": is_confirmed,
+        "is_connected": !index.lacks_sources,
     })))
 }
 

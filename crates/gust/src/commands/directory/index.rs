@@ -6,9 +6,12 @@ use std::sync::Arc;
 
 use gust_log::ChannelId;
 use gust_net::client::LiveChannel;
+use icu_normalizer::DecomposingNormalizerBorrowed;
 
 /// Categories that a page offers.
 const MAX_CATEGORY_COUNT: usize = 24;
+/// Characters at the end of an ID that a page shows beside a name.
+const SHORT_ID_LENGTH: usize = 8;
 
 /// The position of a channel in the index: the largest audience first.
 pub type Cursor = (Reverse<u64>, ChannelId);
@@ -62,9 +65,7 @@ impl Entry {
     pub fn new(live: LiveChannel) -> Self {
         let texts = [live.name(), live.title(), live.category()];
         Self {
-            search_text: Vec::from_iter(texts.into_iter().flatten())
-                .join("\n")
-                .to_lowercase(),
+            search_text: fold_text(&Vec::from_iter(texts.into_iter().flatten()).join("\n")),
             id: live.channel().to_string().to_lowercase(),
             category: live.category().unwrap_or_default().to_lowercase(),
             live,
@@ -76,7 +77,7 @@ impl Filter {
     /// A match has every word of `text`, and the `language` or a variant of it.
     pub fn new(text: &str, category: &str, language: &str) -> Self {
         Self {
-            words: text.split_whitespace().map(str::to_lowercase).collect(),
+            words: text.split_whitespace().map(fold_text).collect(),
             category: category.trim().to_lowercase(),
             language: language.trim().to_lowercase(),
         }
@@ -87,11 +88,23 @@ impl Filter {
             let rest = entry.live.language()?.strip_prefix(&self.language)?;
             (rest.is_empty() || rest.starts_with('-')).then_some(())
         };
-        // A short word would match the random characters of many IDs.
         (self.category.is_empty() || self.category == entry.category)
             && (self.language.is_empty() || has_language().is_some())
-            && (self.words.iter()).all(|word| entry.search_text.contains(word) || entry.id == *word)
+            && (self.words.iter())
+                .all(|word| entry.search_text.contains(word) || is_id_suffix(word, &entry.id))
     }
+}
+
+/// Returns `text` in lower case, without accents or compatibility forms.
+fn fold_text(text: &str) -> String {
+    let decomposed = DecomposingNormalizerBorrowed::new_nfkd().normalize(text);
+    (decomposed.to_lowercase()).replace(|character| matches!(character, '\u{300}'..='\u{36f}'), "")
+}
+
+/// A page writes an ellipsis before the suffix. A shorter word would match the random characters of many IDs.
+fn is_id_suffix(word: &str, id: &str) -> bool {
+    let suffix = word.trim_start_matches('.');
+    suffix.len() >= SHORT_ID_LENGTH && id.ends_with(suffix)
 }
 
 impl Index {

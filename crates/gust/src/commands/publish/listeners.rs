@@ -17,6 +17,8 @@ use crate::listener::{
 
 /// Without it, libsrt discards the end of a stream when it is closed.
 const SRT_LINGER: &str = "linger=3";
+/// The last parameter of an SRT address.
+const PASSPHRASE_PARAMETER: &str = "&passphrase=";
 
 /// Several protocols may be given. The newest encoder on any of them is published.
 #[derive(Args)]
@@ -118,10 +120,10 @@ impl ListenerOptions {
         }
         if let Some(address) = &self.srt {
             let socket = bind_socket("--srt", address).await?;
-            let passphrase = self
-                .srt_passphrase
-                .as_ref()
-                .map_or("", |_| "&passphrase=PASSPHRASE");
+            let passphrase = (self.srt_passphrase.as_ref()).map_or(String::new(), |passphrase| {
+                let text = form_urlencoded::byte_serialize(passphrase.as_str().as_bytes());
+                format!("{PASSPHRASE_PARAMETER}{}", String::from_iter(text))
+            });
             settings.push(EncoderSettings::new(
                 "Custom",
                 socket.local_addr()?,
@@ -184,9 +186,15 @@ impl EncoderSettings {
         Self { service, fields }
     }
 
+    /// Leaves the SRT passphrase out, since the text may go to a log.
     fn format_text(&self) -> String {
-        let lines = (self.fields.iter())
-            .map(|(label, value)| format!("  {:<13} {value}\n", format!("{label}:")));
+        let lines = self.fields.iter().map(|(label, value)| {
+            let value = (value.split_once(PASSPHRASE_PARAMETER))
+                .map_or(value.clone(), |(start, _)| {
+                    format!("{start}{PASSPHRASE_PARAMETER}PASSPHRASE")
+                });
+            format!("  {:<13} {value}\n", format!("{label}:"))
+        });
         format!(
             "In OBS, open Settings > Stream and select the service \"{}\":\n{}",
             self.service,

@@ -100,7 +100,7 @@ pub struct PublishArgs {
 /// The work beside a show, for which its video never waits.
 struct ShowTasks {
     thumbnails: Thumbnails,
-    viewer_counts: mpsc::Receiver<Option<u64>>,
+    viewer_counts: mpsc::Receiver<audience::Audience>,
     dashboard: Option<Arc<Dashboard>>,
 }
 
@@ -244,14 +244,21 @@ pub async fn run_publish(mut args: PublishArgs) -> anyhow::Result<()> {
         None => Ok(()),
     };
     let output_result = recording_result.and(reporter.close_events());
-    match result {
+    let result = match result {
         // Exit code 4 would say that the recording and the events are whole.
         Err(error) if error.is::<UnconfirmedError>() && output_result.is_err() => {
             reporter.print_line(&format!("error: {error:#}"));
             output_result
         }
         result => result.and(output_result),
+    };
+    if let Some(dashboard) = &show_tasks.dashboard {
+        tokio::select! {
+            () = dashboard.report_outcome(&result, status.unsaved_segment_count) => {}
+            () = shutdown.recv() => {}
+        }
     }
+    result
 }
 
 /// Waits for the recording at `path` until a signal, and only briefly if the streamer `has_given_up`.
@@ -339,7 +346,7 @@ async fn forward_source(
             image = show_tasks.thumbnails.next_image(), if show_tasks.thumbnails.is_pending() => {
                 image.map(|image| publication.set_thumbnail(image)).transpose()?;
             }
-            Some(viewer_count) = show_tasks.viewer_counts.recv() => reporter.report_audience(viewer_count),
+            Some(audience) = show_tasks.viewer_counts.recv() => reporter.report_audience(audience),
             () = shutdown.recv() => {
                 ensure!(source.request_stop(), "interrupted before everything was saved");
                 start_deadline = Some(tokio::time::Instant::now() + STOP_START_TIMEOUT);

@@ -11,7 +11,9 @@ use gust_wire::ShareLink;
 use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 
+use super::audience::Audience;
 use super::dashboard::warnings::record_warning;
+use crate::commands::list::format_audience;
 use crate::events::EventWriter;
 use crate::options::get_unix_ms;
 
@@ -29,7 +31,7 @@ pub struct Reporter {
     byte_counts: VecDeque<(Instant, u64)>,
     logged_at: Instant,
     show: ShowState,
-    viewer_count: Option<u64>,
+    audience: Audience,
     bits_per_second: f64,
 }
 
@@ -50,7 +52,7 @@ impl Reporter {
             byte_counts: VecDeque::new(),
             logged_at: Instant::now(),
             show: ShowState::NotStarted,
-            viewer_count: None,
+            audience: Audience::default(),
             bits_per_second: 0.0,
         })
     }
@@ -128,9 +130,9 @@ impl Reporter {
     }
 
     /// Reports an estimate of the audience, or that it is unknown.
-    pub fn report_audience(&mut self, viewer_count: Option<u64>) {
-        self.viewer_count = viewer_count;
-        (self.events).write_event("audience", json!({"viewer_count": viewer_count}))
+    pub fn report_audience(&mut self, audience: Audience) {
+        self.audience = audience;
+        self.events.write_event("audience", json!(audience))
     }
 
     /// See [`EventWriter::close`].
@@ -149,7 +151,7 @@ impl Reporter {
     /// Updates the status line. `detail` describes the source.
     pub fn show_status(&mut self, status: &PublisherStatus, detail: &str) {
         self.bits_per_second = self.measure_bitrate(status.published_bytes);
-        let line = format_status(status, self.bits_per_second, self.viewer_count, detail);
+        let line = format_status(status, self.bits_per_second, self.audience, detail);
         if !self.status_line.is_hidden() {
             self.status_line.set_message(line);
         } else if self.logged_at.elapsed() >= LOG_INTERVAL {
@@ -171,7 +173,8 @@ impl Reporter {
             "has_other_encoder": status.has_other_encoder,
             "bits_per_second": self.bits_per_second,
             "relay_count": status.home_count,
-            "viewer_count": self.viewer_count,
+            "viewer_count": self.audience.viewer_count,
+            "viewer_bound": self.audience.viewer_bound,
             "has_saved": status.saved_through.is_some(),
             "late_segment_count": status.unsaved_segment_count.saturating_sub(NORMAL_UNSAVED_COUNT),
             "abandoned_segment_count": status.abandoned_segment_count,
@@ -206,7 +209,7 @@ impl Reporter {
 fn format_status(
     status: &PublisherStatus,
     bits_per_second: f64,
-    viewer_count: Option<u64>,
+    audience: Audience,
     detail: &str,
 ) -> String {
     let phase = format_phase(status);
@@ -217,7 +220,8 @@ fn format_status(
             bits_per_second / 1e6,
             status.home_count
         )),
-        viewer_count.map(|count| format!("about {count} watching")),
+        format_audience(audience.viewer_count, audience.viewer_bound)
+            .map(|text| text + " watching"),
         status
             .saved_through
             .map(|sequence| format!("saved through {sequence}")),

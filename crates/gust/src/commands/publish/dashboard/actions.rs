@@ -22,10 +22,20 @@ pub struct CommandOptions {
 #[derive(Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
-    Profile { name: String, title: String },
-    Raid { target: String },
+    /// A missing text stays as it is.
+    Profile {
+        name: Option<String>,
+        title: Option<String>,
+    },
+    Raid {
+        target: String,
+        #[serde(default)]
+        force: bool,
+    },
     Revoke,
     End,
+    /// The page has shown the outcome, so the process may exit.
+    Acknowledge,
 }
 
 /// Answers with the command's error, if it fails.
@@ -37,12 +47,17 @@ pub async fn run_action(
     // Neither a closed page nor the end of the show may stop a revocation halfway.
     let mut command = tokio::process::Command::new(crate::process::OWN_PROGRAM);
     let options = &dashboard.options;
+    let mut profile_guard = None;
     match action {
-        Action::Profile { name, title } => (command.arg("profile").args(&options.arguments))
-            .args([format!("--name={name}"), format!("--title={title}")]),
-        Action::Raid { target } => {
-            (command.arg("raid").args(&options.arguments)).args(["--", target.trim()])
+        Action::Profile { name, title } => {
+            profile_guard = Some(dashboard.profile_lock.clone().lock_owned().await);
+            (command.arg("profile").args(&options.arguments))
+                .args(name.map(|name| format!("--name={name}")))
+                .args(title.map(|title| format!("--title={title}")))
         }
+        Action::Raid { target, force } => (command.arg("raid").args(&options.arguments))
+            .args(force.then_some("--force"))
+            .args(["--", target.trim()]),
         Action::Revoke if !options.has_identity => {
             return Err(to_error("only the identity key can revoke".into()));
         }
@@ -52,8 +67,15 @@ pub async fn run_action(
             dashboard.end_request.notify_one();
             return Ok(());
         }
+        Action::Acknowledge => {
+            dashboard.acknowledgement.notify_one();
+            return Ok(());
+        }
     };
-    let task = tokio::spawn(command.stdin(Stdio::null()).output());
+    let task = tokio::spawn(async move {
+        let _guard = profile_guard;
+        command.stdin(Stdio::null()).output().await
+    });
     let output = (task.await.map_err(std::io::Error::from).flatten())
         .map_err(|error| to_error(format!("cannot run the command: {error}")))?;
     let stderr = String::from_utf8_lossy(&output.stderr);

@@ -3,7 +3,8 @@
 mod actions;
 pub mod warnings;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::header::{
@@ -15,7 +16,8 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex, Notify, watch};
+use tokio::time::{Instant, timeout_at};
 
 pub use self::actions::CommandOptions;
 use super::listeners::EncoderSettings;
@@ -42,12 +44,20 @@ const PAGE_ASSETS: [(&str, &str, &[u8]); 3] = [
     ),
 ];
 
+/// A page that has not polled for this long is closed, so the exit does not wait for it.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// What the publishing loop shares with the page's server.
 pub struct Dashboard {
     encoders: Vec<EncoderSettings>,
     options: CommandOptions,
     status: watch::Sender<Value>,
     end_request: Notify,
+    /// Orders changes of the profile, since each reads its predecessor.
+    profile_lock: Arc<Mutex<()>>,
+    polled_at: watch::Sender<Option<Instant>>,
+    outcome: OnceLock<Value>,
+    acknowledgement: Notify,
 }
 
 impl Dashboard {
@@ -62,6 +72,10 @@ impl Dashboard {
             options,
             status: watch::Sender::new(Value::Null),
             end_request: Notify::new(),
+            profile_lock: Arc::default(),
+            polled_at: watch::Sender::new(None),
+            outcome: OnceLock::new(),
+            acknowledgement: Notify::new(),
         });
         // Other users of this machine, and any web page, can scan its ports.
         let secret_path = format!("/{:016x}{:016x}/", getrandom::u64()?, getrandom::u64()?);
@@ -89,11 +103,24 @@ impl Dashboard {
     pub async fn wait_for_end_request(&self) {
         self.end_request.notified().await
     }
+
+    /// Reports the `result` with which the process will exit, and waits until an open page has shown it.
+    pub async fn report_outcome(&self, result: &anyhow::Result<()>, unsaved_segment_count: usize) {
+        let error = result.as_ref().err().map(|error| format!("{error:#}"));
+        let outcome = json!({"error": error, "unsaved_segment_count": unsaved_segment_count});
+        self.outcome.get_or_init(|| outcome);
+        let polled_at = *self.polled_at.borrow();
+        if let Some(instant) = polled_at {
+            let _ = timeout_at(instant + PAGE_TIMEOUT, self.acknowledgement.notified()).await;
+        }
+    }
 }
 
 async fn get_state(State(dashboard): State<Arc<Dashboard>>) -> Json<Value> {
+    dashboard.polled_at.send_replace(Some(Instant::now()));
     Json(json!({
         "status": *dashboard.status.borrow(),
+        "outcome": dashboard.outcome.get(),
         "encoders": dashboard.encoders,
         "can_revoke": dashboard.options.has_identity,
         "warnings": warnings::list_warnings(),
