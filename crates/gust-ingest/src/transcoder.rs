@@ -34,6 +34,8 @@ const MAX_FRAME_RATE_FACTOR: f64 = 1.15;
 const FRAGMENTS_PER_KEYFRAME: f64 = 2.0;
 /// A replaced process is killed if it has not finished its input by then.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the group of pictures that is kept for a replacement: 10 s at 50 Mbit/s.
+const MAX_GROUP_SIZE: usize = 64 << 20;
 const FLV_HEADER_SIZE: usize = 13;
 #[cfg(windows)]
 const CREATE_NEW_PROCESS_GROUP: u32 = 0x200;
@@ -64,6 +66,10 @@ pub(super) struct Transcoders {
     /// The source for which the processes were started, and the pictures that they have been given.
     source: Option<(Appearance, f64)>,
     picture_count: usize,
+    /// The fragments since the last sync picture. A process that starts at a recovery point decodes them first.
+    group: Vec<u8>,
+    /// The latest presentation time that the processes have been given.
+    presented_until_ms: u64,
     /// `None` once the inputs are closed.
     output_sender: Option<mpsc::Sender<TranscoderOutput>>,
     outputs: mpsc::Receiver<TranscoderOutput>,
@@ -86,6 +92,8 @@ impl Transcoders {
             processes: Vec::new(),
             source: None,
             picture_count: 0,
+            group: Vec::new(),
+            presented_until_ms: 0,
             output_sender: Some(output_sender),
             outputs,
         }
@@ -139,7 +147,12 @@ impl Transcoders {
             if !is_current || self.picture_count >= MAX_PROCESS_PICTURE_COUNT {
                 self.replace_processes(picture, frame_rate);
             }
+            self.group.clear();
         }
+        if self.group.len() < MAX_GROUP_SIZE {
+            self.group.extend_from_slice(&picture.fragment);
+        }
+        self.presented_until_ms = self.presented_until_ms.max(picture.presented_at_ms);
         self.picture_count += 1;
         for process in &mut self.processes {
             process.is_skipping = (process.is_skipping && !picture.is_sync)
@@ -154,11 +167,26 @@ impl Transcoders {
         };
         let keyframe_interval = FRAGMENTS_PER_KEYFRAME
             * (frame_rate * self.fragment_duration.as_secs_f64().max(0.2)).round();
+        let needs_group = !first.is_independent
+            && (self.source).is_some_and(|(appearance, _)| appearance == first.appearance);
+        let (init, start_ms) = match needs_group {
+            true => (
+                [&first.init, &self.group[..]].concat().into(),
+                self.presented_until_ms + 1,
+            ),
+            false => (first.init.clone(), 0),
+        };
         let mut predecessors = std::mem::take(&mut self.processes).into_iter();
         for &height in &first.heights {
             let (input, receiver) = mpsc::channel(TRANSCODER_QUEUE_CAPACITY);
-            let child = spawn_ffmpeg(&first.appearance, height, frame_rate, keyframe_interval);
-            let (init, outputs) = (first.init.clone(), outputs.clone());
+            let child = spawn_ffmpeg(
+                &first.appearance,
+                height,
+                frame_rate,
+                keyframe_interval,
+                start_ms,
+            );
+            let (init, outputs) = (Bytes::clone(&init), outputs.clone());
             let overrides = first.appearance.to_transcode_overrides();
             let predecessor = predecessors.next().map(|process| AbortOnDrop(process.task));
             let task = tokio::spawn(async move {
@@ -192,18 +220,20 @@ impl Drop for AbortOnDrop {
     }
 }
 
+/// The process encodes only the pictures that are presented from `start_ms` on.
 fn spawn_ffmpeg(
     source: &Appearance,
     height: u16,
     frame_rate: f64,
     keyframe_interval: f64,
+    start_ms: u64,
 ) -> io::Result<Child> {
     let rate = compute_target_rate(height);
     let (width, height) = source.compute_transcode_size(height);
     // The options up to `-thread_type` each remove a delay. The timestamps pass through unchanged.
     let arguments = format!(
         "-v error -probesize 32 -analyzeduration 1 -fpsprobesize 0 -thread_type slice -copyts -noautorotate -f mp4 -i - \
-         -vf scale={width}:{height},setsar=1 -pix_fmt yuv420p -fps_mode passthrough -enc_time_base 1:1000 \
+         -vf select='gte(round(t*1000),{start_ms})',scale={width}:{height},setsar=1 -pix_fmt yuv420p -fps_mode passthrough -enc_time_base 1:1000 \
          -c:v libx264 -preset veryfast -tune zerolatency -b:v {rate} -maxrate {rate} -bufsize {} \
          -force_key_frames source -forced-idr 1 -g {keyframe_interval} -x264-params scenecut=0:fps={frame_rate:.3} \
          -flush_packets 1 -flvflags no_duration_filesize -f flv -",
@@ -296,8 +326,19 @@ mod tests {
 
     #[tokio::test]
     async fn a_process_that_has_read_many_pictures_is_replaced_without_a_loss() {
-        let arguments =
-            "-v error -f lavfi -i testsrc2=s=64x64:r=25:d=3 -c:v libx264 -g 25 -f flv -";
+        for parameters in [
+            "open-gop=0",
+            "open-gop=1:b-adapt=0:bframes=4:scenecut=0",
+            "intra-refresh=1",
+        ] {
+            assert_replaced_without_loss(parameters).await;
+        }
+    }
+
+    async fn assert_replaced_without_loss(parameters: &str) {
+        let arguments = format!(
+            "-v error -f lavfi -i testsrc2=s=256x64:r=25:d=3 -c:v libx264 -g 25 -x264-params {parameters} -f flv -"
+        );
         let output = Command::new("ffmpeg")
             .args(arguments.split(' '))
             .output()
@@ -327,7 +368,7 @@ mod tests {
                 matches!(frame.content, Content::Coded { .. }).then_some(frame.timestamp_ms),
             );
         }
-        assert_eq!((header_count, times_ms.len()), (2, 75));
+        assert_eq!((header_count, times_ms.len()), (2, 75), "{parameters}");
         assert!(times_ms.is_sorted_by(|first, second| *second == first + 40));
     }
 }

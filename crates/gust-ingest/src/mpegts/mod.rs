@@ -23,6 +23,8 @@ const SYNC_PACKET_COUNT: usize = 4;
 const MAX_UNSYNCHRONIZED_SIZE: usize = 256 << 10;
 /// Input that may precede the program map. Broadcasts repeat it twice a second: 3 MB at 48 Mbit/s.
 const MAX_UNMAPPED_SIZE: usize = 16 << 20;
+/// Audio frames that may wait for the first picture: about 3 s.
+const MAX_HELD_COUNT: usize = 128;
 
 /// Why a stream cannot be demultiplexed.
 #[derive(Debug, thiserror::Error)]
@@ -61,6 +63,10 @@ pub struct TransportDemuxer {
     table_counter: Option<u8>,
     streams: Vec<ElementaryStream>,
     clock: TickUnwrapper,
+    /// The audio since the start of the first picture, until that is complete. After a still, the stream would
+    /// otherwise start without video.
+    held_audio: Option<Vec<Input>>,
+    has_video_packet: bool,
 }
 
 impl TransportDemuxer {
@@ -84,6 +90,7 @@ impl TransportDemuxer {
     /// Reports that bytes are missing before the next ones. Continuity counters miss one loss in 16.
     pub fn record_loss(&mut self, inputs: &mut Vec<Input>) {
         self.unread.clear();
+        self.release_audio(inputs);
         for stream in &mut self.streams {
             stream.record_loss(inputs);
         }
@@ -101,6 +108,7 @@ impl TransportDemuxer {
         if self.streams.is_empty() && self.skipped_size + self.unread.len() > 0 {
             return Err(DemuxError::NoPackets);
         }
+        self.release_audio(inputs);
         for stream in &mut self.streams {
             stream.finish(may_be_truncated || !self.unread.is_empty(), inputs)?;
         }
@@ -184,8 +192,14 @@ impl TransportDemuxer {
             self.report_join(inputs);
         }
         let (stream, last_ticks) = (&mut self.streams[index], self.clock.get_last_ticks());
-        stream.push_packet(packet, &mut self.clock, inputs)?;
-        if !matches!(stream.track.format, Format::Video(_))
+        let is_video = matches!(stream.track.format, Format::Video(_));
+        if is_video && !std::mem::replace(&mut self.has_video_packet, true) {
+            self.held_audio = Some(Vec::new());
+        }
+        let input_count = inputs.len();
+        let destination = (self.held_audio.as_mut().filter(|_| !is_video)).unwrap_or(inputs);
+        stream.push_packet(packet, &mut self.clock, destination)?;
+        if !is_video
             && let Some(ticks) = self.clock.get_last_ticks()
             && last_ticks != Some(ticks)
         {
@@ -193,10 +207,20 @@ impl TransportDemuxer {
                 stream.advance_clock(ticks, inputs);
             }
         }
+        if (self.held_audio.as_ref())
+            .is_some_and(|held| inputs.len() > input_count || held.len() >= MAX_HELD_COUNT)
+        {
+            self.release_audio(inputs);
+        }
         Ok(())
     }
 
+    fn release_audio(&mut self, inputs: &mut Vec<Input>) {
+        inputs.extend(self.held_audio.take().into_iter().flatten());
+    }
+
     fn report_join(&mut self, inputs: &mut Vec<Input>) {
+        self.release_audio(inputs);
         inputs.push(Input::Join);
         for stream in &mut self.streams {
             stream.follows_join = true;
@@ -212,6 +236,7 @@ impl TransportDemuxer {
         if current.len() == tracks.len() && tracks.iter().all(|track| current.contains(track)) {
             return Ok(());
         }
+        self.release_audio(inputs);
         for mut removed in self
             .streams
             .extract_if(.., |stream| !tracks.contains(&stream.track))

@@ -47,6 +47,8 @@ pub(super) struct Session {
     unacknowledged: VecDeque<(RangeInclusive<SeqNumber>, Instant)>,
     /// The number of packets that have been given up, as last reported to the demultiplexer.
     dropped_count: u64,
+    /// Since when no new packet could be decrypted.
+    undecryptable_since: Option<Instant>,
     last_payload_size: usize,
     received_at: Instant,
     demuxer: TransportDemuxer,
@@ -68,6 +70,7 @@ impl Session {
             connection: DuplexConnection::new(connection),
             unacknowledged: VecDeque::new(),
             dropped_count: 0,
+            undecryptable_since: None,
             last_payload_size: 0,
             received_at: now,
             demuxer: TransportDemuxer::default(),
@@ -111,9 +114,28 @@ impl Session {
                 _ => return,
             },
         }
+        let count_decryptions = |connection: &DuplexConnection| {
+            let statistics = connection.statistics();
+            (statistics.rx_decrypted_data, statistics.rx_decrypt_errors)
+        };
+        let (success_count, error_count) = count_decryptions(&self.connection);
         self.connection
             .handle_packet_input(now, Ok((packet, source)));
+        match count_decryptions(&self.connection) {
+            (count, _) if count > success_count => self.undecryptable_since = None,
+            (_, count) if count > error_count => self.handle_decryption_error(now),
+            _ => {}
+        }
         self.forward_data(now);
+    }
+
+    /// The encoder repeats the announcement of a key only a few times, and never learns that all were lost.
+    fn handle_decryption_error(&mut self, now: Instant) {
+        if now >= *self.undecryptable_since.get_or_insert(now) + self.recovery_timeout {
+            let message =
+                "the SRT packets cannot be decrypted, since the announcement of their key was lost";
+            self.end_stream(Err(ConnectionError::from_protocol(message)));
+        }
     }
 
     /// Appends the datagrams to send. Returns when to call it again, or `None` once the stream has ended.

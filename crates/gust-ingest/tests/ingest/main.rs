@@ -1,5 +1,6 @@
 //! Sends streams with real clients, and decodes the resulting chunks with ffmpeg.
 
+mod first_fragment;
 mod manual;
 mod mpegts;
 mod pipe;

@@ -128,6 +128,18 @@ async fn an_encrypted_stream_survives_changes_of_its_key() {
 }
 
 #[tokio::test]
+async fn a_key_whose_announcements_are_all_lost_ends_the_connection_with_the_cause() {
+    let mut server = start_server(Some(PASSPHRASE)).await;
+    let is_announcement = |datagram: &[u8], _| datagram.starts_with(&[0xff, 0xff]);
+    let proxy = spawn_proxy(server.address, Duration::ZERO, is_announcement).await;
+    let query = format!("{QUERY}&passphrase={PASSPHRASE}&kmrefreshrate=8000&kmpreannounce=40");
+    // Each key lasts for 8 s of sending.
+    publish_clip(proxy, &encode_clip("-t 70"), "-muxrate 2600k", &query);
+    let message = server.receive_stream().await.unwrap_err();
+    assert!(message.contains("cannot be decrypted"), "{message}");
+}
+
+#[tokio::test]
 async fn a_wrong_key_or_passphrase_is_refused_with_the_cause() {
     let clip = encode_clip("-t 1");
     for (passphrase, options, query, expected) in [

@@ -2,6 +2,7 @@
 
 mod audio_filter;
 mod cursor;
+mod first_map;
 mod master;
 mod playlist;
 mod split;
@@ -156,8 +157,8 @@ impl HlsGateway {
             .route(PLAYLIST_PATH, get(serve_playlist))
             .route(
                 "/{name}",
-                get(async |state, cursor, Path(name)| {
-                    serve_file(state, cursor, Path((0, name))).await
+                get(async |state, cursor, headers, Path(name)| {
+                    serve_file(state, cursor, headers, Path((0, name))).await
                 }),
             )
             .route("/{variant}/{name}", get(serve_file))
@@ -439,8 +440,11 @@ async fn serve_playlist(State(mut variants): State<Variants>) -> Response {
 async fn serve_file(
     State(mut variants): State<Variants>,
     Extension(cursor): Extension<PlayerCursor>,
+    headers: axum::http::HeaderMap,
     Path((index, name)): Path<(usize, String)>,
 ) -> Response {
+    let keeps_first_map = (headers.get(header::USER_AGENT))
+        .is_some_and(|value| first_map::keeps_first_map(value.as_bytes()));
     let number: Option<u64> = name.strip_suffix(".m4s").and_then(|text| text.parse().ok());
     let released = variants.wait_for(|variants| {
         let requested = variants.get(index).zip(number);
@@ -456,16 +460,17 @@ async fn serve_file(
                 let number = number.parse().ok()?;
                 let first = playlist.find_rewind_start();
                 let first = first.filter(|_| !has_player(&variants));
-                let (start, data) = playlist.get_segment(number)?;
+                let (start, data) = playlist.get_segment(number, keeps_first_map)?;
                 if let Some(start) = start {
                     cursor.record_request((index, playlist), number, start);
                     cursor.record_gap(first.unwrap_or(start.1)..start.1, GapReason::Late);
                 }
                 build_response("video/mp4", data)
             }
-            (number, "mp4") => {
-                build_response("video/mp4", playlist.get_init(number.parse().ok()?)?)
-            }
+            (number, "mp4") => build_response(
+                "video/mp4",
+                playlist.get_init(number.parse().ok()?, keeps_first_map)?,
+            ),
             _ => return None,
         })
     });

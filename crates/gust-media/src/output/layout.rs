@@ -207,7 +207,7 @@ impl TrackLayout {
 }
 
 /// Moves `run` from the track `source` to the track `declared`, or removes it.
-fn convert_run(
+pub(crate) fn convert_run(
     slot: &mut Option<Run>,
     source: Option<&Track>,
     declared: Option<&Track>,

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use crate::mp4::LastPicture;
 use crate::{Fragment, FragmentAssembler, PlayedPart};
 pub use error::OutputError;
+pub(crate) use layout::convert_run;
 use layout::{LateTrackPolicy, TrackLayout};
 use unfragment::unfragment_file;
 

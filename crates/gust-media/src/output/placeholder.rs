@@ -74,7 +74,13 @@ impl Placeholder {
         let delay = self.min_start_time.saturating_sub(run.start);
         if delay > 0 {
             run.start = self.min_start_time;
+            let min_offsets =
+                Vec::from_iter(run.samples.iter().map(|it| it.composition_offset.min(0)));
             absorb_delay(run, self.is_video, delay.min(i32::MAX as u64) as u32);
+            // ffmpeg would delay every later picture by the most negative offset.
+            for (sample, min_offset) in run.samples.iter_mut().zip(min_offsets) {
+                sample.composition_offset = sample.composition_offset.max(min_offset);
+            }
             self.min_start_time = run.get_end();
         }
     }

@@ -178,8 +178,13 @@ impl Fragmenter {
                 .assign_time(time_ms, offset_ms, is_bidirectional);
         let pending_ms = self.video.end_samples_at(time);
         let is_sync = matches!(picture.kind, PictureKind::Sync(_));
+        let awaits_audio = self.fragment_count == 0
+            && self.audio.samples.is_empty()
+            && (self.audio.format.is_some()
+                || self.video.samples.iter().all(|it| it.sample.is_sync))
+            && matches!(&picture.kind, PictureKind::Sync(format) if self.video.format.as_ref() == Some(format));
         // Audio without pictures shares the fragment of the next keyframe.
-        if (is_sync && !self.video.samples.is_empty())
+        if (is_sync && !self.video.samples.is_empty() && !awaits_audio)
             || self.is_complete(pending_ms, self.video_clock.get_frame_duration())
             || self.video.is_full()
         {
@@ -225,7 +230,9 @@ impl Fragmenter {
             } else {
                 self.audio.end_samples_at(time) * 1000 / u64::from(sample_rate)
             };
-            if pending_ms >= self.get_audio_timeout_ms() || self.audio.is_full() {
+            let is_due = pending_ms >= self.get_audio_timeout_ms()
+                && (follows_hole || !self.has_only_first_picture());
+            if is_due || self.audio.is_full() {
                 self.cut_before_newest_picture();
             }
             self.audio.push_sample(sample, time, now);
@@ -281,7 +288,7 @@ impl Fragmenter {
     }
 
     fn get_cut_duration_ms(&self) -> u64 {
-        let has_both_tracks = self.video.format.is_some() && self.audio.format.is_some();
+        let has_both_tracks = !self.video.samples.is_empty() && !self.audio.samples.is_empty();
         self.fragment_duration_ms.max(match self.fragment_count {
             0 if !has_both_tracks => SECOND_TRACK_TIMEOUT_MS,
             0 => MIN_FIRST_DURATION_MS,
@@ -334,7 +341,13 @@ impl Fragmenter {
 
     /// The newest pending picture may still get further slices, or turn out to be a still.
     fn cut_before_newest_picture(&mut self) {
-        self.cut_fragment(self.video.samples.len().saturating_sub(1));
+        let kept_count = usize::from(!self.has_only_first_picture());
+        self.cut_fragment(self.video.samples.len().saturating_sub(kept_count));
+    }
+
+    /// The first fragment must not leave that picture behind, since players keep its tracks.
+    fn has_only_first_picture(&self) -> bool {
+        self.fragment_count == 0 && self.video.samples.len() == 1
     }
 
     /// Emits the oldest `picture_count` pictures and all pending audio.

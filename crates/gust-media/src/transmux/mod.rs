@@ -118,6 +118,10 @@ pub struct SourcePicture {
     pub is_sync: bool,
     /// The decode time.
     pub time_ms: u64,
+    /// The presentation time.
+    pub presented_at_ms: u64,
+    /// It needs no earlier picture, and neither do those that follow it. A recovery point or an open group does.
+    pub is_independent: bool,
     /// The renditions to produce.
     pub heights: Vec<u16>,
 }
@@ -390,6 +394,8 @@ impl Transmuxer {
             appearance,
             is_sync: sample.is_sync,
             time_ms,
+            presented_at_ms: time_ms.saturating_add_signed(sample.composition_offset.into()),
+            is_independent: sample.is_sync && nal::is_idr(Codec(appearance.codec), &sample.data),
             heights: self.transcoded_heights.clone(),
         });
     }

@@ -4,9 +4,12 @@ use bytes::{Buf, Bytes};
 
 use super::appearance::Appearance;
 use super::flv::take_bytes;
+use super::frame::Codec;
 use super::report::TransmuxError;
 use crate::bits::BitReader;
-use crate::h264::{LENGTH_SIZE, join_units, remove_emulation_prevention};
+use crate::h264::{
+    LENGTH_SIZE, NAL_IDR_SLICE, get_type, join_units, remove_emulation_prevention, split_sample,
+};
 use crate::mp4::Orientation;
 
 const START_CODE: &[u8] = &[0, 0, 1];
@@ -134,4 +137,15 @@ pub(super) fn split_at_start_codes(data: &Bytes) -> Vec<Bytes> {
         start = end + START_CODE.len();
     }
     units
+}
+
+/// Returns whether the sync sample `data` is an IDR picture. Every keyframe of another codec is like one.
+pub(super) fn is_idr(codec: Codec, data: &Bytes) -> bool {
+    const HEVC_IDR_TYPES: [u8; 2] = [19, 20];
+    let mut units = split_sample(data.clone()).filter(|unit| !unit.is_empty());
+    match codec {
+        Codec::H264 => units.any(|unit| get_type(&unit) == NAL_IDR_SLICE),
+        Codec::HEVC => units.any(|unit| HEVC_IDR_TYPES.contains(&(unit[0] >> 1 & 0x3f))),
+        _ => true,
+    }
 }

@@ -75,6 +75,28 @@ async fn ffmpeg_decodes_identical_frames_within_the_target_duration() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn ffmpeg_keeps_pitch_and_sync_after_a_change_of_the_sample_rate() {
+    let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+    let clips = ["-ar 48000", "-ar 44100", "-ar 48000"].map(|it| read_tags(&encode_clip(it)));
+    let parts = split_into_parts(&transmux_tags(join_streams(clips, 4100)));
+    let pipe = write_parts(&mut Default::default(), &parts);
+    for part in parts {
+        gateway.push_part(part).unwrap();
+    }
+    gateway.end_stream();
+    assert_eq!(
+        decode_timed_frames(&format!("-i http://{address}{PLAYLIST_PATH}"), &[]),
+        decode_timed_frames("-i -", &pipe)
+    );
+    // Other players get a conforming map for each format.
+    let maps = [
+        fetch_bytes(address, "/1.mp4").await,
+        fetch_bytes(address, "/2.mp4").await,
+    ];
+    assert_ne!(maps[0], maps[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn still_pictures_without_audio_keep_their_times_within_the_target_duration() {
     for options in [
         "-t 16 -vf select='not(between(t,5,13))' -g 999",

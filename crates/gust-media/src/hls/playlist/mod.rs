@@ -11,7 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use gust_log::{ChannelId, Link, Position};
 
-use crate::mp4::LastPicture;
+use super::first_map::{convert_map, convert_segment};
+use crate::mp4::{Codec, LastPicture, Track};
 use crate::{Fragment, InitSegment};
 
 /// The target duration may never change, and the keyframe interval is unknown in advance, so long
@@ -44,6 +45,8 @@ pub(super) struct Playlist {
     first_listed_number: u64,
     /// That of the newest fragment.
     init: Option<Arc<InitSegment>>,
+    /// The first audio track that was AAC.
+    first_aac: Option<Track>,
     is_ended: bool,
     /// The number after the highest segment that a player has requested.
     next_requested_number: AtomicU64,
@@ -61,6 +64,8 @@ struct SegmentInfo {
     init: Bytes,
     duration: Duration,
     starts_with_keyframe: bool,
+    /// This or an earlier segment has another format than `first_aac`.
+    follows_aac_change: bool,
     /// The lowest key on which its parts depend.
     key: Option<ChannelKey>,
     /// The parts that it was made from.
@@ -104,6 +109,12 @@ impl Playlist {
         self.open_info.links.dedup();
         self.open_info.discontinuity_number += u64::from(is_discontinuity);
         self.open_info.init_number += u64::from(fragment.has_new_init);
+        if let Some(track) = &fragment.init.audio
+            && matches!(track.codec, Codec::Aac(..))
+        {
+            let first = self.first_aac.get_or_insert_with(|| track.clone());
+            self.open_info.follows_aac_change |= first != track;
+        }
         self.init = Some(fragment.init.clone());
         self.open_info.init = fragment.init.data.clone();
         self.open_info.duration += duration;
@@ -145,7 +156,11 @@ impl Playlist {
     }
 
     /// Returns the channel and position of the first part of segment `number`, and its bytes.
-    pub fn get_segment(&self, number: u64) -> Option<(Option<(ChannelId, Position)>, Bytes)> {
+    pub fn get_segment(
+        &self,
+        number: u64,
+        keeps_first_map: bool,
+    ) -> Option<(Option<(ChannelId, Position)>, Bytes)> {
         let (info, data) = self
             .segments
             .iter()
@@ -153,7 +168,13 @@ impl Playlist {
         self.next_requested_number
             .fetch_max(number + 1, Ordering::Relaxed);
         let start = (info.key.zip(info.links.first())).map(|(key, link)| (key.0, link.position));
-        Some((start, data.clone()))
+        let converted = (self.select_first_aac(info, keeps_first_map))
+            .and_then(|first| convert_segment(data, &info.init, first));
+        Some((start, converted.unwrap_or_else(|| data.clone())))
+    }
+
+    fn select_first_aac(&self, info: &SegmentInfo, keeps_first_map: bool) -> Option<&Track> {
+        (self.first_aac.as_ref()).filter(|_| keeps_first_map && info.follows_aac_change)
     }
 
     /// Returns whether a player has requested a segment.
@@ -195,12 +216,14 @@ impl Playlist {
             .count()
     }
 
-    pub fn get_init(&self, number: u64) -> Option<Bytes> {
+    pub fn get_init(&self, number: u64, keeps_first_map: bool) -> Option<Bytes> {
         let (info, _) = self
             .segments
             .iter()
             .find(|(info, _)| info.init_number == number)?;
-        Some(info.init.clone())
+        let converted = (self.select_first_aac(info, keeps_first_map))
+            .and_then(|first| convert_map(&info.init, first));
+        Some(converted.unwrap_or_else(|| info.init.clone()))
     }
 
     pub fn close_segment(&mut self) {
