@@ -301,6 +301,22 @@ fn a_primary_that_begins_a_new_show_after_its_standby_has_its_own_title_again() 
 }
 
 #[test]
+fn a_show_that_ends_just_after_a_pause_leaves_at_its_closing_record() {
+    for seconds_after_pause in [0, 1, 2, 3] {
+        let mut network = start_network(RELAY_COUNT, 0);
+        let directory = Directory::start(&mut network);
+        let publisher = start_listed(&mut network, 0);
+        network.run_for_seconds(15);
+        network.pause_process(publisher);
+        network.run_for_seconds(8);
+        network.resume_process(publisher);
+        network.run_for_seconds(seconds_after_pause);
+        network.wait_until_saved(publisher);
+        directory.wait_for(&mut network, 0, false, 5 * SECOND);
+    }
+}
+
+#[test]
 fn colluders_cannot_keep_an_ended_show_in_a_list() {
     let mut network = start_network(RELAY_COUNT, 0);
     let directory = Directory::start(&mut network);

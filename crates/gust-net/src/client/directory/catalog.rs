@@ -300,14 +300,21 @@ impl Entry {
         (self.head).filter(|head| !self.control.is_revoked(head.serial))
     }
 
-    /// Returns the record that speaks for `broadcast`, unless it ends the show.
+    /// Returns the record that speaks for `broadcast`, unless it or a later broadcast ends the show.
     fn find_open_record(&self, broadcast: BroadcastId) -> Option<&VerifiedBroadcastRecord> {
+        let ends_show = |later: &VerifiedBroadcastRecord, record: &VerifiedBroadcastRecord| {
+            later.state == BroadcastState::Ended
+                && later.show == record.show
+                && later.broadcast > broadcast
+                && !self.control.is_revoked(later.serial())
+        };
         (self.records.iter())
             .filter(|record| record.broadcast == broadcast)
             .filter(|record| !self.control.is_revoked(record.serial()))
             .max_by_key(|record| record.get_retention_order())
             .filter(|record| record.state <= BroadcastState::Interrupted)
             .filter(|_| self.ended_broadcast != Some(broadcast))
+            .filter(|record| !self.records.iter().any(|it| ends_show(it, record)))
     }
 
     fn find_newest_open_record(&self) -> Option<&VerifiedBroadcastRecord> {
