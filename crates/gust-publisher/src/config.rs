@@ -7,7 +7,7 @@ use gust_log::{
     ChannelId, ChannelProfile, DirectoryListing, MAX_INIT_LENGTH, MAX_RENDITION_COUNT,
     RenditionChunk, SecretKey, SessionKey,
 };
-use gust_wire::{Instant, Network};
+use gust_wire::{Contact, Instant, Network};
 
 /// Lifetime of automatic session keys. It bounds the use of a leak that nobody notices.
 pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_secs(600);
@@ -34,6 +34,8 @@ pub enum Credentials {
 pub struct PublisherConfig {
     /// The authorities and bootstrap relays.
     pub network: Network,
+    /// Relays of the seeds beyond those in `network`, which are asked only if most of those have left.
+    pub further_seeds: Vec<Contact>,
     /// The signing key.
     pub credentials: Credentials,
     /// The name and title. They replace those of an earlier run, even if they are empty.
@@ -117,6 +119,7 @@ impl PublisherConfig {
     pub fn new(network: Network, credentials: Credentials) -> Self {
         Self {
             network,
+            further_seeds: Vec::new(),
             credentials,
             profile: ChannelProfile::default(),
             listing: None,

@@ -20,6 +20,8 @@ const MAX_BOOTSTRAP_COUNT: usize = 128;
 const MIN_ANSWER_COUNT: usize = 3;
 /// Answers that confirm the order. The seeds, the cache and an earlier run's homes together supply fewer.
 const CONFIRMATION_COUNT: usize = MAX_CONTACT_COUNT + HOME_COUNT;
+/// With fewer answers from the bootstrap relays, further seeds are asked. So many all collude in 6 of 100,000 starts.
+const MIN_BOOTSTRAP_ANSWER_COUNT: usize = 6;
 /// Entries of the storage order that the first search and one in [`MIN_SEARCH_WIDTH`] later lookups request, so that
 /// substitutes are known before a partition: as deep as relays search for them.
 pub(crate) const LONG_QUERY_LENGTH: usize = 6 * HOME_COUNT;
@@ -60,6 +62,8 @@ pub(crate) struct Discovery {
     record_request: Option<RecordRequest>,
     /// Tried once every bootstrap relay has been dialled.
     fallback: Vec<Contact>,
+    /// See [`crate::PublisherConfig::further_seeds`].
+    further_seeds: Vec<Contact>,
     lookups: RelayRequests,
     /// The first [`MAX_BOOTSTRAP_COUNT`] relays that have answered a lookup.
     answering_relays: Vec<AnsweringRelay>,
@@ -90,6 +94,7 @@ impl Discovery {
             network: network.clone(),
             record_request: None,
             fallback: Vec::new(),
+            further_seeds: Vec::new(),
             lookups: queue_bootstrap_relays(network, RETRY_DELAY, &mut rng),
             answering_relays: Vec::new(),
             lookup_count: 0,
@@ -117,6 +122,14 @@ impl Discovery {
     /// Adds relays that an earlier run knew. In a partition they may be the only ones in reach.
     pub fn with_fallback(self, fallback: Vec<Contact>) -> Self {
         Self { fallback, ..self }
+    }
+
+    /// Adds relays that count as bootstrap relays once too few of those have answered.
+    pub fn with_further_seeds(self, further_seeds: Vec<Contact>) -> Self {
+        Self {
+            further_seeds,
+            ..self
+        }
     }
 
     /// Makes further lookups ask for broadcast records too.
@@ -206,6 +219,7 @@ impl Discovery {
     ) {
         self.lookups
             .expire_requests(now, |_| REQUEST_TIMEOUT, outbox);
+        self.add_further_seeds();
         let is_exhausted = needs_relays && !self.directory.order().is_empty();
         while !self.is_complete()
             && let Some(index) = self.choose_next_relay(now)
@@ -298,6 +312,21 @@ impl Discovery {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Busy relays are running, and more dials would add to their load.
+    fn add_further_seeds(&mut self) {
+        if !self.further_seeds.is_empty()
+            && !self.is_confirmed
+            && self.answer_count < MIN_BOOTSTRAP_ANSWER_COUNT
+            && self.lookups.has_tried_introducers()
+            && !self.has_busy_relay()
+        {
+            self.network
+                .bootstrap
+                .extend_from_slice(&self.further_seeds);
+            (self.lookups).add_introducers(std::mem::take(&mut self.further_seeds));
         }
     }
 

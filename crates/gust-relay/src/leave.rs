@@ -1,14 +1,14 @@
 //! Takes a running relay out of its network.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use gust_log::{ChannelId, ControlRecord, PublicKey, RelayLease, Signed};
-use gust_net::client::{DeliveryError, query_records, submit_record};
+use gust_net::client::{DeliveryError, query_leased_relays, query_records, submit_record};
 use gust_swarm::archive::Handover;
 use gust_transport::DriverOptions;
-use gust_wire::Network;
+use gust_wire::{Contact, MAX_CONTACT_COUNT, Network};
 use tokio::time::Instant;
 
 use super::doctor::probe::fetch_readiness;
@@ -39,7 +39,7 @@ pub enum LeaveError {
         address: SocketAddr,
         error: io::Error,
     },
-    #[error("the departure is not confirmed: {0}")]
+    #[error("the departure is not confirmed")]
     NotConfirmed(#[from] DeliveryError),
     #[error(
         "the relay is not leaving: it is cut off, or has restarted and joined again; repeat the command"
@@ -76,7 +76,7 @@ pub(crate) fn format_handover(handover: &Handover) -> String {
         (
             PROHIBITED_LABEL,
             &handover.prohibited_channels,
-            "too few other relays hold a copy, and a denial, a missing grant or channels.withhold_blocked forbids making one",
+            "too few other relays are known to hold a copy: a denial or a missing grant forbids making one, and a relay that is denied or has channels.withhold_blocked cannot count them",
         ),
     ];
     let format_line = |(label, channels, cause): (&str, &Vec<ChannelId>, &str)| {
@@ -116,6 +116,26 @@ fn has_handover_failed(body: &str, settled_duration: Duration) -> bool {
         }
 }
 
+/// Returns random relays of the roster of the local relay at `address`, since the bootstrap relays may have left.
+async fn sample_members(mut address: SocketAddr, identity: &RelayIdentity) -> Option<Vec<Contact>> {
+    match address.ip() {
+        IpAddr::V4(ip) if ip.is_unspecified() => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(ip) if ip.is_unspecified() => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    let own_contact = Contact {
+        id: Some(identity.key.public_key().into()),
+        address: address.to_string().into(),
+    };
+    let network = Network {
+        bootstrap: vec![own_contact],
+        ..identity.network.clone()
+    };
+    let members = query_leased_relays(&network).await.ok()?;
+    let contacts = members.iter().map(|relay| Contact::from_relay(relay));
+    Some(fastrand::choose_multiple(contacts, MAX_CONTACT_COUNT)).filter(|sample| !sample.is_empty())
+}
+
 /// Returns the latest lease of `relay`. A departure without it is valid, but omits when the relay had ranks.
 async fn query_lease(network: &Network, relay: PublicKey) -> Option<Signed<RelayLease>> {
     let records = query_records(network, &[relay]).await.ok()?;
@@ -138,8 +158,12 @@ pub async fn leave_network(
         (fetch_readiness(address).await).map_err(|error| LeaveError::NotRunning { address, error })
     };
     fetch_problems().await?;
-    let seeded_contacts = identity.resolve_seeds().await;
-    identity.network.bootstrap.extend(seeded_contacts);
+    if let Some(members) = sample_members(config.listen, &identity).await {
+        identity.network.bootstrap = members;
+    } else {
+        let seeded_contacts = identity.resolve_seeds().await;
+        identity.network.bootstrap.extend(seeded_contacts);
+    }
     let options = DriverOptions::default();
     let previous = query_lease(&identity.network, identity.key.public_key()).await;
     let (key, duration) = (&identity.key, identity.network.lease);

@@ -760,6 +760,18 @@ fn start_among_colluders(seed: u64, max_spool_bytes: u64) -> (Setup, Client<Stre
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_first_run_among_colluders_exits_0_with_video_that_no_honest_relay_has() {
+    let (mut setup, publisher) = start_among_colluders(17, DEFAULT_MAX_SPOOL_BYTES);
+    let result = setup.wait_for_exit(publisher).result;
+    setup.network.heal_partitions();
+    setup.network.run_for_seconds(30);
+    let has_honest_copy =
+        (4..20).any(|index| setup.network.get_relay(index).archive_stats().segment_count > 0);
+    assert!(result.is_err() || has_honest_copy, "known issue");
+}
+
+#[test]
 fn video_that_only_colluders_have_acknowledged_is_uploaded_by_a_run_that_finds_the_network() {
     for seed in 17..20 {
         let (mut setup, publisher) = start_among_colluders(seed, DEFAULT_MAX_SPOOL_BYTES);

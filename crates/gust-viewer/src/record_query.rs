@@ -73,6 +73,13 @@ impl RecordQuery {
         }
     }
 
+    /// Goes on to further relays of the seeds of `config`. A crowd of viewers does not, since that would add to an outage.
+    #[must_use]
+    pub fn with_further_seeds(mut self, config: &ViewerConfig) -> Self {
+        self.round = (self.round).with_further_seeds(&config.known_peers, &mut self.rng);
+        self
+    }
+
     /// Returns the round, which has the records.
     pub fn round(&self) -> &RegistrarRound {
         &self.round

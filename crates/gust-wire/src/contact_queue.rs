@@ -143,6 +143,20 @@ impl ContactQueue {
         })
     }
 
+    /// Appends `contacts`, and counts every entry as an introducer.
+    pub fn add_introducers(&mut self, contacts: Vec<Contact>) {
+        for contact in contacts {
+            self.insert_contact(contact);
+        }
+        self.introducer_count = self.len();
+    }
+
+    /// Returns whether each introducer has answered or failed once.
+    pub fn has_tried_introducers(&self) -> bool {
+        self.count_introducers(|entry| entry.has_answered() || entry.failed_dial_at.is_some())
+            == self.introducer_count
+    }
+
     /// Returns the index of the open request on `connection`.
     pub fn find_index(&self, connection: ConnectionId) -> Option<usize> {
         self.iter()

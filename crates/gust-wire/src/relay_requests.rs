@@ -69,6 +69,11 @@ impl RelayRequests {
         self.queue.insert_contact(contact)
     }
 
+    /// See [`ContactQueue::add_introducers`].
+    pub fn add_introducers(&mut self, contacts: Vec<Contact>) {
+        self.queue.add_introducers(contacts);
+    }
+
     /// Dials the relay at `index`, and queues `messages` for it.
     pub fn start_request(
         &mut self,

@@ -198,16 +198,27 @@ pub async fn add_streamer_peers(
     network: Network,
     state_directory: Option<&Path>,
 ) -> anyhow::Result<Network> {
+    Ok(draw_streamer_peers(network, state_directory).await?.0)
+}
+
+/// Like [`add_streamer_peers`], and also returns further relays of the seeds.
+pub async fn draw_streamer_peers(
+    network: Network,
+    state_directory: Option<&Path>,
+) -> anyhow::Result<(Network, Vec<Contact>)> {
     let peers = find_known_peers(&network, state_directory, false).await?;
-    let bootstrap = peers.order_contacts(
-        &network.bootstrap,
-        Transport::Tls,
-        &mut fastrand::Rng::new(),
-    );
-    Ok(Network {
-        bootstrap,
-        ..network
-    })
+    let mut rng = fastrand::Rng::new();
+    let mut bootstrap = peers.order_contacts(&network.bootstrap, Transport::Tls, &mut rng);
+    let first_count = bootstrap.len();
+    peers.append_seeded(&mut bootstrap, Transport::Tls, &mut rng);
+    let further_seeds = bootstrap.split_off(first_count);
+    Ok((
+        Network {
+            bootstrap,
+            ..network
+        },
+        further_seeds,
+    ))
 }
 
 async fn find_known_peers(

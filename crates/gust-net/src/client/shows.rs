@@ -44,7 +44,8 @@ pub async fn query_shows(
     let rng = fastrand::Rng::with_seed(generate_short_seed()?);
     let options = DriverOptions::default();
     let node = ShowQuery {
-        query: RecordQuery::new(options.clock.now().instant, config, channel, rng),
+        query: RecordQuery::new(options.clock.now().instant, config, channel, rng)
+            .with_further_seeds(config),
         outbox: Outbox::default(),
     };
     let mut driver = Driver::new(node, options).with_priority();

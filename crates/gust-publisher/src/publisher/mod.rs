@@ -174,8 +174,9 @@ impl Publisher {
         network
             .bootstrap
             .extend(known_relays.by_ref().take(HOME_COUNT));
-        let discovery =
-            Discovery::new(channel, &network, rng.fork()).with_fallback(known_relays.collect());
+        let discovery = Discovery::new(channel, &network, rng.fork())
+            .with_fallback(known_relays.collect())
+            .with_further_seeds(config.further_seeds);
         let mut publisher = Self {
             phase: Phase::Starting(Startup::new(now.instant)),
             control: ChannelControl::new(channel).with_network(network.id()),

@@ -338,7 +338,10 @@ impl ControlPlane {
         self.roster_exchange.record_change(lease.relay, urgency);
         self.records.replace_lease(lease.clone());
         let record = ControlRecord::Lease(lease);
-        if is_routine {
+        if is_own {
+            self.unwritten_lease = Some(record);
+            self.write_own_lease();
+        } else if is_routine {
             self.persist.defer_record(record);
         } else {
             self.persist.push_record(record);

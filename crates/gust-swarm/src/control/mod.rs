@@ -138,6 +138,8 @@ pub struct ControlPlane {
     roster_exchange: RosterExchange,
     membership: Membership,
     persist: PersistQueue,
+    /// The relay's own lease, while it recovers from a lost disk.
+    unwritten_lease: Option<ControlRecord>,
     /// `None` once synchronized.
     catch_up: Option<CatchUp>,
     postponed: Option<PostponedProofs>,
@@ -185,6 +187,7 @@ impl ControlPlane {
             records,
             flood: FloodState::new(),
             persist: PersistQueue::default(),
+            unwritten_lease: None,
             catch_up: Some(CatchUp::new(now.instant, false)),
             postponed: None,
             is_isolated: false,
@@ -731,8 +734,23 @@ impl ControlPlane {
         }
     }
 
+    /// Reports that the relay has caught up on broadcast records.
+    pub(crate) fn complete_recovery(&mut self) {
+        self.membership.complete_recovery();
+    }
+
+    /// Its own lease on the disk tells the next run that the relay has its state.
+    fn write_own_lease(&mut self) {
+        if !self.disk_state().is_incomplete()
+            && let Some(lease) = self.unwritten_lease.take()
+        {
+            self.persist.push_record(lease);
+        }
+    }
+
     /// The marker must never be ahead of an intact data directory.
     fn write_marker(&mut self) {
+        self.write_own_lease();
         let lease_key = RecordKey {
             subject: self.advertisement.id().into(),
             kind: RecordKind::Lease,

@@ -37,6 +37,11 @@ impl ControlPlane {
         self.find_common_obstacle(now).is_none() && !self.has_lost_ranks(now, channel)
     }
 
+    /// Like [`Self::has_quorum_basis`], but a relay that catches up after a pause keeps its earlier side.
+    pub fn is_on_quorum_side(&self, now: Now, channel: ChannelId) -> bool {
+        self.membership.is_in_majority() && !self.has_lost_ranks(now, channel)
+    }
+
     /// Returns why [`Self::has_quorum_basis`] is false for all channels, or for a noticeable share of them.
     pub fn find_quorum_obstacle(&self, now: Now) -> Option<QuorumObstacle> {
         self.find_common_obstacle(now).or_else(|| {

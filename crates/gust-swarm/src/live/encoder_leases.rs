@@ -63,7 +63,7 @@ impl EncoderLeases {
         self.connections.remove(&connection);
     }
 
-    /// Answers `request`, unless its sender has proved no key.
+    /// Answers `request`, unless its sender has proved no key, or other registrars may have a quorum beyond a partition.
     pub fn handle_request(
         &mut self,
         context: &mut Context,
@@ -72,7 +72,10 @@ impl EncoderLeases {
     ) -> Result<(), Rejection> {
         let (now, channel) = (context.now.instant, request.channel);
         let (control, keys) = (&context.control, &context.publisher_keys);
-        if !keys.has_proof(connection, channel) || !control.is_admitted(channel) {
+        if !keys.has_proof(connection, channel)
+            || !control.is_admitted(channel)
+            || !control.is_on_quorum_side(context.now, channel)
+        {
             return Ok(());
         }
         if !self.reserve_channel(now, channel) {

@@ -654,6 +654,9 @@ impl Relay {
         self.witness
             .handle_tick(&mut self.context.borrow_for_witness());
         (self.broadcasts).handle_tick(&mut self.context.borrow_for_broadcasts());
+        if self.broadcasts.is_synchronized() {
+            self.context.control.complete_recovery();
+        }
         (self.directory).handle_tick(&self.context, &mut self.broadcasts);
         if let Some(percent) = self.live.poll_load_report(now) {
             self.context.outbox.broadcast(

@@ -28,8 +28,12 @@ struct Encoders {
 impl Encoders {
     /// Returns once the first of `encoder_count` is live, and the others have waited for 5 s.
     fn start(seed: u64, relay_count: usize, encoder_count: usize) -> Self {
+        Self::start_on(start_seeded_network(seed, relay_count), encoder_count)
+    }
+
+    fn start_on(network: TestNetwork, encoder_count: usize) -> Self {
         let mut encoders = Self {
-            network: start_seeded_network(seed, relay_count),
+            network,
             clients: Vec::new(),
             released: Rc::default(),
             lease_request_count: Rc::default(),
@@ -553,4 +557,55 @@ fn a_standby_does_not_take_a_free_quorum_for_the_stop_of_a_primary_that_holds_no
     encoders.network.run_for_seconds(90);
     assert!(encoders.is_streaming());
     assert!(!is_live(&encoders.network, encoders.clients[1]));
+}
+
+/// Returns a primary and its standby on `relay_count` relays whose leases lapse after 90 s.
+fn start_with_short_leases(relay_count: usize) -> Encoders {
+    let config = gust_testnet::NetworkConfig {
+        relay_count,
+        ..Default::default()
+    };
+    let lease = gust_log::LeaseDuration::try_from(90).unwrap();
+    let mut network =
+        TestNetwork::start_with(config, move |settings| settings.network.lease = lease);
+    network.run_for_seconds(100);
+    Encoders::start_on(network, 2)
+}
+
+#[test]
+fn registrars_that_lapse_beyond_a_partition_do_not_fork_paired_encoders() {
+    for cut_off_index in 0..2 {
+        let mut encoders = start_with_short_leases(30);
+        let network = &mut encoders.network;
+        let order = network.get_storage_order(0, get_channel());
+        let cut_off = [&order[..2], &order[11..20]].concat();
+        let zone = network.partition_hosts(cut_off);
+        network.set_zone(encoders.clients[cut_off_index], zone);
+        encoders.reset_cut_connections();
+        encoders.network.run_for_seconds(180);
+        assert_eq!(encoders.find_fork(), None, "cut_off_index={cut_off_index}");
+        encoders.network.heal_partitions();
+        encoders.network.run_for_seconds(90);
+        assert_eq!(
+            (encoders.find_fork(), encoders.is_streaming()),
+            (None, true)
+        );
+    }
+}
+
+#[test]
+fn paired_primary_streams_after_half_of_its_registrars_have_lapsed_or_most_have_left() {
+    for has_departures in [false, true] {
+        let mut encoders = start_with_short_leases(30);
+        let order = encoders.network.get_storage_order(0, get_channel());
+        match has_departures {
+            true => (order[2..20].iter()).for_each(|&relay| encoders.remove_relay(relay)),
+            false => (order[2..12].iter()).for_each(|&relay| encoders.network.cut_power(relay)),
+        }
+        encoders.network.run_for_seconds(120);
+        assert_eq!(
+            (encoders.find_fork(), encoders.is_streaming()),
+            (None, true)
+        );
+    }
 }

@@ -98,6 +98,20 @@ fn relays_that_lost_their_disks_together_wait_for_the_slow_one_that_kept_its_rec
 }
 
 #[test]
+fn restart_during_a_recovery_does_not_end_the_wait_for_the_records() {
+    let (mut network, disks) = start_with_show(7, Loss::Empty);
+    network.set_message_filter(6, |_, message| match message {
+        Message::Broadcast(BroadcastMessage::Differences { .. }) => Some(15 * SECOND),
+        _ => Some(Duration::ZERO),
+    });
+    restart_with_disks(&mut network, &disks[..6]);
+    network.run_for_seconds(7);
+    assert!((0..6).all(|index| !network.get_relay(index).has_lost_state()));
+    (0..6).for_each(|index| network.start_relay(index));
+    wait_for_recovery(&mut network, 7);
+}
+
+#[test]
 fn new_relay_does_not_end_the_wait_of_a_side_that_lost_every_disk() {
     let (mut network, disks) = start_with_show(9, Loss::Empty);
     let zone = network.partition_hosts(0..4);

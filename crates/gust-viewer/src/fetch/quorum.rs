@@ -7,7 +7,7 @@ use gust_wire::{
     ConnectionId, Input, Instant, Outbox, QuorumError, RegistrarRefusal, RegistrarRound,
 };
 
-use super::types::FetchConfig;
+use super::types::{FetchConfig, FetchMode};
 use crate::RecordQuery;
 
 /// The delay before a failed read is repeated.
@@ -130,7 +130,10 @@ impl QuorumRead {
             }
             (_, None) => {
                 let viewer = config.to_viewer_config();
-                let query = RecordQuery::new(now, &viewer, config.channel, self.rng.fork());
+                let mut query = RecordQuery::new(now, &viewer, config.channel, self.rng.fork());
+                if config.mode != FetchMode::Playback {
+                    query = query.with_further_seeds(&viewer);
+                }
                 self.query = Some(Box::new(query));
                 now
             }

@@ -134,6 +134,7 @@ impl StatusQuery {
         let mut viewer = Viewer::new(config.clone(), seed);
         let mut query = Self {
             records: RecordQuery::new(now.instant, &config, channel, viewer.pool.rng.fork())
+                .with_further_seeds(&config)
                 .with_retry_duration(RETRY_DURATION),
             viewer,
             listing: None,

@@ -16,9 +16,9 @@ use self::activity::{Activity, RETRANSMISSION_DELAY};
 use self::evidence::Evidence;
 use self::selection::{MIN_VIEW_LEAD, Peer, RequestState, RoundKind, Selection, Selector};
 use crate::{
-    BroadcastMessage, CloseReason, ConnectionId, Contact, Input, Instant, Message, Network, Outbox,
-    RecordRequest, RegistrarAnswer, RegistrarRefusal, RelayQuery, RelayRequests, SessionMessage,
-    TokenBucket, Transport, merge_relays,
+    BroadcastMessage, CloseReason, ConnectionId, Contact, Input, Instant, KnownPeers, Message,
+    Network, Outbox, RecordRequest, RegistrarAnswer, RegistrarRefusal, RelayQuery, RelayRequests,
+    SessionMessage, TokenBucket, Transport, merge_relays,
 };
 
 /// Ends a round that keeps making progress. A read transfers about 50 KB, which takes 13 s at 30 kbit/s.
@@ -166,6 +166,14 @@ impl RegistrarRound {
     #[must_use]
     pub fn with_transport(mut self, transport: Transport) -> Self {
         self.transport = transport;
+        self.reset_attempt(self.attempt.started_at);
+        self
+    }
+
+    /// Adds further relays of the seeds in `peers`, which are asked only if the first introducers decide nothing.
+    #[must_use]
+    pub fn with_further_seeds(mut self, peers: &KnownPeers, rng: &mut fastrand::Rng) -> Self {
+        peers.append_seeded(&mut self.introducers, self.transport, rng);
         self.reset_attempt(self.attempt.started_at);
         self
     }

@@ -333,18 +333,33 @@ impl Cluster {
             directory,
             _permit,
         };
-        wait_until("cluster.json", TIMEOUT, || {
-            assert_eq!(cluster.supervisor.child.try_wait().unwrap(), None);
-            cluster.path("cluster.json").exists()
-        });
-        let mut manifest: Value =
-            serde_json::from_slice(&fs::read(cluster.path("cluster.json")).unwrap()).unwrap();
-        cluster.relays = serde_json::from_value(manifest["relays"].take()).unwrap();
-        cluster.relay_pidfds =
-            Vec::from_iter(cluster.relays.iter().map(|relay| open_pidfd(relay.pid)));
+        cluster.read_manifest();
         cluster.channel =
             assert_success(cluster.run(&["key", "generate", "--output", "identity.key"]));
         cluster
+    }
+
+    /// Stops the cluster, and runs `gust cluster up` with `relay_count` relays in its directory.
+    pub fn restart_cluster(&mut self, relay_count: usize, domain_count: usize) {
+        send_signal(self.supervisor.child.id(), Signal::TERM);
+        assert_eq!(self.supervisor.wait_for_exit(), Some(0));
+        fs::remove_file(self.path("cluster.json")).unwrap();
+        let line =
+            format!("cluster up --relays {relay_count} --domains {domain_count} --directory .");
+        let arguments = Vec::from_iter(line.split(' '));
+        self.supervisor = Process::spawn(self.directory.path(), "cluster", &arguments);
+        self.read_manifest();
+    }
+
+    fn read_manifest(&mut self) {
+        wait_until("cluster.json", TIMEOUT, || {
+            assert_eq!(self.supervisor.child.try_wait().unwrap(), None);
+            self.path("cluster.json").exists()
+        });
+        let mut manifest: Value =
+            serde_json::from_slice(&fs::read(self.path("cluster.json")).unwrap()).unwrap();
+        self.relays = serde_json::from_value(manifest["relays"].take()).unwrap();
+        self.relay_pidfds = Vec::from_iter(self.relays.iter().map(|relay| open_pidfd(relay.pid)));
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use gust_net::files::TomlFile;
+use gust_wire::Network;
+
 use crate::harness::{
     Cluster, TIMEOUT, assert_failure, assert_success, generate_bytes, run_fetch, run_verify,
     wait_until,
@@ -102,4 +105,32 @@ fn relay_that_leaves_hands_its_video_over_and_joins_again_at_its_next_start() {
     cluster.restart_relay(holder);
     wait_for_ranked_count(&cluster, (holder + 1) % 6, 6);
     cluster.wait_until_ready(holder);
+}
+
+#[test]
+fn smaller_cluster_confirms_reads_and_keeps_the_saved_video() {
+    let mut cluster = Cluster::start(7, 3);
+    let expected = generate_bytes(1, 50_000);
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    publisher.feed_stdin(&expected, 100_000);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    cluster.restart_cluster(3, 3);
+    assert_eq!(cluster.relays.len(), 3);
+    (0..3).for_each(|index| wait_for_ranked_count(&cluster, index, 3));
+    let channel = &cluster.channel;
+    let options = ["--network", "network.toml", "--output", "recording"];
+    assert_success(cluster.run(&[&["fetch", channel][..], &options].concat()));
+    assert_success(run_verify(&cluster, channel, &[]));
+    assert!(fs::read(cluster.path("payload")).unwrap() == expected);
+}
+
+#[test]
+fn relay_leaves_although_no_bootstrap_relay_runs() {
+    let cluster = Cluster::start(4, 4);
+    let network_path = cluster.path("relay-network.toml");
+    let mut network = Network::read_file(&network_path).unwrap();
+    network.bootstrap = vec!["127.0.0.1:1".parse().unwrap()];
+    network.write_file(&network_path).unwrap();
+    assert_success(cluster.run(&["relay", "leave", "--config", &cluster.relays[3].config]));
+    wait_for_ranked_count(&cluster, 0, 3);
 }

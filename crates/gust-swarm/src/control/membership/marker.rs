@@ -28,12 +28,19 @@ pub struct MembershipMarker {
 pub(crate) enum DiskState {
     /// The relay has never had a lease, or no relay is left that has its earlier state.
     New,
-    /// It held the relay's latest lease.
+    /// It held the relay's latest lease, or the relay has recovered.
     Intact,
     /// It was older than the marker. The relay signs no lease, and counts toward no quorum.
     Lost,
     /// The same, but the roster has since come from a relay that kept it. So must the broadcast records.
     Recovering,
+}
+
+impl DiskState {
+    /// Returns whether the data directory must stay older than the marker, so that a restart continues the recovery.
+    pub fn is_incomplete(self) -> bool {
+        matches!(self, Self::Lost | Self::Recovering)
+    }
 }
 
 #[derive(Debug)]
@@ -101,10 +108,17 @@ impl DiskRecovery {
         }
     }
 
+    /// Ends a recovery, since the relay has caught up on broadcast records.
+    pub fn complete_recovery(&mut self) {
+        if self.state == DiskState::Recovering {
+            self.state = DiskState::Intact;
+        }
+    }
+
     /// Stops waiting for a relay that has the lost state.
     pub fn abandon_state(&mut self) {
         self.awaited_relay_count = None;
-        if matches!(self.state, DiskState::Lost | DiskState::Recovering) {
+        if self.state.is_incomplete() {
             self.state = DiskState::New;
         }
     }
@@ -127,7 +141,7 @@ impl DiskRecovery {
             (written.authority, written.lease_seconds) == (marker.authority, marker.lease_seconds)
                 && change <= written.relay_count / RELAY_COUNT_PRECISION
         });
-        (self.state != DiskState::Lost && !self.awaits_relays() && !is_current)
+        (!self.state.is_incomplete() && !self.awaits_relays() && !is_current)
             .then(|| *self.marker.insert(marker))
     }
 }

@@ -123,6 +123,11 @@ impl Membership {
         self.recovery.state()
     }
 
+    /// See [`DiskRecovery::complete_recovery`].
+    pub fn complete_recovery(&mut self) {
+        self.recovery.complete_recovery();
+    }
+
     /// See [`DiskRecovery::poll_marker`].
     pub fn poll_marker(
         &mut self,

@@ -45,7 +45,7 @@ use crate::credentials::{CredentialOptions, create_first_identity};
 use crate::events::EventWriter;
 use crate::exit::{UnconfirmedError, UsageError};
 use crate::options::{
-    NetworkOption, add_streamer_peers, get_state_home, list_peer_caches, parse_key_lifetime,
+    NetworkOption, draw_streamer_peers, get_state_home, list_peer_caches, parse_key_lifetime,
 };
 use crate::output_file::is_same_file;
 use crate::shutdown::ShutdownSignal;
@@ -129,16 +129,16 @@ pub async fn run_publish(mut args: PublishArgs) -> anyhow::Result<()> {
         },
         Ok,
     )?;
+    let (known_network, further_seeds) =
+        draw_streamer_peers(network.clone(), args.state_directory.as_deref()).await?;
     let config = PublisherConfig {
+        further_seeds,
         profile,
         listing,
         key_lifetime: args.key_lifetime,
         max_spool_bytes: args.spool_mib << 20,
         connect_timeout: Some(CONNECT_TIMEOUT),
-        ..PublisherConfig::new(
-            add_streamer_peers(network.clone(), args.state_directory.as_deref()).await?,
-            credentials,
-        )
+        ..PublisherConfig::new(known_network, credentials)
     };
     let state_directory = args
         .state_directory
