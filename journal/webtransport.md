@@ -70,6 +70,6 @@ In Chromium on one busy host, the first frame came 795 to 998 ms after the navig
 
 ## Open
 
-- An outage of minutes still collects enough failures to delay dials by up to a minute, until they are five minutes old.
+- Pauses between dials did not survive a real outage: see [the later fix](bug-outage-blocks-chromium.md).
 - Colluders can advertise silent WebTransport addresses, and each costs a Chromium page one penalty. Referrals do not know which relays answer over UDP.
 - The simulator has no browsers, so none of this has run at scale.

@@ -51,6 +51,46 @@ describeSuite("webtransport", () => {
     },
   );
 
+  testInBothBrowsers("keeps asking for its relays in an outage", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    await cluster.restart("--browser-transports webtransport");
+    await player.page.addInitScript(`if (isSecureContext) {
+      window.attempts = [];
+      window.WebTransport = new Proxy(WebTransport, {
+        construct(target, parameters) {
+          const [session, attempt] = [new target(...parameters), { unixMs: Date.now() }];
+          attempts.push(attempt);
+          session.ready.catch(() => (attempt.result = "failed"));
+          return session;
+        },
+      });
+      const { setConfiguration } = RTCPeerConnection.prototype;
+      RTCPeerConnection.prototype.setConfiguration = function (config) {
+        const attempt = { unixMs: Date.now() };
+        if (config.iceServers) attempts.push(attempt);
+        this.addEventListener("icecandidate", ({ candidate }) => {
+          if (candidate?.type === "srflx") attempt.result = "answered";
+        });
+        setConfiguration.call(this, config);
+      };
+    }`);
+    const readAttempts = () =>
+      player.page.evaluate<{ unixMs: number; result?: string }[]>("attempts");
+    await openLink((await cluster.startBroadcast()).link);
+    await player.waitForFrames({ count: 1 });
+    await Promise.all(cluster.relays.map((relay) => cluster.killRelay(relay)));
+    await player.page.evaluate("attempts.length = 0");
+    await waitUntil("15 attempts", async () => (await readAttempts()).length >= 15);
+    await Promise.all(cluster.relays.map((relay) => cluster.restartRelay(relay)));
+    await player.waitForFrames();
+    const attempts = await readAttempts();
+    const intervals = attempts.slice(1, 15).map(({ unixMs }, i) => unixMs - attempts[i]!.unixMs);
+    assert.ok(Math.max(...intervals) < 10_000, intervals.join());
+    if (!player.isChromium) return;
+    assert.ok(attempts.filter(({ result }) => result === "failed").length <= 7);
+    assert.ok(attempts.some(({ result }) => result === "answered"));
+  });
+
   testPlayer("a browser without UDP turns to the WebSocket relays", async ({ cluster, player }) => {
     const { link } = await cluster.startBroadcast();
     const site = await exportSite(cluster);
@@ -104,27 +144,46 @@ test("frames are the same wherever the stream is split, and a long one is not bu
   }
 });
 
-test("an outage costs few dials, and a failed relay waits while others answer", async (context) => {
+test("an outage costs few dials, and a dial follows the answer to a probe", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   context.mock.method(performance, "now", () => Date.now());
-  const [limiter, started] = [new DialLimiter(), [] as string[]];
-  const dialFor = async (
+  /** Returns the seconds at which dials started, while the viewer asked for one every 100 ms. */
+  const runDials = async (
     seconds: number,
     getAddress: (index: number) => string,
-    hasInput: boolean,
+    { hasInput = false, answerSecond = Infinity, returnSecond = Infinity },
   ) => {
+    const [startMs, startSeconds] = [Date.now(), [] as number[]];
+    const getSecond = () => (Date.now() - startMs) / 1000;
+    const limiter = new DialLimiter((_, handleAnswer) => {
+      if (getSecond() >= answerSecond) queueMicrotask(handleAnswer);
+      return () => undefined;
+    });
+    const start = () =>
+      Promise.resolve(startSeconds[startSeconds.push(getSecond()) - 1]! >= returnSecond);
     for (let index = 0; index < seconds * 10; index++) {
-      const address = getAddress(index);
-      const start = () => Promise.resolve(started.push(address) < 0);
-      const dial = { address, start, reject: () => undefined };
+      const dial = { address: getAddress(index), start, reject: () => undefined };
       if (hasInput) limiter.recordInput();
       limiter.add(dial);
       for (let turn = 0; turn < 5; turn++) await Promise.resolve();
       context.mock.timers.tick(100);
       limiter.remove(dial);
     }
-    return started.splice(0).length;
+    return startSeconds;
   };
-  assert.equal(await dialFor(30, (index) => `relay-${index}`, false), 7);
-  assert.equal(await dialFor(300, () => "relay-0", true), 3);
+  const getNewAddress = (index: number) => `relay-${index}`;
+  for (const hasInput of [false, true]) {
+    const failures = await runDials(900, getNewAddress, { hasInput });
+    // Chromium's delay stays under a second, and a browser without WebRTC keeps dialling.
+    assert.ok(failures.every((second, index) => second - (failures[index - 7] ?? -300) >= 300));
+    assert.ok(
+      [...failures, 900].every((second, index) => second - (failures[index - 1] ?? 0) < 200),
+    );
+  }
+  const recovery = { answerSecond: 600, returnSecond: 600 };
+  const dials = await runDials(601, getNewAddress, recovery);
+  assert.equal(dials.filter((second) => second >= 600).length, 10);
+  // It answers every probe, and no dial.
+  const lies = await runDials(300, () => "relay-0", { hasInput: true, answerSecond: 0 });
+  assert.ok(lies.length <= 4, lies.join());
 });

@@ -1,88 +1,115 @@
 // Chromium delays a WebTransport dial by 10 ms, doubled for each dial of the page that is pending, or that failed or
-// was cancelled in the last five minutes. Ten such dials block the player. See journal/webtransport.md.
+// was cancelled in the last five minutes. Ten such dials block the player. See journal/bug-outage-blocks-chromium.md.
 
-/** Dials that may be pending at once, or unanswered in a row before the pauses begin. */
+const PENALTY_DURATION_MS = 300_000;
+/** Dials that may be in their first second at once. */
 const BURST_COUNT = 3;
-/** A relay that has been silent for this long no longer holds up other dials. */
 const PENDING_TIMEOUT_MS = 1000;
-const PAUSE_MS = { min: 250, max: 16_000 };
-/** How long a relay that failed while others answered is not dialled. */
-const BACKOFF_MS = { min: 15_000, max: 300_000 };
-/** Bytes that arrived this shortly before a failure show that its cause is the relay, and not the network. */
+/** Pending and failed dials from which a relay must answer a probe first, without and with a working network. */
+const UNPROBED_COUNT = { isolated: 3, connected: 6 };
+/** Probes may be blocked, so one further dial follows this pause. It triples, which allows seven penalties in all. */
+const MIN_PAUSE_MS = 4000;
+/** How long a relay is not dialled after it answered a probe and no dial. It quadruples with each repeat. */
+const MIN_BACKOFF_MS = 15_000;
+/** Bytes that arrived this recently show that the network works. */
 const RECENT_INPUT_MS = 3000;
+const POLL_INTERVAL_MS = 250;
 
 export interface Dial {
   address: string;
   /** Opens the session, and returns whether its handshake succeeded. */
   start: () => Promise<boolean>;
-  /** Called in place of `start` if the relay has failed recently, or has yet to answer another dial. */
+  /** Called in place of `start` if the relay has a backoff, or has yet to answer another dial. */
   reject: () => void;
+}
+
+/** Calls `handleAnswer` if the relay at `address` answers before the returned function is called. */
+export type StartProbe = (address: string, handleAnswer: () => void) => () => void;
+
+interface Attempt {
+  address: string;
+  /** When it started or, once it has, when it failed. */
+  timeMs: number;
+  isProbed: boolean;
 }
 
 /** Decides when each WebTransport dial of a page starts. */
 export class DialLimiter {
-  readonly #queue = new Set<Dial>();
-  readonly #startTimes = new Map<Dial, number>();
-  readonly #backoffs = new Map<string, { durationMs: number; endMs: number }>();
-  /** The dials since any relay last sent anything. */
-  #unansweredCount = 0;
+  readonly #startProbe: StartProbe;
+  readonly #queue = new Map<Dial, { stopProbe?: () => void; isAnswered: boolean }>();
+  readonly #pending = new Set<Attempt>();
+  #failures: Attempt[] = [];
   #inputMs = -Infinity;
-  #dialMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
+  constructor(startProbe: StartProbe) {
+    this.#startProbe = startProbe;
+  }
+
   add(dial: Dial): void {
-    this.#queue.add(dial);
+    this.#queue.set(dial, { isAnswered: false });
     queueMicrotask(() => this.#startDials());
   }
 
   /** Removes `dial` unless it has started. */
   remove(dial: Dial): void {
+    this.#queue.get(dial)?.stopProbe?.();
     this.#queue.delete(dial);
   }
 
   /** Records that some session has received bytes. */
   recordInput(): void {
-    [this.#unansweredCount, this.#inputMs] = [0, performance.now()];
-    if (this.#queue.size > 0) this.#startDials();
+    this.#inputMs = performance.now();
   }
 
   #startDials(): void {
     clearTimeout(this.#timer);
-    for (const dial of this.#queue) {
-      const nowMs = performance.now();
-      const isRejected =
-        nowMs < (this.#backoffs.get(dial.address)?.endMs ?? 0) ||
-        [...this.#startTimes.keys()].some(({ address }) => address === dial.address);
-      const delayMs = this.#computeStartMs() - nowMs;
-      if (!isRejected && delayMs > 0) {
-        this.#timer = setTimeout(() => this.#startDials(), delayMs);
-        return;
+    const nowMs = performance.now();
+    this.#failures = this.#failures.filter(({ timeMs }) => nowMs - timeMs < PENALTY_DURATION_MS);
+    for (const [dial, entry] of this.#queue) {
+      const recent = [...this.#pending].filter(({ timeMs }) => nowMs - timeMs < PENDING_TIMEOUT_MS);
+      const isAllowed = entry.isAnswered || this.#allowsUnprobedDial(dial.address, nowMs);
+      if (this.#isRejected(dial.address, nowMs)) {
+        this.remove(dial);
+        dial.reject();
+      } else if (isAllowed && recent.length < BURST_COUNT) {
+        this.remove(dial);
+        void this.#runDial(dial, entry.isAnswered);
+      } else if (this.#failures.length > 0 || recent.length < this.#pending.size) {
+        entry.stopProbe ??= this.#startProbe(dial.address, () => {
+          entry.isAnswered = true;
+          this.#startDials();
+        });
       }
-      this.#queue.delete(dial);
-      if (isRejected) dial.reject();
-      else void this.#runDial(dial, nowMs);
     }
+    if (this.#queue.size > 0) this.#timer = setTimeout(() => this.#startDials(), POLL_INTERVAL_MS);
   }
 
-  #computeStartMs(): number {
-    const excessCount = this.#unansweredCount - BURST_COUNT;
-    const pauseMs = excessCount < 0 ? 0 : Math.min(PAUSE_MS.min * 4 ** excessCount, PAUSE_MS.max);
-    const pendingMs = [...this.#startTimes.values()].at(-BURST_COUNT) ?? -Infinity;
-    return Math.max(this.#dialMs + pauseMs, pendingMs + PENDING_TIMEOUT_MS);
+  #isRejected(address: string, nowMs: number): boolean {
+    const failures = this.#failures.filter((it) => it.address === address && it.isProbed);
+    const backoffMs = MIN_BACKOFF_MS * 4 ** (failures.length - 1);
+    return (
+      nowMs - (failures.at(-1)?.timeMs ?? -Infinity) < backoffMs ||
+      [...this.#pending].some((attempt) => attempt.address === address)
+    );
   }
 
-  async #runDial(dial: Dial, startMs: number): Promise<void> {
-    this.#startTimes.set(dial, (this.#dialMs = startMs));
-    this.#unansweredCount++;
-    if (await dial.start()) {
-      this.#backoffs.delete(dial.address);
-      this.recordInput();
-    } else if (this.#inputMs > performance.now() - RECENT_INPUT_MS) {
-      const previousMs = this.#backoffs.get(dial.address)?.durationMs;
-      const durationMs = previousMs ? Math.min(4 * previousMs, BACKOFF_MS.max) : BACKOFF_MS.min;
-      this.#backoffs.set(dial.address, { durationMs, endMs: performance.now() + durationMs });
-    }
-    this.#startTimes.delete(dial);
+  #allowsUnprobedDial(address: string, nowMs: number): boolean {
+    const penaltyCount = this.#failures.length + this.#pending.size;
+    const failures = this.#failures.filter((failure) => failure.address === address);
+    if (failures.some(({ isProbed }) => isProbed)) return false;
+    const network = nowMs - this.#inputMs < RECENT_INPUT_MS ? "connected" : "isolated";
+    if (failures.length === 0 && penaltyCount < UNPROBED_COUNT[network]) return true;
+    const pauseMs = MIN_PAUSE_MS * 3 ** (penaltyCount - UNPROBED_COUNT.isolated);
+    return this.#pending.size === 0 && nowMs - this.#failures.at(-1)!.timeMs >= pauseMs;
+  }
+
+  async #runDial(dial: Dial, isProbed: boolean): Promise<void> {
+    const attempt = { address: dial.address, timeMs: performance.now(), isProbed };
+    this.#pending.add(attempt);
+    if (await dial.start()) this.recordInput();
+    else this.#failures.push({ ...attempt, timeMs: performance.now() });
+    this.#pending.delete(attempt);
     this.#startDials();
   }
 }

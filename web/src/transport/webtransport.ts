@@ -1,13 +1,18 @@
 import { computeCertificateHashes } from "./certificate-hashes";
 import { type Dial, DialLimiter } from "./dial-limiter";
 import { type Frame, MAX_FRAME_SIZE, type Socket, type SocketListener } from "./socket";
+import { startStunProbe } from "./stun-probe";
 
 /** WebKit's implementation stalls after 16 MiB. */
 export const HAS_WEBTRANSPORT =
   "WebTransport" in globalThis && !/^(?!.*Chrome\/).*AppleWebKit/.test(navigator.userAgent);
 
 const PREFIX_SIZE = 4;
-const dialLimiter = new DialLimiter();
+/** Only Chromium penalizes a failed dial. Elsewhere the viewer's own budget of dials suffices. */
+const dialLimiter =
+  HAS_WEBTRANSPORT && navigator.userAgent.includes("Chrome/")
+    ? new DialLimiter(startStunProbe)
+    : undefined;
 const ignoreError = () => undefined;
 
 export interface SessionListener extends SocketListener {
@@ -32,7 +37,8 @@ export class WebTransportSocket implements Socket {
     this.#listener = listener;
     const start = () => this.#connect(address, protocol);
     this.#dial = { address, start, reject: () => this.#reportClose() };
-    dialLimiter.add(this.#dial);
+    if (dialLimiter) dialLimiter.add(this.#dial);
+    else queueMicrotask(() => void start());
   }
 
   send(frame: Frame): void {
@@ -44,7 +50,7 @@ export class WebTransportSocket implements Socket {
   /** A handshake continues, because Chromium counts a cancelled one as failed. */
   close(): void {
     this.#isClosed = true;
-    dialLimiter.remove(this.#dial);
+    dialLimiter?.remove(this.#dial);
     this.#session?.close();
   }
 
@@ -82,7 +88,7 @@ export class WebTransportSocket implements Socket {
     const reader = (stream.readable as ReadableStream<Frame>).getReader();
     let assembler: FrameAssembler | undefined;
     for (let chunk; (chunk = (await reader.read().catch(ignoreError))?.value) && !this.#isClosed;) {
-      dialLimiter.recordInput();
+      dialLimiter?.recordInput();
       if (!assembler) this.#listener.handleOpen();
       assembler ??= new FrameAssembler();
       for (const frame of assembler.push(chunk))

@@ -9,6 +9,7 @@ mod reachability;
 mod readiness;
 mod send_window;
 mod session;
+mod stun;
 mod threads;
 
 use std::io;
@@ -41,6 +42,7 @@ use congestion::BoundedBbrFactory;
 use reachability::ObservedSocket;
 use readiness::Readiness;
 use session::{Attempt, SessionContext};
+use stun::StunResponder;
 use threads::QuicThreads;
 
 /// Handshakes with unproven source addresses, beyond which a client must repeat its first packet with a token.
@@ -84,6 +86,7 @@ impl SessionListener {
         let socket = ObservedSocket {
             socket: TokioRuntime.wrap_udp_socket(socket)?,
             reachability: reachability.clone(),
+            stun_responder: StunResponder::new(),
         };
         let endpoint = Endpoint::new_with_abstract_socket(
             build_endpoint_config(relay_key),

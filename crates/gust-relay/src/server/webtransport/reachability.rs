@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use wtransport::quinn::udp::{RecvMeta, Transmit};
 use wtransport::quinn::{AsyncUdpSocket, UdpPoller};
 
+use super::stun::StunResponder;
+
 /// Relays' connections whose datagrams must all be missing.
 const MIN_DIAL_COUNT: usize = 3;
 
@@ -63,11 +65,12 @@ impl UdpReachability {
     }
 }
 
-/// A socket that records each arrival.
+/// A socket that records each arrival, and answers STUN requests.
 #[derive(Debug)]
 pub(super) struct ObservedSocket {
     pub socket: Arc<dyn AsyncUdpSocket>,
     pub reachability: UdpReachability,
+    pub stun_responder: StunResponder,
 }
 
 impl AsyncUdpSocket for ObservedSocket {
@@ -79,6 +82,9 @@ impl AsyncUdpSocket for ObservedSocket {
     ) -> Poll<io::Result<usize>> {
         let count = ready!(self.socket.poll_recv(context, buffers, metadata))?;
         self.reachability.record_datagram();
+        for (buffer, metadata) in buffers.iter().zip(&metadata[..count]) {
+            (self.stun_responder).handle_datagram(&*self.socket, buffer, metadata);
+        }
         Poll::Ready(Ok(count))
     }
 
