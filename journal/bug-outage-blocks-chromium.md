@@ -22,7 +22,12 @@ rollback gathered nothing. Reuse with an ICE restart works but keeps each socket
 
 Seconds from the return of five real relays to "Verified live", one run each on a busy machine:
 
-RESULTS
+| Outage | Chromium | Firefox |
+|---|---|---|
+| Three killed, 20 s later the others, for 30 s | 2.8 | 2.9 |
+| All stopped for 90 s | 1.9 | 2.2 |
+| All killed for 90 s | 1.7 | 1.7 |
+| All killed for ten minutes | 1.6 | 1.6 |
 
 - **Tests:** `webtransport: keeps asking for its relays in an outage`, `an outage costs few dials, and a dial follows the answer to a probe`, `response_has_the_senders_address`.
 - **Cost:** a relay answers STUN for anybody, with 12 or 24 bytes more than it got, at most 1,000 times a second. Without WebRTC, or with relays of an earlier release,

@@ -62,6 +62,11 @@ export class ChannelPlayer implements Player {
   #isBackPressured = false;
   #usesWebCodecs: boolean;
   #needsVideoElement = false;
+  /** The session began as a replay, so it would play the next broadcast from the archive and without WebCodecs. */
+  #isReplaySession = false;
+  #title: string | undefined;
+  /** The end of the newest show when a replay last found no video. */
+  #emptyReplayEnd: number | undefined;
 
   constructor(surface: Surface, target: SessionTarget, listener: ChannelListener) {
     this.#listener = listener;
@@ -105,9 +110,12 @@ export class ChannelPlayer implements Player {
     if (isDenied && playback.renderer.hasMedia) playback.interruptMedia("unavailable");
     // The next broadcast starts live.
     if (state === "ended" && session.range?.hasEnded) this.#setIntent(undefined);
+    if (this.#isReplaySession && this.#isAtEdge && session.range?.hasEnded === false)
+      this.#rejoinEdge("restart");
     const show = this.#findShow(session);
     // The profile belongs to the newest run, which may have begun before its record is known.
-    const title = show && this.#intent.target !== undefined ? show.title : session.title;
+    if (show && this.#intent.target !== undefined) this.#title = show.title;
+    else if (state !== "paused" || !playback.renderer.hasMedia) this.#title = session.title;
     return {
       ...this.#notes,
       state,
@@ -115,7 +123,7 @@ export class ChannelPlayer implements Player {
       warning: reason === "unsupported_codec" ? this.#unsupportedType : undefined,
       channel: session.channel,
       name: isDenied ? undefined : session.name,
-      title: isDenied ? undefined : title,
+      title: isDenied ? undefined : this.#title,
       renditions: session.renditions.filter((name) => !this.#undecodableRenditions.includes(name)),
       rendition: playback.log.entries[0]?.rendition,
       caption: playback.log.entries[0]?.caption,
@@ -128,6 +136,8 @@ export class ChannelPlayer implements Player {
       targetBufferSeconds: playback.renderer.targetBufferSeconds,
       timeline: this.#getTimeline(session),
       shows: isDenied ? [] : session.shows,
+      hasShowRecords: session.hasShowRecords,
+      hasNoReplay: this.#emptyReplayEnd === session.shows.at(-1)?.last,
     };
   }
 
@@ -154,7 +164,12 @@ export class ChannelPlayer implements Player {
       findShowAt(session.shows, seconds)?.first ??
       Math.min(oldest.first, session.range?.first ?? Infinity);
     const target = Math.floor(Math.max(seconds - Math.max(lead, 0), first));
-    this.#startSeek(target, isBackward ? first : undefined);
+    // The end of a show may have no video, and the next video is another show's.
+    const isAtEnd = Math.abs(timeline.last - seconds) <= LIVE_MARGIN_SECONDS;
+    this.#startSeek(
+      target,
+      isBackward || (isAtEnd && first === timeline.first) ? first : undefined,
+    );
   }
 
   replay(): void {
@@ -261,6 +276,7 @@ export class ChannelPlayer implements Player {
     if (previous) {
       this.#replayShow(previous);
     } else {
+      this.#emptyReplayEnd = shows.at(-1)?.last;
       this.#watchChannel(channel);
       this.#listener.handleNotice(describeMissingReplay(shows.some(({ isRevoked }) => isRevoked)));
     }
@@ -270,6 +286,7 @@ export class ChannelPlayer implements Player {
   #setIntent(target: number | undefined): void {
     this.#intent = { target, startMs: performance.now() };
     this.#playback.isFollowingEdge = target === undefined;
+    this.#isReplaySession ||= target !== undefined;
   }
 
   /** The other decoder needs a keyframe, so a change at the live edge joins again. */
@@ -277,15 +294,23 @@ export class ChannelPlayer implements Player {
     const usesWebCodecs = this.#playback.hasWebCodecs && !this.#needsVideoElement;
     if (usesWebCodecs === this.#usesWebCodecs) return;
     this.#usesWebCodecs = usesWebCodecs;
-    this.#session.updateViewer((viewer) => {
-      viewer.selectLiveDecoding(usesWebCodecs);
-      if (this.#intent.target !== undefined) return;
-      this.#playback.interruptMedia("late");
-      viewer.watchChannel(viewer.getStatus().channel);
-    });
+    this.#session.updateViewer((viewer) => viewer.selectLiveDecoding(usesWebCodecs));
+    if (this.#intent.target !== undefined) return;
+    if (!this.#playback.isPaused || !this.#displayedSeconds) return this.#rejoinEdge("late");
+    // Only a replay can show the paused picture again.
+    this.#setIntent(this.#displayedSeconds);
+    this.#restartReplay();
+  }
+
+  /** Starts a live session. What the picture skips is one gap with `reason`. */
+  #rejoinEdge(reason: string): void {
+    this.#isReplaySession = false;
+    this.#playback.interruptMedia(reason);
+    this.#session.updateViewer((viewer) => viewer.watchChannel(viewer.getStatus().channel));
   }
 
   #watchChannel(channel: string): void {
+    this.#isReplaySession = false;
     this.#resetPlayback(undefined);
     this.#playback.setPaused(false);
     this.#session.updateViewer((viewer) => viewer.watchChannel(channel));

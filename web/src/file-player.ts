@@ -7,7 +7,7 @@ export class FilePlayer implements Player {
   readonly #video: HTMLVideoElement;
   readonly #file: VerifiedMovie;
   readonly #handleNotice: (text: string) => void;
-  readonly #details: Pick<PlayerStatus, "channel" | "title" | "gapCount" | "disclaimer">;
+  readonly #details: Partial<PlayerStatus>;
   /** The playback time up to which gaps have been reported, or passed by a seek. */
   #reportedSeconds = 0;
   /** A browser plays only one audio format of a file, so each section is a source of its own. */
@@ -20,6 +20,7 @@ export class FilePlayer implements Player {
     this.#details = {
       channel: file.channel,
       title: `Recorded ${new Date(file.firstSequence * 1000).toLocaleString()}`,
+      isClip: file.isClip,
       gapCount: file.gaps.length,
       disclaimer: describeUncheckedClaims(file.isClip, file.isWholeShow),
     };

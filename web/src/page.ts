@@ -1,6 +1,7 @@
 // The standalone page. The share link is the URL fragment, which the web server never receives.
 
-import { copyLink, getMoment, MISSING_MOMENT_TEXT, parseMoment, seekToMoment } from "./moment";
+import { findRecordingUrl, isServerLink, readFragment } from "./links";
+import { copyLink, findMoment, getMoment, MISSING_MOMENT_TEXT, seekToMoment } from "./moment";
 
 const player = document.querySelector("gust-player")!;
 const form = document.querySelector("form")!;
@@ -8,28 +9,39 @@ const linkInput = form.querySelector<HTMLInputElement>("[name=link]")!;
 const fileInput = document.querySelector<HTMLInputElement>("[name=file]")!;
 const momentButton = document.querySelector<HTMLElement>("[name=moment]")!;
 const notice = document.querySelector("[role=status]")!;
+/** The player has moved to the moment in the fragment. */
+let isAtMoment = false;
 
 /** The form stays while there is no channel to wait for, so that a link can be corrected. */
 function renderPage(): void {
   const { state, reason } = player.status;
-  const isDoubtful = ["unreachable", "not_admitted", "not_live_yet"].includes(reason ?? "");
+  const isDoubtful = ["unreachable", "not_admitted", "not_live_yet", "download_failed"].includes(
+    reason ?? "",
+  );
   player.hidden = state === "idle";
   form.hidden = !isDoubtful && !["idle", "error", "file"].includes(state);
   momentButton.hidden = !["live", "rewind", "paused"].includes(state) || !player.currentSrc;
+  // A reload must not return to a moment that the user has left.
+  if (isAtMoment && state === "live") {
+    isAtMoment = false;
+    history.replaceState(null, "", `#${player.currentSrc}`);
+  }
 }
 
 function openLink(): void {
-  player.src = linkInput.value = location.hash.slice(1);
-  notice.textContent = "";
-  const moment = parseMoment(new URLSearchParams(player.src));
-  if (moment !== undefined && player.src.startsWith("gust:"))
+  const link = (player.src = linkInput.value = readFragment());
+  [notice.textContent, isAtMoment] = ["", false];
+  const moment = findMoment(link);
+  if (moment !== undefined && !findRecordingUrl(link))
     void seekToMoment(player, moment).then((isFound) => {
+      isAtMoment = isFound && player.src === link;
       if (!isFound) notice.textContent = MISSING_MOMENT_TEXT;
     });
 }
 
 async function copyMoment(): Promise<void> {
   const moment = getMoment(player);
+  player.focus();
   if (moment !== undefined)
     notice.textContent = await copyLink(
       new URL(`#${player.currentSrc}&t=${moment}`, location.href).href,
@@ -47,7 +59,9 @@ if (onlyRelay) player.setAttribute("only-relay", onlyRelay);
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  history.pushState(null, "", `#${linkInput.value.trim()}`);
+  const link = linkInput.value.trim();
+  if (isServerLink(link)) return location.assign(link);
+  history.pushState(null, "", `#${link}`);
   openLink();
   player.focus();
 });
@@ -63,6 +77,7 @@ player.addEventListener("raid", () => {
   history.pushState(null, "", `#${player.currentSrc}`);
   linkInput.value = player.currentSrc;
 });
+addEventListener("keydown", (event) => player.handlePageKey(event));
 addEventListener("hashchange", openLink);
 openLink();
 renderPage();

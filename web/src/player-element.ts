@@ -1,11 +1,13 @@
 import { ChannelPlayer } from "./channel-player";
+import { retryDownload, TransientError, waitBeforeRetry } from "./download";
 import { FilePlayer } from "./file-player";
 import { verifyInWorker } from "./file-verifier";
-import { isRecordingUrl, openRecording } from "./recording-download";
+import { findRecordingUrl } from "./links";
+import { openRecording } from "./recording-download";
 import { RecordingPlayer } from "./recording-player";
-import { downloadSeedLists } from "./seeds";
+import { downloadSeedLists, type SeedLists } from "./seeds";
 import { loadVerifier, normalizeLink } from "./session";
-import { type Player, PlayerError, type PlayerStatus } from "./status";
+import { type Player, PlayerError, type PlayerStatus, type Progress } from "./status";
 import { View } from "./view";
 
 /** Resolution of the viewer's timers and of playback steering. */
@@ -94,10 +96,12 @@ export class GustPlayerElement extends HTMLElement {
   /** Starts `src`, or the opened file, again. */
   load(): void {
     const link = this.src;
+    const recordingUrl = link && findRecordingUrl(link);
     if (this.#file && this.isConnected) void this.openFile(this.#file);
-    else if (isRecordingUrl(link) && this.isConnected)
-      void this.#startPlayer((signal) => this.#loadRecording(link.trim(), signal));
-    else if (link && this.isConnected) void this.#startPlayer(() => this.#loadChannel(link));
+    else if (recordingUrl && this.isConnected)
+      void this.#startPlayer((signal) => this.#loadRecording(recordingUrl, signal));
+    else if (link && this.isConnected)
+      void this.#startPlayer((signal) => this.#loadChannel(link, signal));
     else this.#stopPlayer({ state: "idle" });
   }
 
@@ -105,6 +109,12 @@ export class GustPlayerElement extends HTMLElement {
   openFile(file: Blob): Promise<void> {
     this.#file = file;
     return this.#startPlayer((signal) => this.#loadFile(file, signal));
+  }
+
+  /** Applies the shortcut of a key that was pressed elsewhere on the page, unless a field or a player took it. */
+  handlePageKey(event: KeyboardEvent): void {
+    const isTaken = (event.target as Element).closest("gust-player, input, select, textarea");
+    if (!isTaken && this.#status.state !== "idle") this.#view.handleKey(event);
   }
 
   connectedCallback(): void {
@@ -128,34 +138,70 @@ export class GustPlayerElement extends HTMLElement {
   }
 
   async #loadFile(file: Blob, signal: AbortSignal): Promise<() => Player> {
-    const movie = await verifyInWorker(file, signal);
+    const movie = await verifyInWorker(file, signal, (progress) =>
+      this.#showProgress(progress, signal),
+    );
     return () => new FilePlayer(this.#view.video, movie, (text) => this.#view.showNotice(text));
   }
 
   async #loadRecording(url: string, signal: AbortSignal): Promise<() => Player> {
-    const source = await openRecording(url, signal);
+    const source = await retryDownload(
+      () => openRecording(url, signal, (progress) => this.#showProgress(progress, signal)),
+      signal,
+      (error) => {
+        if (!(error instanceof TransientError)) throw error;
+        this.#setStatus({ state: "stalled", reason: error.reason, warning: error.message });
+      },
+    );
     if (source instanceof Blob) return this.#loadFile(source, signal);
     return () => new RecordingPlayer(this.#view, source, (text) => this.#view.showNotice(text));
   }
 
-  async #loadChannel(text: string): Promise<() => Player> {
+  #showProgress(progress: Progress, signal: AbortSignal): void {
+    if (!signal.aborted) this.#setStatus({ state: "starting", progress });
+  }
+
+  async #loadChannel(
+    text: string,
+    signal: AbortSignal,
+    knownSeeds?: SeedLists,
+  ): Promise<() => Player> {
     const onlyRelay = this.getAttribute("only-relay");
     const normalized = loadVerifier().then(() => normalizeLink(text));
     // The seeds of a plain link download together with the verifier.
     const seedLink = text.startsWith("gust://") ? Promise.resolve(text) : normalized;
-    const [link, seedLists] = await Promise.all([
+    const [link, seeds] = await Promise.all([
       normalized,
-      onlyRelay ? [] : seedLink.then(downloadSeedLists),
+      knownSeeds ??
+        (onlyRelay ? { texts: [], isComplete: true } : seedLink.then(downloadSeedLists)),
     ]);
+    if (!seeds.isComplete) void this.#retrySeedLists(link, seeds, signal);
     return () =>
       new ChannelPlayer(
         this.#view,
-        { link, onlyRelay, seedLists },
+        { link, onlyRelay, seeds },
         {
           handleNotice: (notice) => this.#view.showNotice(notice),
           handleRaid: () => this.dispatchEvent(new Event("raid")),
         },
       );
+  }
+
+  /** Until the player of `signal` has reached a relay, starts it again whenever a further list arrives. */
+  async #retrySeedLists(link: string, known: SeedLists, signal: AbortSignal): Promise<void> {
+    const isUnreachable = () => this.#status.reason === "unreachable";
+    const isNeeded = () =>
+      this.#lifetime.signal === signal &&
+      !this.#status.timeline &&
+      (this.#status.state === "starting" || this.#status.state === "stalled");
+    for (let retryCount = 0; isNeeded(); retryCount++) {
+      await waitBeforeRetry(retryCount);
+      if (!isNeeded() || !isUnreachable()) continue;
+      const seeds = await downloadSeedLists(link, true);
+      const isBetter = seeds.isComplete || seeds.texts.length > known.texts.length;
+      if (isBetter && isNeeded() && isUnreachable())
+        return this.#startPlayer((signal) => this.#loadChannel(link, signal, seeds));
+    }
   }
 
   /** `loadPlayer` resolves to a constructor, which runs unless the source has changed meanwhile. */
@@ -191,9 +237,10 @@ export class GustPlayerElement extends HTMLElement {
 
   /** A failed verifier must not leave its last state on display. */
   #handleFailure(error: unknown): void {
+    const reason = error instanceof PlayerError ? error.reason : undefined;
     this.#stopPlayer({
-      state: "error",
-      reason: error instanceof PlayerError ? error.reason : undefined,
+      state: reason === "unreachable" ? "stalled" : "error",
+      reason,
       warning: error instanceof Error ? error.message : String(error),
     });
   }

@@ -1,9 +1,10 @@
 // Reads a recording on a web server with range requests. It has no index, so a seek searches it.
 
 import { RemoteRecording } from "../generated/gust_wasm";
+import { retryDownload, sendRequest, TransientError } from "./download";
 import { MAX_FILE_SIZE } from "./file-verifier";
 import { type Fragment, loadVerifier } from "./session";
-import { PlayerError } from "./status";
+import { PlayerError, type Progress } from "./status";
 
 /** The magic and the version. */
 const HEADER_LENGTH = 9;
@@ -16,8 +17,6 @@ const MAX_READ_LENGTH = 4 << 20;
 /** A search ends this many sequences before its target. */
 const MAX_LEAD_SEQUENCES = 2;
 const MAX_SIZE_REQUEST_COUNT = 1000;
-const ATTEMPT_COUNT = 4;
-const RETRY_DELAY_MS = 1000;
 
 /** An authentic part, and where its entry starts. */
 interface Probe {
@@ -26,19 +25,15 @@ interface Probe {
   keyframeSequence: number;
 }
 
-/** Returns whether `text` is the URL of a recording or clip, and so no share link. */
-export function isRecordingUrl(text: string): boolean {
-  return /^https?:\/\/[^?#]+\.(gust|mp4)(\?[^#]*)?$/i.test(text.trim());
-}
-
 /** A clip, and a file on a server without range requests, are downloaded whole. */
 export async function openRecording(
   url: string,
   signal: AbortSignal,
+  handleProgress: (progress: Progress) => void,
 ): Promise<RecordingDownload | Blob> {
   const range = /\.mp4(\?|$)/i.test(url) ? undefined : `bytes=0-${PROBE_LENGTH - 1}`;
   const [response] = await Promise.all([request(url, signal, range), loadVerifier()]);
-  if (response.status !== 206) return readBody(response, MAX_FILE_SIZE);
+  if (response.status !== 206) return readBody(response, MAX_FILE_SIZE, handleProgress);
   const head = await readBytes(response, PROBE_LENGTH);
   // Another origin exposes `Content-Range` only if it says so.
   const statedSize = Number(response.headers.get("Content-Range")?.split("/")[1]);
@@ -68,6 +63,8 @@ export class RecordingDownload {
   readonly channel: string;
   readonly firstSequence: number;
   lastSequence = 0;
+  /** Why the last request failed, until one succeeds. */
+  failure: unknown;
   readonly #recording: RemoteRecording;
   readonly #start: Probe;
   readonly #probes: Probe[] = [];
@@ -88,7 +85,7 @@ export class RecordingDownload {
   /** The end of the file has its revocations. */
   async readTail(signal: AbortSignal): Promise<void> {
     for (let length = PROBE_LENGTH; length <= MAX_TAIL_LENGTH; length *= 4) {
-      const tail = await this.#readRange(Math.max(this.size - length, 0), length, signal);
+      const tail = await this.#requestRange(Math.max(this.size - length, 0), length, signal);
       const sequence = verify(() => this.#recording.readTail(tail));
       if (sequence !== undefined) return void (this.lastSequence = sequence);
     }
@@ -140,48 +137,49 @@ export class RecordingDownload {
     return low;
   }
 
+  /** Retries for as long as the position is needed. The server has had this file, whatever it answers now. */
   async #readRange(offset: number, maxLength: number, signal: AbortSignal): Promise<Uint8Array> {
+    const bytes = await retryDownload(
+      () => this.#requestRange(offset, maxLength, signal),
+      signal,
+      (error) => (this.failure = error),
+    );
+    this.failure = undefined;
+    return bytes;
+  }
+
+  async #requestRange(offset: number, maxLength: number, signal: AbortSignal): Promise<Uint8Array> {
     const length = Math.min(maxLength, this.size - offset);
-    for (let attempt = 1; ; attempt++) {
-      try {
-        const response = await request(this.url, signal, `bytes=${offset}-${offset + length - 1}`);
-        const bytes = await readBytes(response, length);
-        signal.throwIfAborted();
-        if (response.status === 206 && bytes.length > 0) return bytes;
-        throw new PlayerError("download_failed", "the server has ignored a range");
-      } catch (error) {
-        if (signal.aborted || attempt === ATTEMPT_COUNT) throw error;
-      }
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * attempt));
-    }
+    const response = await request(this.url, signal, `bytes=${offset}-${offset + length - 1}`);
+    const bytes = await readBytes(response, length);
+    signal.throwIfAborted();
+    if (response.status === 206 && bytes.length > 0) return bytes;
+    throw new TransientError("the server has ignored a range");
   }
 }
 
-async function request(url: string, signal: AbortSignal, range?: string): Promise<Response> {
+function request(url: string, signal: AbortSignal, range?: string): Promise<Response> {
   const headers = range === undefined ? undefined : { Range: range };
-  const response = await fetch(url, { headers, signal, credentials: "omit" }).catch((error) =>
-    Promise.reject(new PlayerError("download_failed", error)),
-  );
-  if (!response.ok) throw new PlayerError("download_failed", `HTTP status ${response.status}`);
-  return response;
+  return sendRequest(url, signal, { headers, credentials: "omit" });
 }
 
 async function readBytes(response: Response, maxLength: number): Promise<Uint8Array> {
   return new Uint8Array(await (await readBody(response, maxLength)).arrayBuffer());
 }
 
-async function readBody(response: Response, maxLength: number): Promise<Blob> {
+async function readBody(
+  response: Response,
+  maxLength: number,
+  handleProgress?: (progress: Progress) => void,
+): Promise<Blob> {
   const [reader, chunks] = [response.body!.getReader(), [] as Uint8Array<ArrayBuffer>[]];
-  let length = Number(response.headers.get("Content-Length")) > maxLength ? Infinity : 0;
-  try {
-    while (length <= maxLength) {
-      const { value } = await reader.read();
-      if (!value) return new Blob(chunks);
-      chunks.push(value);
-      length += value.length;
-    }
-  } catch (error) {
-    throw new PlayerError("download_failed", error);
+  const totalByteCount = Number(response.headers.get("Content-Length"));
+  for (let byteCount = 0; Math.max(byteCount, totalByteCount) <= maxLength;) {
+    const { value } = await reader.read();
+    if (!value) return new Blob(chunks);
+    chunks.push(value);
+    byteCount += value.length;
+    handleProgress?.({ phase: "download", byteCount, totalByteCount });
   }
   void reader.cancel();
   throw new PlayerError(

@@ -52,8 +52,17 @@ export class RecordingPlayer implements Player {
     const { channel, firstSequence } = this.#download;
     const isOver = this.#phase === "read" && this.#video.ended && !renderer.deferredFragment;
     const last = this.#durationSeconds;
+    const { failure } = this.#download;
+    const isDownloading = this.#phase !== "read" && !this.#playback.isPaused;
+    const isDrained = renderer.hasMedia
+      ? renderer.hasPlayed && !renderer.isAdvancing && !renderer.hasUnplayedMedia
+      : failure !== undefined && !this.#isStarting;
+    const isStalled = isDownloading && isDrained;
+    const cause = isStalled && failure instanceof PlayerError ? failure : undefined;
     return {
-      state: renderer.hasMedia ? "file" : "starting",
+      state: isStalled ? "stalled" : renderer.hasMedia ? "file" : "starting",
+      reason: cause?.reason,
+      warning: cause?.message,
       channel,
       title: `Recorded ${new Date(firstSequence * 1000).toLocaleString()}`,
       disclaimer: STREAMED_RECORDING_DISCLAIMER,

@@ -1,8 +1,9 @@
 import { XzReadableStream } from "xz-decompress";
 import initializeWasm, * as wasm from "../generated/gust_wasm";
 import { BrowserViewer, type Output, type SessionStatus } from "../generated/gust_wasm";
+import { sendRequest } from "./download";
 import { PlayerError, type Reason } from "./status";
-import { PAGE_KEY } from "./seeds";
+import { PAGE_KEY, type SeedLists } from "./seeds";
 import { Connections, HAS_WEBTRANSPORT } from "./transport/connections";
 
 export type {
@@ -22,7 +23,7 @@ export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" 
 export interface SessionTarget {
   link: string;
   onlyRelay: string | null;
-  seedLists: string[];
+  seeds: SeedLists;
 }
 
 let wasmLoad: Promise<unknown> | undefined;
@@ -38,8 +39,7 @@ export function loadVerifier(): Promise<unknown> {
 
 /** The file is stored with xz, so that it is small whatever the web server does. */
 async function downloadVerifier(): Promise<unknown> {
-  const response = await fetch(new URL("gust-player.wasm", import.meta.url));
-  if (!response.ok) throw new Error(`gust-player.wasm has HTTP status ${response.status}`);
+  const response = await sendRequest(new URL("gust-player.wasm", import.meta.url).href);
   const module = new XzReadableStream(response.body!);
   const headers = { "Content-Type": "application/wasm" };
   return initializeWasm({ module_or_path: new Response(module, { headers }) });
@@ -49,8 +49,11 @@ export function normalizeLink(text: string): string {
   return attributeErrors("invalid_link", () => wasm.normalizeLink(text));
 }
 
-export function verifyFile(content: Uint8Array): wasm.VerifiedFile {
-  return attributeErrors("invalid_file", () => wasm.verifyFile(content));
+export function verifyFile(
+  content: Uint8Array,
+  handleRead: (byteCount: number) => void,
+): wasm.VerifiedFile {
+  return attributeErrors("invalid_file", () => wasm.verifyFile(content, { handleRead }));
 }
 
 function attributeErrors<Value>(reason: Reason, getValue: () => Value): Value {
@@ -71,13 +74,13 @@ export class Session {
   constructor(target: SessionTarget, handleEvent: (event: SessionEvent) => void) {
     const seed = crypto.getRandomValues(new Uint8Array(32));
     this.#viewer = attributeErrors(
-      "invalid_link",
+      target.seeds.isComplete ? "invalid_link" : "unreachable",
       () =>
         new BrowserViewer(
           target.link,
           target.onlyRelay,
           seed,
-          target.seedLists,
+          target.seeds.texts,
           PAGE_KEY,
           HAS_WEBTRANSPORT,
         ),

@@ -34,6 +34,7 @@ export type Reason =
   | "invalid_file"
   | "unplayable_file"
   | "download_failed"
+  | "download_blocked"
   | "load_failed";
 
 /** Times in seconds: Unix time for a channel, and from its start for a file. */
@@ -50,6 +51,13 @@ export interface Show {
   title?: string;
 }
 
+export interface Progress {
+  phase: "download" | "verification";
+  byteCount: number;
+  /** 0 if the server states none. */
+  totalByteCount: number;
+}
+
 /** Everything that the user interface shows. */
 export interface PlayerStatus {
   state: PlayerState;
@@ -63,6 +71,10 @@ export interface PlayerStatus {
   title?: string;
   /** What the verification of a file does not cover. */
   disclaimer?: string;
+  /** The file is an exported clip, of which only the video is verified. */
+  isClip?: boolean;
+  /** What has been done of a file that must be read whole before it plays. */
+  progress?: Progress;
   /** Upper bound on the age of the displayed frame. */
   delayMs?: number;
   /** A frame or sound has been presented since the last seek. */
@@ -83,6 +95,10 @@ export interface PlayerStatus {
   timeline?: Timeline;
   /** The channel's shows, oldest first. `seekTo` also takes their times. */
   shows?: Show[];
+  /** `shows` has the earlier shows too, and not only the newest. */
+  hasShowRecords?: boolean;
+  /** A replay has found no video in `shows`. */
+  hasNoReplay?: boolean;
   /** The names of the stream's qualities, highest first, if it has several. */
   renditions?: string[];
   /** The one that is playing. */

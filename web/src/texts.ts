@@ -1,6 +1,6 @@
 // The sentences of the user interface.
 
-import type { PlayerState, PlayerStatus, Reason, Show } from "./status";
+import type { PlayerState, PlayerStatus, Progress, Reason, Show } from "./status";
 
 /** A label for the badge and, if the picture is covered, an explanation. */
 type Text = [label: string, detail?: string];
@@ -72,6 +72,7 @@ const REASON_TEXTS: Record<Reason, Text> = {
     "Cannot download",
     "The recording's web server does not supply it to this page.",
   ],
+  download_blocked: ["Cannot download", "This page may not download from that address."],
   load_failed: ["Cannot play", "The player could not be downloaded. Check your connection."],
 };
 
@@ -91,8 +92,18 @@ const GAP_TEXTS: Record<string, string> = {
 export const STREAMED_RECORDING_DISCLAIMER =
   "The streamer's signatures are checked as it plays. Later revocations, and whether it is the whole show, are not checked; gust verify checks them.";
 
-export function describeStatus({ state, reason }: PlayerStatus): Text {
+export function describeStatus({ state, reason, isClip }: PlayerStatus): Text {
+  if (state === "file" && isClip) return ["Verified video only"];
+  if (state === "stalled" && reason === "download_failed")
+    return ["Cannot download", `${REASON_TEXTS[reason][1]} The player keeps trying.`];
   return (reason && REASON_TEXTS[reason]) ?? STATE_TEXTS[state];
+}
+
+export function describeProgress({ phase, byteCount, totalByteCount }: Progress): string {
+  const amount = totalByteCount
+    ? `${Math.min(Math.floor((100 * byteCount) / totalByteCount), 99)}%`
+    : `${Math.floor(byteCount / 1e6)} MB`;
+  return `${phase === "download" ? "Downloading" : "Verifying"} the file: ${amount}`;
 }
 
 export function describeGap(seconds: number, reason: string): string {

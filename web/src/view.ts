@@ -9,6 +9,7 @@ import { Sound } from "./sound";
 import type { PlayerStatus } from "./status";
 import {
   describeDelay,
+  describeProgress,
   describeRendition,
   describeShow,
   describeStatus,
@@ -57,6 +58,8 @@ export class View implements Surface {
   #showsCaptions = loadPreference("captions") === true;
   /** The current touch began while the controls were hidden. */
   #isRevealingControls = false;
+  /** The first click of what may become a double click has paused or resumed. */
+  #hasTapToggled = false;
   #isScrubbing = false;
   #renderedDelay = { delayMs: 0, timeMs: -Infinity };
   #lastInputMs = 0;
@@ -81,6 +84,12 @@ export class View implements Surface {
       const isLow = height < Math.min(COMPACT_HEIGHT_PX, (width * 9) / 16 + 1);
       this.#getElement("frame").classList.toggle("compact", isLow);
     }).observe(host);
+    // Captions and prompts stay above whatever lies over the picture.
+    const observer = new ResizeObserver((entries) => {
+      for (const { target } of entries)
+        this.#getElement("stage").style.setProperty(`--${target.id}`, `${target.clientHeight}px`);
+    });
+    for (const id of ["bars", "controls"]) observer.observe(this.#getElement(id));
   }
 
   renderStatus(status: PlayerStatus): void {
@@ -110,7 +119,9 @@ export class View implements Surface {
     const now = performance.now();
     const isPlaying = ["live", "rewind", "file"].includes(state) && !status.isPaused;
     const isInactive = isPlaying && now - this.#lastInputMs > INACTIVITY_TIMEOUT_MS;
-    this.#getElement("frame").classList.toggle("inactive", isInactive);
+    const { classList } = this.#getElement("frame");
+    classList.toggle("inactive", isInactive);
+    classList.toggle("overlaid", classList.contains("compact") || !!this.#host.popover);
     const wasAudible = this.#isAudible;
     this.#isAudible = isPlaying && this.sound.level > 0;
     updateMediaSession(this.#mediaActions, status, this.#isAudible && !wasAudible);
@@ -128,12 +139,12 @@ export class View implements Surface {
 
   #bindControls(): void {
     const listener = this.#listener;
-    const clickHandlers: Record<string, () => void> = {
+    const clickHandlers: Record<string, (event: MouseEvent) => void> = {
       pause: () => this.#togglePause(),
-      video: () => this.#handleTap(),
-      picture: () => this.#handleTap(),
+      video: (event) => this.#handleTap(event),
+      picture: (event) => this.#handleTap(event),
       unmute: () => this.sound.setMuted(false),
-      overlay: () => this.#status.isPaused && this.#handleTap(),
+      overlay: (event) => this.#status.isPaused && this.#handleTap(event),
       "captions-toggle": () => this.#toggleCaptions(),
       pip: () =>
         void togglePictureInPicture(this.video, (isNeeded) =>
@@ -157,7 +168,7 @@ export class View implements Surface {
     slider.onchange = () => {
       this.#isScrubbing = false;
       // The end of a live timeline moves on during a drag.
-      if (slider.valueAsNumber >= Number(slider.max)) listener.seekTo();
+      if (slider.valueAsNumber >= Number(slider.max)) this.#seekToEnd();
       else listener.seekTo((this.#status.timeline?.first ?? 0) + slider.valueAsNumber);
     };
     // A drag that is cancelled, or ends where it began, fires no change event.
@@ -173,6 +184,7 @@ export class View implements Surface {
     const frame = this.#getElement("frame");
     // Space would press a clicked button again. A click from the keyboard has no click count.
     frame.onclick = ({ detail, target }) => {
+      this.#lastInputMs = performance.now();
       if (detail > 0 && (target as Element).closest("button")) this.#focusFrame();
     };
     frame.onpointerdown = ({ pointerType }) => {
@@ -181,12 +193,17 @@ export class View implements Surface {
       );
       this.#isRevealingControls = pointerType === "touch" && !hasControls;
     };
-    frame.onkeydown = (event) => this.#handleKey(event);
-    for (const type of ["pointermove", "pointerdown", "keydown"])
-      frame.addEventListener(type, () => (this.#lastInputMs = performance.now()));
+    frame.onkeydown = (event) => this.handleKey(event);
+    // A tap reveals the controls only with its click, which would otherwise land on one of them.
+    for (const type of ["pointermove", "pointerdown"] as const)
+      frame.addEventListener(type, ({ pointerType }) => {
+        if (pointerType !== "touch" || !this.#isRevealingControls)
+          this.#lastInputMs = performance.now();
+      });
   }
 
-  #handleKey(event: KeyboardEvent): void {
+  handleKey(event: KeyboardEvent): void {
+    this.#lastInputMs = performance.now();
     const target = event.target as HTMLElement;
     const isNative =
       (target.localName === "select" && !/^[a-z]$/i.test(event.key)) ||
@@ -201,7 +218,7 @@ export class View implements Surface {
       arrowleft: () => this.#seekBy(-SEEK_STEP_SECONDS),
       arrowright: () => this.#seekBy(SEEK_STEP_SECONDS),
       home: () => this.#seekBy(-Infinity),
-      end: () => this.#listener.seekTo(),
+      end: () => this.#seekToEnd(),
     };
     const handler = handlers[event.key.toLowerCase()];
     if (!handler || isNative || event.ctrlKey || event.metaKey || event.altKey) return;
@@ -209,10 +226,13 @@ export class View implements Surface {
     handler();
   }
 
-  #handleTap(): void {
+  /** The second click of a double click undoes the first. */
+  #handleTap({ detail }: MouseEvent): void {
     const { isBlocked } = this.sound;
     if (isBlocked) this.sound.setMuted(false);
-    if (this.#status.isPaused || !(isBlocked || this.#isRevealingControls)) this.#togglePause();
+    if (detail !== 2)
+      this.#hasTapToggled = !!this.#status.isPaused || !(isBlocked || this.#isRevealingControls);
+    if (this.#hasTapToggled) this.#togglePause();
   }
 
   #toggleCaptions(): void {
@@ -232,6 +252,14 @@ export class View implements Surface {
     const { timeline } = this.#status;
     if (!timeline || (seconds > 0 && timeline.current >= timeline.last)) return;
     this.#listener.seekTo(Math.max(timeline.current + seconds, timeline.first));
+  }
+
+  /** An earlier show is paused at its end, since playback would continue with the next. */
+  #seekToEnd(): void {
+    const { timeline, shows = [] } = this.#status;
+    if (!timeline || timeline.first >= (shows.at(-1)?.first ?? 0)) return this.#listener.seekTo();
+    this.#listener.setPaused(true);
+    this.#listener.seekTo(Math.max(timeline.last - 1, timeline.first));
   }
 
   /** The delay is an upper bound, so it rises at once. */
@@ -254,7 +282,8 @@ export class View implements Surface {
     const { state, reason, warning, hasMedia, isAudioOnly, proof, timeline } = status;
     const [label, explanation] = describeStatus(status);
     const placeholder = status.isPaused ? "Press play to watch." : "Waiting for verified video.";
-    const detail = explanation ?? (hasMedia ? undefined : placeholder);
+    const progress = status.progress && describeProgress(status.progress);
+    const detail = explanation ?? progress ?? (hasMedia ? undefined : placeholder);
     this.#getElement("overlay").hidden = detail === undefined && !isAudioOnly;
     this.#setText("overlay-title", detail === undefined ? "Audio only" : label);
     this.#setText("overlay-detail", detail ?? "");
@@ -262,8 +291,9 @@ export class View implements Surface {
     this.#getElement("proof").hidden = state !== "compromised" || !proof;
     const isOver =
       state === "ended" || reason === "streamer_offline" || (state === "revoked" && !reason);
-    this.#getElement("replay").hidden = !isOver || !timeline;
-    this.#getElement("retry").hidden = reason !== "load_failed" && (state !== "error" || !!reason);
+    this.#getElement("replay").hidden = !isOver || !timeline || status.hasNoReplay === true;
+    this.#getElement("retry").hidden =
+      state !== "error" || ![undefined, "load_failed", "download_failed"].includes(reason);
   }
 
   #renderControls(status: PlayerStatus): void {

@@ -4,6 +4,7 @@ import path from "node:path";
 import { addCaptions } from "./support/captions";
 import { FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, IS_MSE_FORCED, testPlayer } from "./support/fixture";
+import { BLOCK_SOUND_SCRIPT } from "./support/player-page";
 import { DelayProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
@@ -15,15 +16,10 @@ describeSuite("phones", () => {
     async (fixture) => {
       const { cluster, player, openLink } = fixture;
       const { page } = player;
-      // Automation counts as a gesture, so the script applies a phone's policy.
-      await page.addInitScript(`{
-      Object.defineProperty(document, "fullscreenEnabled", { value: false });
-      const { play } = HTMLMediaElement.prototype;
-      HTMLMediaElement.prototype.play = function () {
-        return this.muted ? play.call(this) : Promise.reject(new DOMException("", "NotAllowedError"));
-      };
-      addEventListener("click", () => (HTMLMediaElement.prototype.play = play), true);
-    }`);
+      await page.addInitScript(BLOCK_SOUND_SCRIPT);
+      await page.addInitScript(
+        `Object.defineProperty(document, "fullscreenEnabled", { value: false })`,
+      );
       await openLink((await cluster.startBroadcast()).link);
       await page.locator("#unmute").waitFor();
       await player.waitForFrames();
@@ -39,9 +35,10 @@ describeSuite("phones", () => {
       await page.tap("#fullscreen");
       assert.deepEqual(await element.boundingBox(), { x: 0, y: 0, ...PHONE.viewport });
       assert.ok(await page.locator("#badge").isVisible());
-      const readOpacity = () =>
-        page.locator("#bars").evaluate((bars) => getComputedStyle(bars).opacity);
-      await waitUntil("hidden bars", async () => (await readOpacity()) === "0");
+      const readOpacity = (id: string) =>
+        page.locator(id).evaluate((element) => getComputedStyle(element).opacity);
+      await waitUntil("hidden controls", async () => (await readOpacity("#controls")) === "0");
+      assert.equal(await readOpacity("#bars"), "1");
       await page.tap("#stage");
       await player.waitForFrames({ count: 1 });
       await page.tap("#fullscreen");

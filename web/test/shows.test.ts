@@ -144,6 +144,8 @@ describeSuite("shows", () => {
     await openLink(await runShow());
     await player.page.getByRole("button", { name: "Replay" }).click();
     await player.waitForNotice(/^Nothing to replay/);
+    await player.waitForState("ended");
+    assert.ok(await player.page.locator("#replay").isHidden());
     await runShow(await cluster.encodeClip({ seconds: 6 }));
     await runShow();
     await player.page.reload();

@@ -11,6 +11,7 @@ use wasm_bindgen::prelude::*;
 
 use crate::media::{Decoding, MediaStream};
 use crate::output::{FileSection, Gap, VerifiedFile};
+use crate::progress::{ObservedReader, ReadListener};
 use crate::record_store;
 
 /// Each has its playback time in seconds.
@@ -19,17 +20,18 @@ struct Events {
     captions: Vec<(f64, String)>,
 }
 
-/// Verifies `file` against the channel that it names, and the revocations that this browser knows.
+/// Verifies `file` against the channel that it names, and the revocations that this browser knows. It
+/// checks the signatures in two passes.
 #[wasm_bindgen(js_name = verifyFile, unchecked_return_type = "VerifiedFile")]
-pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
+pub fn verify_file(mut file: Vec<u8>, listener: &ReadListener) -> Result<JsValue, JsError> {
     if file.starts_with(PROOF_FILE_MAGIC) {
         return Err(JsError::new(
             "it is a conflict proof, which `gust verify` checks",
         ));
     }
     let is_clip = is_mp4(&file);
-    let channel = read_claimed_channel(open_file(&file)?)?;
-    let (mut contents, mut events) = read_events(open_file(&file)?, channel)?;
+    let channel = read_claimed_channel(open_file(&file, listener)?)?;
+    let (mut contents, mut events) = read_events(open_file(&file, listener)?, channel)?;
     for record in record_store::load_control(channel).to_records() {
         contents.control.apply_record(&record)?;
     }
@@ -37,15 +39,16 @@ pub fn verify_file(mut file: Vec<u8>) -> Result<JsValue, JsError> {
         // The part that is cut off may hold the vouch for the previous segment, so its statements stay.
         file.truncate(length as usize);
         contents.segments.pop();
-        (_, events) = read_events(open_file(&file)?, channel)?;
+        (_, events) = read_events(open_file(&file, listener)?, channel)?;
     }
     contents.check_trust()?;
+    let mut reader = ObservedReader::new(&file, listener);
     let movie = if is_clip {
-        let clip = verify_clip(&mut Cursor::new(&file), channel)?;
+        let clip = verify_clip(&mut reader, channel)?;
         split_movie(file, &clip)
     } else {
         let (mut movie, mut scratch) = (Cursor::new(Vec::new()), Cursor::new(Vec::new()));
-        match write_clip(&file[..], channel, &[], &mut movie, &mut scratch) {
+        match write_clip(reader, channel, &[], &mut movie, &mut scratch) {
             Ok(clip) => split_movie(movie.into_inner(), &clip),
             Err(ClipError::Media(error)) => Err(error),
             Err(error) => return Err(error.into()),
@@ -85,10 +88,14 @@ fn split_movie(mut file: Vec<u8>, clip: &Clip) -> Result<(Vec<u8>, Vec<FileSecti
 }
 
 /// Returns the recording that `file` is or holds.
-fn open_file(file: &[u8]) -> Result<Box<dyn Read + '_>, ClipError> {
+fn open_file<'a>(
+    file: &'a [u8],
+    listener: &'a ReadListener,
+) -> Result<Box<dyn Read + 'a>, ClipError> {
+    let reader = ObservedReader::new(file, listener);
     Ok(match is_mp4(file) {
-        true => Box::new(BufReader::new(open_recording(Cursor::new(file))?)),
-        false => Box::new(file),
+        true => Box::new(BufReader::new(open_recording(reader)?)),
+        false => Box::new(reader),
     })
 }
 

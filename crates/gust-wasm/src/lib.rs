@@ -5,6 +5,7 @@ mod listing;
 mod media;
 mod output;
 mod peer_cache;
+mod progress;
 mod record_store;
 mod relay_sources;
 mod remote_recording;
@@ -329,6 +330,11 @@ impl BrowserViewer {
             broadcast_start: range.broadcast_sequence,
             has_ended: range.has_ended,
         });
+        // An end marker closes its show before the record does.
+        let get_head = |range: Range| (range.broadcast_start, range.has_ended);
+        if range.is_some() && range.map(get_head) != self.range.map(get_head) {
+            self.update_shows();
+        }
         self.range = range.or(self.range);
         let reason = match (self.viewer.state(), self.viewer.stall_reason()) {
             // The viewer knows only that no frame is displayed.
@@ -359,6 +365,9 @@ impl BrowserViewer {
             state => state,
         };
         let profile = self.viewer.profile();
+        if let Some((serial, sequence)) = self.viewer.get_profile_origin() {
+            self.shows.record_title(serial, sequence, profile.title());
+        }
         serde_wasm_bindgen::to_value(&SessionStatus {
             state: state.as_str(),
             reason: if self.is_video {
@@ -373,6 +382,7 @@ impl BrowserViewer {
             round_trip_ms: (self.viewer.source_round_trip()).map(|time| time.as_millis() as u64),
             range: self.range,
             shows: self.shows.list_spans(self.range, profile.title()),
+            has_show_records: self.range.is_some_and(|range| self.shows.has_head(range)),
             passed_sequence: self.passed.map(|(sequence, _)| sequence),
             renditions: self.rendition_names.clone(),
             is_seeking: self.seek.is_some(),
@@ -417,7 +427,7 @@ impl BrowserViewer {
 
     fn update_shows(&mut self) {
         if let Some(shows) = self.viewer.list_shows() {
-            self.shows = ShowList::new(shows);
+            self.shows.replace_shows(shows);
         }
     }
 
@@ -484,6 +494,7 @@ impl BrowserViewer {
             ViewerEvent::State(ViewerState::Compromised) => self.withdraw_raid(u64::MAX),
             ViewerEvent::Revocation(record) => {
                 self.withdraw_raid(record.version());
+                self.shows.revoke_titles(record.version());
                 self.update_shows();
                 record_store::save_record(self.link.channel, &record)
             }

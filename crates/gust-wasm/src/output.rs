@@ -191,6 +191,8 @@ pub struct SessionStatus {
     pub range: Option<Range>,
     /// The retained shows, oldest first.
     pub shows: Vec<ShowSpan>,
+    /// `shows` rests on the channel's records, and not only on its newest header.
+    pub has_show_records: bool,
     /// The highest sequence that the session has played or skipped.
     pub passed_sequence: Option<u64>,
     /// The names of the stream's qualities, highest first.
@@ -216,7 +218,7 @@ pub struct Range {
 pub struct ShowSpan {
     pub first: u64,
     pub last: u64,
-    /// The title in its signed record.
+    /// The last title that the session has seen for it, or else the one in its signed record.
     pub title: Option<String>,
     /// Only revoked keys signed its records. The streamer may have vouched for its video.
     pub is_revoked: bool,

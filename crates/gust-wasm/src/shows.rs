@@ -8,9 +8,23 @@ use crate::output::{Range, ShowSpan};
 /// The relays' default retention, assumed unless one reports its oldest segment.
 const RETENTION_SECONDS: u64 = 7200;
 
-/// The shows of one channel, oldest first.
+/// Most titles that are remembered. The oldest makes room.
+const MAX_TITLE_COUNT: usize = 64;
+
+/// The shows of one channel.
 #[derive(Default)]
-pub struct ShowList(Vec<Show>);
+pub struct ShowList {
+    /// Oldest first.
+    shows: Vec<Show>,
+    /// The titles of the profiles, in the order seen. A show's record keeps the title with which it began.
+    titles: Vec<Title>,
+}
+
+struct Title {
+    serial: u64,
+    sequence: u64,
+    text: Option<String>,
+}
 
 /// One run of a publisher, or the newest broadcast if that has no record yet.
 struct Run {
@@ -22,9 +36,33 @@ struct Run {
 
 impl ShowList {
     /// `shows` are newest first.
-    pub fn new(mut shows: Vec<Show>) -> Self {
+    pub fn replace_shows(&mut self, mut shows: Vec<Show>) {
         shows.reverse();
-        Self(shows)
+        self.shows = shows;
+    }
+
+    /// Records the title of the profile that the key with `serial` signed at `sequence`.
+    pub fn record_title(&mut self, serial: u64, sequence: u64, text: Option<&str>) {
+        self.titles.retain(|title| title.sequence != sequence);
+        if self.titles.len() == MAX_TITLE_COUNT {
+            self.titles.remove(0);
+        }
+        let text = text.map(Into::into);
+        self.titles.push(Title {
+            serial,
+            sequence,
+            text,
+        });
+    }
+
+    /// Forgets the titles of the keys below `floor`.
+    pub fn revoke_titles(&mut self, floor: u64) {
+        self.titles.retain(|title| title.serial >= floor);
+    }
+
+    /// Returns whether a record states the broadcast of the newest header. Those of earlier shows come with it.
+    pub fn has_head(&self, range: Range) -> bool {
+        self.shows.iter().any(|show| has_head(show, range))
     }
 
     /// Returns the retained shows, oldest first. `range` has the newest header, and `title` is the profile's.
@@ -60,9 +98,14 @@ impl ShowList {
             .map_or(newest.saturating_sub(RETENTION_SECONDS), |range| {
                 range.first
             });
-        let spans = runs.into_iter().map(|run| ShowSpan {
-            first: run.span.first.max(oldest),
-            ..run.span
+        let spans = runs.into_iter().map(|Run { span, .. }| {
+            let is_within = |title: &&Title| (span.first..=span.last).contains(&title.sequence);
+            let newest = (self.titles.iter().filter(is_within)).max_by_key(|title| title.sequence);
+            ShowSpan {
+                first: span.first.max(oldest),
+                title: newest.map_or(span.title, |title| title.text.clone()),
+                ..span
+            }
         });
         spans.filter(|span| span.first <= span.last).collect()
     }
@@ -79,11 +122,11 @@ impl ShowList {
     }
 
     fn iter_broadcasts(&self) -> impl Iterator<Item = &MergedBroadcast> {
-        self.0.iter().flat_map(Show::broadcasts)
+        self.shows.iter().flat_map(Show::broadcasts)
     }
 
     fn list_runs(&self, range: Option<Range>, title: Option<&str>) -> Vec<Run> {
-        let mut runs = Vec::from_iter(self.0.iter().map(|show| {
+        let mut runs = Vec::from_iter(self.shows.iter().map(|show| {
             let first = show.id().first_sequence;
             let mut broadcasts = show.broadcasts().iter();
             Run {
@@ -100,14 +143,7 @@ impl ShowList {
         let Some(range) = range else {
             return runs;
         };
-        let has_head = |show: &Show| {
-            let mut starts = show
-                .broadcasts()
-                .iter()
-                .map(|known| known.id().first_sequence);
-            starts.any(|first| first == range.broadcast_start)
-        };
-        if let Some(index) = self.0.iter().position(has_head) {
+        if let Some(index) = self.shows.iter().position(|show| has_head(show, range)) {
             runs[index].span.last = runs[index].span.last.max(range.last);
         } else if (runs.last()).is_none_or(|run| run.span.first < range.broadcast_start) {
             let span = ShowSpan {
@@ -125,4 +161,8 @@ impl ShowList {
         }
         runs
     }
+}
+
+fn has_head(show: &Show, range: Range) -> bool {
+    (show.broadcasts().iter()).any(|known| known.id().first_sequence == range.broadcast_start)
 }

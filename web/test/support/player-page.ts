@@ -19,6 +19,15 @@ const MAX_MEDIA_INTERVAL_MS = 700;
 /** A player skips to live at most this long after a stall, and may do so just before it is recorded. */
 const SKIP_DELAY_MS = { min: -1000, max: 5000 };
 
+/** Applies the autoplay policy of a first visit, since automation counts as a gesture. */
+export const BLOCK_SOUND_SCRIPT = `{
+  const { play } = HTMLMediaElement.prototype;
+  HTMLMediaElement.prototype.play = function () {
+    return this.muted ? play.call(this) : Promise.reject(new DOMException("", "NotAllowedError"));
+  };
+  addEventListener("click", () => (HTMLMediaElement.prototype.play = play), true);
+}`;
+
 export type BrowserName = "chromium" | "firefox";
 
 export function launchBrowser(name: BrowserName = "chromium"): Promise<Browser> {

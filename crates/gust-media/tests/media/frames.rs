@@ -107,6 +107,10 @@ fn decoders_get_exactly_the_encoders_frames_and_times() {
 /// `#` and two bytes in hexadecimal are a control code, which is sent twice, `~` is half a second without
 /// data, and `_` is a space.
 fn decode_captions(script: &str) -> Vec<Option<String>> {
+    decode_captions_before(script, &[])
+}
+
+fn decode_captions_before(script: &str, further_fragments: &[Fragment]) -> Vec<Option<String>> {
     let pairs: Vec<[u8; 2]> = (script.split_whitespace())
         .flat_map(|item| match item.strip_prefix('#') {
             Some(code) => vec![u16::from_str_radix(code, 16).unwrap().to_be_bytes(); 2],
@@ -133,7 +137,7 @@ fn decode_captions(script: &str) -> Vec<Option<String>> {
             .into();
     }
     let mut decoder = CaptionDecoder::default();
-    let mut texts: Vec<_> = (assemble_fragments(tags).iter())
+    let mut texts: Vec<_> = (assemble_fragments(tags).iter().chain(further_fragments))
         .map(|fragment| decoder.push_fragment(fragment))
         .collect();
     texts.dedup();
@@ -156,6 +160,15 @@ fn pop_on_captions_appear_whole_and_only_from_the_first_channel() {
         texts.iter().map(Option::as_deref).collect::<Vec<_>>(),
         expected
     );
+}
+
+#[test]
+fn a_switch_to_audio_erases_the_caption() {
+    let audio = assemble_fragments(read_tags(&encode_clip("-vn")));
+    let continuation = audio.last().filter(|last| !last.is_discontinuity).unwrap();
+    let texts =
+        decode_captions_before("#1420 #1470 last #142f", std::slice::from_ref(continuation));
+    assert_eq!(texts, [None, Some("last".into()), Some(String::new())]);
 }
 
 #[test]

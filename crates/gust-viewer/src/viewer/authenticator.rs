@@ -2,8 +2,8 @@
 //! both on to the relays.
 
 use gust_log::{
-    ChannelControl, ChannelProfile, ChannelVerifier, ControlRecord, Part, Rejection, SignedHeader,
-    VerifiedHeader, VerifiedPart,
+    ChannelControl, ChannelProfile, ChannelVerifier, ControlRecord, Part, Rejection, SessionRecord,
+    SignedHeader, VerifiedHeader, VerifiedPart,
 };
 use gust_wire::{ConnectionId, Instant};
 
@@ -82,6 +82,12 @@ impl Authenticator {
             true => self.control.profile(),
             false => ChannelProfile::default(),
         }
+    }
+
+    pub fn get_profile_origin(&self) -> Option<(u64, u64)> {
+        (self.control.profile_record())
+            .filter(|record| self.is_profile_allowed && !self.control.is_revoked(record.serial()))
+            .map(|record| (record.serial(), record.sequence()))
     }
 
     fn check_profile_key(&mut self) -> bool {

@@ -304,6 +304,11 @@ impl Viewer {
         (self.session.as_ref()).map_or_else(ChannelProfile::default, Session::get_profile)
     }
 
+    /// Returns the serial of the key that signed [`Self::profile`], and the sequence at which it did.
+    pub fn get_profile_origin(&self) -> Option<(u64, u64)> {
+        self.session.as_ref()?.get_profile_origin()
+    }
+
     /// Returns why no live video plays, once that is known.
     pub fn stall_reason(&self) -> Option<StallReason> {
         self.session.as_ref()?.diagnosis().reason()

@@ -189,6 +189,10 @@ impl Session {
         self.authenticator.get_profile()
     }
 
+    pub fn get_profile_origin(&self) -> Option<(u64, u64)> {
+        self.authenticator.get_profile_origin()
+    }
+
     /// Returns whether the gate allows the keys of all live parts that could be released next.
     fn may_play(&self) -> bool {
         let gate = self.authenticator.gate();

@@ -30,7 +30,8 @@ impl CaptionDecoder {
     /// Takes the next fragment. Returns the lines on screen at its end, or `None` until the stream has
     /// carried a caption.
     pub fn push_fragment(&mut self, fragment: &Fragment) -> Option<String> {
-        if fragment.is_discontinuity {
+        // Captions travel in the pictures, so nothing would erase the last one of a stream that has lost its video.
+        if fragment.is_discontinuity || fragment.init.video.is_none() {
             (self.screen, self.pending) = Default::default();
         }
         if let Some((run, track)) = fragment.video.as_ref().zip(fragment.init.video.as_ref()) {

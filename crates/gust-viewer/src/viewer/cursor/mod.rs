@@ -477,8 +477,8 @@ impl Cursor {
         let needs_poll = match timeline.playback() {
             Playback::Lossless | Playback::Streamed => is_silent,
             Playback::Reported => {
-                is_silent
-                    || (timeline.last_header()).is_some_and(|last| self.catalog.lacks_record(last))
+                let headers = [timeline.last_header(), self.catalog.find_head()];
+                is_silent || (headers.into_iter().flatten()).any(|it| self.catalog.lacks_record(it))
             }
             Playback::Paced => self.create_entry().find_missed_end(now, timeline).is_some(),
         };
