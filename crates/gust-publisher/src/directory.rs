@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, Denial, PublicKey, Rejection, RelayId, Signed,
-    count_domains,
+    Advertisement, ChannelId, ControlRecord, Denial, LeaseStanding, PublicKey, Rejection, RelayId,
+    RelayLease, Signed, count_domains,
 };
 use gust_wire::{StorageOrder, merge_relays};
 
 /// Entries kept of the random sample.
 const MAX_SAMPLE_LENGTH: usize = 24;
+/// After this many answers in a row omit a relay, its lease is requested. One liar causes no request.
+const MIN_OMISSION_COUNT: u32 = 2;
 
 /// Verified roster entries, merged from several relays. A relay can omit entries but cannot forge
 /// a rank, so one honest answer yields the true order.
@@ -20,6 +22,8 @@ pub(crate) struct Directory {
     order: StorageOrder,
     sample: Vec<Advertisement>,
     denials: BTreeMap<PublicKey, Signed<Denial>>,
+    /// The relays that the latest answers have omitted, each with the number of those answers.
+    omission_counts: BTreeMap<RelayId, u32>,
 }
 
 impl Directory {
@@ -29,6 +33,7 @@ impl Directory {
             authorities,
             sample: Vec::new(),
             denials: BTreeMap::new(),
+            omission_counts: BTreeMap::new(),
         }
     }
 
@@ -58,6 +63,43 @@ impl Directory {
     /// Verifies `relays` and ranks them in the storage order.
     pub fn extend_order(&mut self, relays: Vec<Advertisement>) -> Result<(), Rejection> {
         self.order.add_relays(self.remove_denied(relays))
+    }
+
+    /// Counts the relays that `answer` omits, among as many of the first ranks, or among all unless it `is_truncated`.
+    pub fn record_omissions(&mut self, answer: &[Advertisement], is_truncated: bool) {
+        let rank_count = if is_truncated {
+            answer.len()
+        } else {
+            usize::MAX
+        };
+        for id in self.order.iter().take(rank_count).map(|relay| relay.id()) {
+            *self.omission_counts.entry(id).or_default() += 1;
+        }
+        let has_id = |relays: &[Advertisement], id| relays.iter().any(|relay| relay.id() == id);
+        (self.omission_counts).retain(|&id, _| has_id(&self.order, id) && !has_id(answer, id));
+    }
+
+    /// Returns the relays that may have departed, and restarts their counts.
+    pub fn take_omitted(&mut self) -> Vec<RelayId> {
+        let counts = self.omission_counts.iter_mut();
+        let omitted = counts.filter(|(_, count)| **count >= MIN_OMISSION_COUNT);
+        Vec::from_iter(omitted.map(|(&id, count)| {
+            *count = 0;
+            id
+        }))
+    }
+
+    /// Forgets an omitted relay if `lease` is its departure. Omissions alone could be lies, and take minutes to count.
+    pub fn apply_lease(&mut self, lease: &Signed<RelayLease>) -> Result<(), Rejection> {
+        if lease.standing == LeaseStanding::Departed
+            && self.omission_counts.contains_key(&lease.relay)
+        {
+            lease.verify_signature(lease.relay)?;
+            self.omission_counts.remove(&lease.relay);
+            self.order.remove_relay(lease.relay);
+            self.sample.retain(|relay| relay.id() != lease.relay);
+        }
+        Ok(())
     }
 
     /// Verifies `relays` and adds them to the sample, displacing its oldest entries.

@@ -297,6 +297,14 @@ impl Discovery {
                 ..
             } => {
                 self.max_answer_length = self.max_answer_length.max(relays.len());
+                if self.is_confirmed && is_synchronized {
+                    let lengths = [
+                        SHORT_QUERY_LENGTH,
+                        LONG_QUERY_LENGTH,
+                        MAX_RELAYS_PER_MESSAGE,
+                    ];
+                    (self.directory).record_omissions(&relays, lengths.contains(&relays.len()));
+                }
                 if self.directory.extend_order(relays).is_err() {
                     return self.lookups.fail_request(now, index, outbox);
                 }

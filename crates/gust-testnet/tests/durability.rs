@@ -918,3 +918,64 @@ fn uploading_a_full_directory_of_spread_files_again_neither_pauses_nor_drops_vid
     assert!(files.len() > 30);
     assert!((files.iter()).all(|file| saved_sequences.contains(&file.sequence)));
 }
+
+impl Setup {
+    /// Signs the departure of the relays with `indices`, and stops them once they have handed their video over.
+    fn remove_relays(&mut self, indices: std::ops::Range<usize>) {
+        for index in indices {
+            let key = self.network.get_relay_host(index).settings.key.clone();
+            let lease = gust_log::RelayLease::sign_departure(&key, self.network.now().unix_ms);
+            let probe = self.network.connect_probe(index);
+            let record = gust_log::ControlRecord::Lease(lease);
+            (self.network).send_message(probe, gust_wire::ControlMessage::Submit(record));
+            self.network.run_for_seconds(5);
+            self.network.kill_process(index);
+        }
+    }
+}
+
+#[test]
+fn show_is_spread_on_the_relays_that_remain_after_others_have_left() {
+    for (relay_count, added_count, departure_count) in [(5, 0, 2), (12, 12, 12)] {
+        let mut setup = Setup::start(relay_count, 30);
+        let publisher = setup.network.start_publisher(&setup.identity);
+        setup.network.run_for_seconds(5);
+        for _ in 0..added_count {
+            setup.network.add_relay();
+        }
+        setup.network.run_for_seconds(35);
+        setup.remove_relays(0..departure_count);
+        setup.network.run_for_seconds(70);
+        assert_eq!(
+            setup.wait_for_exit(publisher).result,
+            Ok(()),
+            "{relay_count}"
+        );
+    }
+}
+
+#[test]
+fn finishing_run_spreads_a_show_on_the_relays_that_remain() {
+    let mut setup = Setup::start(5, 31);
+    setup.set_quotas(3, 0);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.run_for_seconds(10);
+    assert!(matches!(
+        setup.wait_for_exit(publisher).result,
+        Err(PublishError::NotSpread { .. })
+    ));
+    for index in setup.order[3..].to_vec() {
+        setup.remove_relays(index..index + 1);
+    }
+    let finishing = setup.restart_publisher(publisher);
+    assert_eq!(setup.wait_for_exit(finishing).result, Ok(()));
+    assert_eq!(setup.network.get_client(finishing).list_parts(), []);
+}
+
+/// The publisher gets the same messages as from a healthy network of four relays.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_first_run_exits_0_among_colluders_that_hide_the_network() {
+    let (mut setup, publisher) = start_among_colluders(17, DEFAULT_MAX_SPOOL_BYTES);
+    assert_ne!(setup.wait_for_exit(publisher).result, Ok(()), "known issue");
+}

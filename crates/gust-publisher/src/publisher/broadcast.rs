@@ -78,6 +78,10 @@ impl Publisher {
                     result: Ok(()),
                 };
                 self.registration.set_clock(plan.clock);
+                // Only a quorum shows that the relays which the order lacks have left.
+                if self.homes.redundancy().has_unlisted_relays() && !self.spool.is_empty() {
+                    self.registration.repeat_registrations(now.instant);
+                }
             }
             return;
         }

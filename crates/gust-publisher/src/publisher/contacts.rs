@@ -1,6 +1,7 @@
 //! What a publisher knows about the network's relays, for share links and the peer cache.
 
-use gust_wire::{Contact, MAX_CONTACT_COUNT};
+use gust_log::ChannelId;
+use gust_wire::{Contact, ControlMessage, Instant, MAX_CONTACT_COUNT};
 
 use super::Publisher;
 use crate::AnsweringRelay;
@@ -19,6 +20,22 @@ impl Publisher {
             }
         }
         relays
+    }
+
+    /// Asks a home for the leases of the relays that answers omit. Departed ones must not count as possible holders.
+    pub(super) fn request_omitted_leases(&mut self, now: Instant) {
+        let omitted = self.discovery.directory.take_omitted();
+        let homes = Vec::from_iter(
+            self.homes
+                .iter_responsive(now)
+                .filter(|_| !omitted.is_empty()),
+        );
+        if let Some(home) = self.rng.choice(homes) {
+            for relay in omitted {
+                let request = ControlMessage::GetChannel(ChannelId(relay.0));
+                self.output.outbox.send_control(home.connection, request);
+            }
+        }
     }
 
     /// Returns the relays for the next run's state.

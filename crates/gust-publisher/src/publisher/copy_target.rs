@@ -51,6 +51,10 @@ impl Redundancy {
         }
     }
 
+    pub fn has_unlisted_relays(self) -> bool {
+        self.unlisted_count > 0
+    }
+
     pub fn uses_shards(self) -> bool {
         self.uses_wide_storage && self.storing_count >= SHARD_COUNT
     }

@@ -413,6 +413,7 @@ impl Publisher {
             (self.spool).set_time(clock.to_unix_ms(now), self.last_call.unix_ms);
         }
         self.count_waiting_receipts(now, None);
+        self.request_omitted_leases(now);
         if let Phase::Saving { ended_at, .. } = self.phase {
             // A segment that cannot be saved must not hold up the shards of the others.
             if self.spool.unsaved_count() == self.spool.count_undecided()

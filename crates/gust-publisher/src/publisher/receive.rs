@@ -355,6 +355,9 @@ impl Publisher {
             self.homes
                 .remove_relay(now, denial.subject.into(), &mut self.output.outbox);
         }
+        if let ControlRecord::Lease(lease) = record {
+            self.discovery.directory.apply_lease(lease)?;
+        }
         if let ControlRecord::Advertisement(relay) = record {
             self.discovery.directory.extend_order(vec![relay.clone()])?;
             self.request_tick(now);

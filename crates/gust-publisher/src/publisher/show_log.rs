@@ -167,7 +167,10 @@ impl ShowLog {
             .collect();
         let settled = stored.journal.iter_records().filter(|record| {
             let sequences = record.broadcast.compute_sequences(&record.progress);
-            (stored.spread_files.iter()).any(|file| sequences.contains(&file.sequence))
+            let spooled = (stored.segments.iter()).map(|segment| segment.last.position.sequence);
+            (stored.spread_files.iter().map(|file| file.sequence))
+                .chain(spooled)
+                .any(|sequence| sequences.contains(&sequence))
                 && (entries.iter()).all(|entry| entry.content.broadcast != record.broadcast)
         });
         Self {

@@ -243,3 +243,9 @@ fn a_restart_reports_a_segment_with_a_part_that_was_sent_and_not_spooled() {
     assert!(check_restart_saves_open_segment(false));
     assert!(!check_restart_saves_open_segment(true));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_kill_on_a_slow_disk_costs_the_open_segment() {
+    assert!(check_restart_saves_open_segment(true), "known issue");
+}

@@ -100,6 +100,45 @@ fn stopped_output_is_confirmed_after_a_wait_and_a_restart_but_not_after_a_takeov
 }
 
 #[test]
+fn stopped_file_is_unconfirmed_if_its_application_has_not_read_three_seconds_of_parts() {
+    for (is_rewind, unread_seconds) in [(false, 1), (false, 8), (true, 8)] {
+        let mut channel = Channel::start(0);
+        let first_sequence = channel.get_sequence();
+        let publisher = channel.start_show();
+        channel.run_for_seconds(10);
+        let mut start = StartAt::Live;
+        if is_rewind {
+            channel.finish_show(publisher, 0);
+            start = StartAt::Sequence(first_sequence);
+        }
+        let (mut config, id) = (channel.configure_viewer(), channel.id);
+        config.playback = Playback::Lossless;
+        let is_confirmed = channel.run_task(async move {
+            let mut watcher = Watcher::new(config).unwrap();
+            watcher.watch(id, start);
+            // Like a slow write, a pause holds the parts back. One resumption releases all, and one of them is read.
+            for _ in 0..2 {
+                watcher.set_paused(false);
+                while !matches!(watcher.next_event().await, ViewerEvent::Play(_)) {}
+                watcher.set_paused(true);
+                let mut timer = pin!(gust_transport::sleep(unread_seconds * SECOND / 2));
+                while let Either::Right(_) =
+                    select(timer.as_mut(), pin!(watcher.next_event())).await
+                {}
+            }
+            watcher.set_paused(false);
+            while !matches!(watcher.next_event().await, ViewerEvent::Play(_)) {}
+            watcher.stop_output().await
+        });
+        assert_eq!(
+            is_confirmed,
+            unread_seconds < 3,
+            "{is_rewind} {unread_seconds}"
+        );
+    }
+}
+
+#[test]
 fn file_exits_4_after_a_short_wait_in_a_minority() {
     let mut channel = Channel::start(0);
     let zone = partition_minority(&mut channel);

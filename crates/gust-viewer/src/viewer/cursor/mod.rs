@@ -311,9 +311,14 @@ impl Cursor {
     ) {
         let is_at_hole = (self.wait.as_ref())
             .is_some_and(|wait| wait.is_blocking() && wait.hole.reason.is_failure());
-        let is_behind = timeline.next_position().is_some_and(|next| {
+        // The parts that the application has not read never reach the output.
+        let unread = (context.events.find_unread_play()).map(|play| play.part.header.position);
+        let is_behind = unread.or(timeline.next_position()).is_some_and(|next| {
             let first = Position::new(next.sequence + MAX_STOP_LAG_SEQUENCES, 0);
             self.catalog.find_published(first).is_some()
+                || timeline
+                    .last_header()
+                    .is_some_and(|last| last.position >= first)
         });
         let is_file = timeline.playback() == Playback::Lossless;
         if is_at_hole || is_file && (is_behind || control.is_compromised()) {
