@@ -964,7 +964,8 @@ fn finishing_run_spreads_a_show_on_the_relays_that_remain() {
         setup.wait_for_exit(publisher).result,
         Err(PublishError::NotSpread { .. })
     ));
-    for index in setup.order[3..].to_vec() {
+    for rank in 3..5 {
+        let index = setup.order[rank];
         setup.remove_relays(index..index + 1);
     }
     let finishing = setup.restart_publisher(publisher);

@@ -278,7 +278,7 @@ impl<'a> ChannelLog<'a> {
     }
 
     /// Returns whether `segment` outlasts a vouch for the run at `winner_index`: the identity key's encoder signed it after
-    /// all that the winner saved, in a broadcast that began before the winner's or against an exported key.
+    /// all that the winner saved, in a broadcast that began before the winner's overlapping one or against an exported key.
     pub fn is_kept_tail(&self, segment: &Segment, winner_index: usize) -> bool {
         let get_start = |segment: &Segment| segment.parts[0].1.header.broadcast.first_sequence;
         let is_exported = self.get_run(winner_index).key_kind != KeyKind::Identity;
@@ -289,7 +289,9 @@ impl<'a> ChannelLog<'a> {
             && vouched.peek().is_some()
             && vouched.all(|own| {
                 own.sequence < segment.sequence
-                    && (is_exported || get_start(segment) < get_start(own))
+                    && (is_exported
+                        || get_start(segment) < get_start(own)
+                        || own.sequence < get_start(segment))
             })
     }
 
