@@ -5,4 +5,4 @@
 - **Cause:** it required acknowledgements from two relays of the network file.
 - **Fix:** it asks 16 random relays of the local relay's roster, and the network file's only if that gives none.
 - **Test:** `relay_leaves_although_no_bootstrap_relay_runs`.
-- **Related:** a relay that is denied or withholds a channel said that too few others hold it, although it cannot count them. It now says that.
+- **Related:** [a leaving relay that withheld a channel counted no copies](bug-leave-denies-copies-of-withheld-channel.md).

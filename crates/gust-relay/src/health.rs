@@ -52,6 +52,10 @@ pub(super) enum Problem {
     )]
     StateLost,
     #[error(
+        "most of the first 20 relays of some channels lapsed together, so it cannot confirm their shows for four hours; bring those relays back, or have the authority deny those that are gone"
+    )]
+    RanksLost,
+    #[error(
         "most of its neighbours do not answer, so saves and reads may fail; look for a partition or an outage"
     )]
     NeighboursSilent,
@@ -103,7 +107,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::Denied,
         Self::Expired,
         Self::Leaving,
@@ -114,6 +118,7 @@ impl Problem {
         Self::Synchronizing,
         Self::Minority,
         Self::StateLost,
+        Self::RanksLost,
         Self::NeighboursSilent,
         Self::ClockWrong,
         Self::StorageFull,
@@ -143,6 +148,7 @@ impl Problem {
             Self::Synchronizing => "synchronizing",
             Self::Minority => "minority",
             Self::StateLost => "state_lost",
+            Self::RanksLost => "ranks_lost",
             Self::NeighboursSilent => "neighbours_silent",
             Self::ClockWrong => "clock_wrong",
             Self::StorageFull => "storage_full",
@@ -208,6 +214,7 @@ pub(super) struct HealthFacts {
     pub lacks_address: bool,
     pub is_in_minority: bool,
     pub has_lost_state: bool,
+    pub has_lost_ranks: bool,
     pub has_marker_write_failed: bool,
     pub has_duplicate_key: bool,
     pub is_certificate_superseded: bool,
@@ -253,6 +260,7 @@ impl HealthFacts {
             Problem::Draining => self.is_draining,
             Problem::Minority => is_without_quorum && !self.has_lost_state,
             Problem::StateLost => is_without_quorum && self.has_lost_state,
+            Problem::RanksLost => is_member && self.has_lost_ranks,
             Problem::NeighboursSilent => {
                 is_member
                     && self.has_silent_majority

@@ -76,7 +76,7 @@ pub(crate) fn format_handover(handover: &Handover) -> String {
         (
             PROHIBITED_LABEL,
             &handover.prohibited_channels,
-            "too few other relays are known to hold a copy: a denial or a missing grant forbids making one, and a relay that is denied or has channels.withhold_blocked cannot count them",
+            "too few other relays confirm that they hold a copy, and a denial of the channel or of this relay, a missing grant or channels.withhold_blocked forbids making one",
         ),
     ];
     let format_line = |(label, channels, cause): (&str, &Vec<ChannelId>, &str)| {

@@ -77,6 +77,11 @@ pub enum RelayError {
         problem: String,
         id: RelayId,
     },
+    #[error(
+        "the data directory {} holds shows of another network; restore that network's file, or set data_directory to an empty directory",
+        .0.display()
+    )]
+    OtherNetwork(PathBuf),
     #[error("cannot use the PEM file {}: {problem}", path.display())]
     Pem { path: PathBuf, problem: String },
     #[error(transparent)]
@@ -210,11 +215,15 @@ impl<N: RelayNode> RunningRelay<N> {
             seeded_contacts,
             record_observer,
         } = environment;
+        let broadcasts = broadcast_store.load_stored()?;
+        // A record outlives its video. Peers would take this relay for a forger if it served either.
+        if (broadcasts.records.values()).any(|record| record.network != identity.network.id()) {
+            return Err(RelayError::OtherNetwork(config.data_directory.clone()));
+        }
         let free_bytes = (store_options.file_system).measure_free_bytes(&config.data_directory);
         let (segments, recovered) =
             host::PendingSegmentStore::open(&config.data_directory, store_options)?;
         let records = RecordSet::from_stored(control_store.load_records()?, &identity.network);
-        let broadcasts = broadcast_store.load_stored()?;
         let now = server_options.clock.now();
         let system_now = SystemClock.now();
         let mut quota = TrafficQuota::open(config.get_traffic_path(), system_now);

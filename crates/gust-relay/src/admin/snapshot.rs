@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::Advertisement;
 use gust_swarm::RelayStats;
 use gust_swarm::archive::{ArchiveStats, Handover};
-use gust_swarm::control::UNKNOWN_ADDRESS;
+use gust_swarm::control::{QuorumObstacle, UNKNOWN_ADDRESS};
 use gust_wire::{Now, RelayHealth, Transport};
 
 use crate::health::{HealthFacts, Problem, is_quota_exhausted};
@@ -60,6 +60,10 @@ impl Snapshot {
             lacks_address: *advertisement.address == *UNKNOWN_ADDRESS,
             is_in_minority: relay.is_in_minority(now),
             has_lost_state: relay.has_lost_state(),
+            has_lost_ranks: matches!(
+                relay.find_quorum_obstacle(now),
+                Some(QuorumObstacle::LostRanks { .. })
+            ),
             has_marker_write_failed: host.is_marker_blocked(),
             has_duplicate_key: relay.has_duplicate_key(now),
             is_certificate_superseded: relay.is_certificate_superseded(),

@@ -104,6 +104,35 @@ impl Installation {
     }
 }
 
+#[tokio::test]
+async fn data_directory_with_shows_of_another_network_is_refused() {
+    let installation = Installation::create(0, &[]);
+    let config = &installation.config;
+    let own_network = Network::read_file(&config.network).unwrap().id();
+    let key = gust_log::SessionKey::from_identity(&fixtures::derive_key("identity", 0));
+    for network in [own_network, gust_log::NetworkId([7; 32])] {
+        let state = gust_log::BroadcastState::Open;
+        let record = key.sign_record(fixtures::create_broadcast_record(
+            &key, network, 1, 0, state,
+        ));
+        let record = gust_log::VerifiedBroadcastRecord::from_own_storage(record);
+        let write = gust_swarm::broadcasts::BroadcastWrite {
+            records: [(gust_wire::RecordId::from_record(&record), Some(record))].into(),
+            readings: None,
+        };
+        let mut environment = RelayEnvironment::open(config).unwrap();
+        environment.broadcast_store.apply_write(&write).unwrap();
+        match RunningRelay::start_with(config, environment, |relay| relay) {
+            Ok(relay) if network == own_network => relay.close().await.unwrap(),
+            Ok(_) => panic!("the relay has started with the records of another network"),
+            Err(error) => assert!(
+                network != own_network && error.to_string().contains("another network"),
+                "{error}"
+            ),
+        }
+    }
+}
+
 struct Program(Child);
 
 impl Drop for Program {

@@ -16,7 +16,7 @@ use super::disk::{
 };
 use super::disk_queue::{DiskClass, DiskQueue};
 use super::index::{Entry, Index, has_variant_capacity};
-use super::outage_log::OutageLog;
+use super::outage_log::{ClockJumpDetector, OutageLog};
 use super::reads::{PendingRead, ReadPurpose, Reads};
 use super::scrub::Scrubber;
 use super::settings::ArchiveSettings;
@@ -62,6 +62,7 @@ pub struct Catalog {
     /// When the retention clock had the given value.
     clock_origin: (Instant, u64),
     outage_log: OutageLog,
+    jump_detector: ClockJumpDetector,
     /// The network was running when this relay started.
     was_off_alone: bool,
     /// A relay that has departed hands over all that it retains.
@@ -135,6 +136,7 @@ pub enum CatalogEvent {
 impl Catalog {
     pub fn new(settings: ArchiveSettings, recovered: Recovered, now: Now) -> Self {
         let mut catalog = Self {
+            jump_detector: ClockJumpDetector::new(&recovered, now),
             index: Index::default(),
             statements: Statements::new(recovered.statements),
             disk: DiskQueue::default(),
@@ -275,6 +277,13 @@ impl Catalog {
 
     /// Takes from `control` what [`Self::measure_age`] depends on.
     pub fn update_membership(&mut self, now: Now, control: &ControlPlane) {
+        // A jump counts as a start: what the horizon showed at the earlier time says nothing about it.
+        if let Some(downtime) = self.jump_detector.detect_jump(now) {
+            let clock_seconds = self.read_retention_clock(now.instant);
+            self.outage_log.record_downtime(downtime, clock_seconds);
+            self.was_off_alone = false;
+            self.write_outage_log();
+        }
         self.was_off_alone |= control.has_joined_running_network(now);
         if self.was_off_alone && self.outage_log.remove_latest_downtime() {
             self.write_outage_log();

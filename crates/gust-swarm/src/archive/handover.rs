@@ -45,6 +45,11 @@ impl Handover {
     }
 }
 
+/// Returns whether both the network and the operator let other relays copy what this one stores of `channel`.
+pub(super) fn can_hand_over(environment: &Environment, channel: ChannelId) -> bool {
+    environment.control.is_admitted(channel) && environment.placement.allows_handover(channel)
+}
+
 /// Returns whether the distinct `holders` suffice for a segment of `channel`: five that outlast the retention, or
 /// all that store. No relay takes a channel that is not admitted, so that needs only the copies of a save.
 pub(super) fn has_enough_holders(

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use gust_log::CLOCK_TOLERANCE_SECONDS;
+use gust_wire::Now;
+
 use super::disk::Recovered;
 
 /// Beyond this many outages, the shortest is dropped.
@@ -18,6 +21,46 @@ pub struct OutageLog {
     pub outages: Vec<Range<u64>>,
 }
 
+/// Finds the Unix time that passes without running time: a suspend, or the downtime of a host that booted with
+/// its last saved time and then got the true one.
+#[derive(Debug)]
+pub(super) struct ClockJumpDetector {
+    /// The latest reading. Its Unix time never decreases, so a clock that was briefly behind shows no jump.
+    latest: Now,
+}
+
+impl ClockJumpDetector {
+    pub fn new(recovered: &Recovered, now: Now) -> Self {
+        let stopped_at_ms =
+            estimate_stop_time(recovered).map_or(0, |seconds| seconds.saturating_mul(1000));
+        let unix_ms = now.unix_ms.max(stopped_at_ms);
+        Self {
+            latest: Now { unix_ms, ..now },
+        }
+    }
+
+    /// Returns the Unix seconds that the wall clock has skipped since the last call, if they are a minute or more.
+    pub fn detect_jump(&mut self, now: Now) -> Option<Range<u64>> {
+        let expected_ms = (self.latest + (now.instant - self.latest.instant)).unix_ms;
+        let unix_ms = now.unix_ms.max(expected_ms);
+        self.latest = Now { unix_ms, ..now };
+        (unix_ms - expected_ms >= CLOCK_TOLERANCE_SECONDS * 1000)
+            .then_some(expected_ms / 1000..unix_ms / 1000)
+    }
+}
+
+/// Returns the earliest Unix time at which a relay can have stopped with the video in `recovered`, if it has any.
+fn estimate_stop_time(recovered: &Recovered) -> Option<u64> {
+    let segment_times = recovered.segments.iter().map(|segment| {
+        let saved_at_seconds = segment.saved_at_seconds.unwrap_or(segment.id.sequence);
+        let running_seconds = (recovered.clock_seconds).saturating_sub(segment.clock_seconds);
+        (saved_at_seconds.saturating_add(segment.age_seconds.into()))
+            .saturating_add(running_seconds)
+    });
+    let shard_times = (recovered.shards.iter()).map(|(shard, _)| *shard.content.sequences().end());
+    segment_times.chain(shard_times).max()
+}
+
 impl OutageLog {
     /// Returns the log of `recovered` for a start at `now_seconds`, with the downtime as its last outage.
     /// Returns `None` if the disk has no video, and therefore no age to correct.
@@ -26,38 +69,30 @@ impl OutageLog {
         now_seconds: u64,
         retention_seconds: u64,
     ) -> Option<Self> {
-        // Each is a Unix time, and the retention clock at that time.
-        let segment_times = recovered.segments.iter().map(|segment| {
-            let saved_at_seconds = segment.saved_at_seconds.unwrap_or(segment.id.sequence);
-            let seconds = saved_at_seconds.saturating_add(segment.age_seconds.into());
-            (seconds, segment.clock_seconds)
-        });
-        let shard_times = (recovered.shards.iter())
-            .map(|(shard, _)| (*shard.content.sequences().end(), recovered.clock_seconds));
-        let compute_stop_time = |(seconds, clock_seconds): (u64, u64)| {
-            seconds.saturating_add(recovered.clock_seconds.saturating_sub(clock_seconds))
-        };
         let mut log = recovered.outage_log.clone().unwrap_or_default();
-        let stopped_at_seconds = (segment_times.chain(shard_times).map(compute_stop_time))
-            .max()?
-            .max(compute_stop_time((
-                log.started_at_seconds,
-                log.clock_seconds,
-            )));
+        let running_seconds = recovered.clock_seconds.saturating_sub(log.clock_seconds);
+        let stopped_at_seconds = estimate_stop_time(recovered)?
+            .max(log.started_at_seconds.saturating_add(running_seconds));
         let first_seconds =
             log.subtract_running_time(stopped_at_seconds, retention_seconds.saturating_mul(2));
         let relevant_times = first_seconds..=now_seconds;
         (log.outages).retain(|outage| relevant_times.contains(&outage.end));
-        if stopped_at_seconds < now_seconds {
-            log.outages.push(stopped_at_seconds..now_seconds);
-        }
-        if log.outages.len() > MAX_OUTAGE_COUNT {
-            let shortest_index = (0..log.outages.len())
-                .min_by_key(|&index| log.outages[index].end - log.outages[index].start)?;
-            log.outages.remove(shortest_index);
-        }
-        (log.started_at_seconds, log.clock_seconds) = (now_seconds, recovered.clock_seconds);
+        log.record_downtime(stopped_at_seconds..now_seconds, recovered.clock_seconds);
         Some(log)
+    }
+
+    /// Adds `downtime`, which may be empty, as the last outage. Its end becomes the latest start, at the retention
+    /// clock `clock_seconds`.
+    pub(super) fn record_downtime(&mut self, downtime: Range<u64>, clock_seconds: u64) {
+        (self.started_at_seconds, self.clock_seconds) = (downtime.end, clock_seconds);
+        self.outages
+            .extend((!downtime.is_empty()).then_some(downtime));
+        let get_length = |&index: &usize| self.outages[index].end - self.outages[index].start;
+        if self.outages.len() > MAX_OUTAGE_COUNT
+            && let Some(shortest_index) = (0..self.outages.len()).min_by_key(get_length)
+        {
+            self.outages.remove(shortest_index);
+        }
     }
 
     /// Removes the downtime before the latest start, and returns whether there was any.
@@ -90,6 +125,25 @@ impl OutageLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_time_that_the_clock_has_never_shown_is_a_jump() {
+        let create_time = |running_seconds: u64, unix_seconds: u64| Now {
+            instant: gust_wire::Instant::from_micros(running_seconds * 1_000_000),
+            unix_ms: unix_seconds * 1000,
+        };
+        let mut detector = ClockJumpDetector::new(&Recovered::default(), create_time(0, 5000));
+        let readings = [
+            (100, 5100),
+            (101, 10),
+            (102, 5102),
+            (103, 5150),
+            (104, 9000),
+        ];
+        let jumps =
+            readings.map(|(running, unix)| detector.detect_jump(create_time(running, unix)));
+        assert_eq!(jumps, [None, None, None, None, Some(5151..9000)]);
+    }
 
     #[test]
     fn running_time_omits_the_outages_in_both_directions() {

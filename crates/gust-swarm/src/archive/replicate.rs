@@ -20,7 +20,7 @@ use super::catalog::Catalog;
 use super::coverage::{Coverage, assign_copies, group_by_lacking};
 use super::disk_queue::DiskClass;
 use super::environment::{ArchiveEvent, Environment};
-use super::handover::{Handover, HandoverState, has_enough_holders};
+use super::handover::{Handover, HandoverState, can_hand_over, has_enough_holders};
 use super::inventory::{compute_audit_hash, summarize_inventory};
 use super::placement::MAX_ORDER_LENGTH;
 use super::reads::ReadPurpose;
@@ -232,15 +232,10 @@ impl Replication {
             .catalog
             .iter_offered(channel, environment.now, Duration::ZERO)
             .collect();
-        // A departed relay needs to know who else holds a channel that is not admitted.
-        let is_admitted = environment.control.is_admitted(channel);
+        // A departed relay needs to know who else holds a channel that nobody may copy from it.
         let is_counted = environment.control.has_departed() && !offered.is_empty();
-        if !(environment.placement.allows_handover(channel) && (is_admitted || is_counted)) {
-            let state = match offered.is_empty() {
-                true => HandoverState::Complete,
-                false => HandoverState::Prohibited,
-            };
-            return self.record_handover(environment, channel, state);
+        if !(can_hand_over(environment, channel) || is_counted) {
+            return self.record_handover(environment, channel, HandoverState::Complete);
         }
         if let Some(&entry) = environment.rng.choice(offered) {
             let audit = Audit {
@@ -720,7 +715,7 @@ impl Round {
             let is_settled = targets.iter().all(is_holder);
             if is_settled && has_enough_holders(environment, channel, &targets) {
                 HandoverState::Complete
-            } else if !environment.control.is_admitted(channel) {
+            } else if !can_hand_over(environment, channel) {
                 HandoverState::Prohibited
             } else if is_settled && !has_candidate {
                 HandoverState::Refused

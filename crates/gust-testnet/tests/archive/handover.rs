@@ -112,6 +112,42 @@ fn rolling_restart_after_an_outage_does_not_end_repair() {
 }
 
 #[test]
+fn start_with_a_stale_clock_after_an_outage_does_not_end_repair() {
+    // A host boots at its last saved time, or at one from long before the show.
+    for boot_error_ms in [0, -86_400_000] {
+        let (mut network, order, parts) = start_with_stream(5);
+        network.run_for_seconds(2400);
+        order.iter().for_each(|&index| network.crash_relay(index));
+        for &index in &order {
+            network.set_clock_offset(index, boot_error_ms);
+            network.start_relay(index);
+        }
+        network.run_for_seconds(5);
+        network.step_clocks(3);
+        network.run_for_seconds(40);
+        for &index in &order {
+            network.wipe_disk(index);
+            network.run_for_seconds(35);
+            assert_eq!(network.find_holders(SEQUENCES).len(), HOME_COUNT);
+        }
+        assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+    }
+}
+
+#[test]
+fn relay_that_was_off_alone_and_boots_with_a_stale_clock_brings_no_expired_video_back() {
+    let (mut network, order, _) = start_with_stream(8);
+    network.run_for_seconds(2400);
+    network.crash_relay(order[0]);
+    network.run_for_seconds(9000);
+    network.set_clock_offset(order[0], -9_000_000);
+    network.start_relay(order[0]);
+    network.set_clock_offset(order[0], 0);
+    network.run_for_seconds(60);
+    assert_eq!(network.find_holders(SEQUENCES), order[..1]);
+}
+
+#[test]
 fn relay_that_was_off_alone_brings_expired_video_back_only_by_leaving() {
     for downtime_seconds in [600, 9000] {
         let (mut network, order, _) = start_with_stream(8);
@@ -244,6 +280,30 @@ fn handover_of_a_denied_channel_fails_once_under_three_others_hold_it() {
     let handover = leave_network(&mut network, order[2]);
     assert_eq!(handover.prohibited_channels, [get_channel()]);
     assert_eq!(network.find_holders(SEQUENCES), order[2..HOME_COUNT]);
+}
+
+#[test]
+fn relay_that_withholds_a_channel_counts_the_other_copies_and_makes_none() {
+    for withholding_count in [1, HOME_COUNT] {
+        let (mut network, order, _) = start_with_stream(10);
+        for &index in &order[..withholding_count] {
+            network.update_relay(index, |host, now| {
+                let policy = &mut host.settings.channel_policy;
+                (policy.blocked, policy.withholds_blocked) = ([get_channel()].into(), true);
+                let settings = host.settings.clone();
+                host.get_relay_mut().unwrap().apply_settings(now, settings);
+            });
+        }
+        network.run_for_seconds(60);
+        let handover = leave_network(&mut network, order[0]);
+        network.run_for_seconds(60);
+        let served_count = network.get_relay(order[0]).archive_stats().served_count;
+        assert_eq!(served_count, 0);
+        match withholding_count {
+            1 => assert_eq!(handover, Handover::default()),
+            _ => assert_eq!(handover.prohibited_channels, [get_channel()]),
+        }
+    }
 }
 
 #[test]
