@@ -78,6 +78,10 @@ pub(super) enum Problem {
         "cannot write its marker file or the traffic credit beside it, so it would not detect a lost data directory, or saves up no credit; set `marker` to a writable path outside that directory"
     )]
     MarkerFailed,
+    #[error(
+        "memory is nearly used up, so its buffers, cache and connections are cut; raise limits.memory_mb"
+    )]
+    MemoryLow,
     #[error("another relay runs with the same key, so peers find only one of them; stop the other")]
     DuplicateKey,
     #[error(
@@ -107,7 +111,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::Denied,
         Self::Expired,
         Self::Leaving,
@@ -125,6 +129,7 @@ impl Problem {
         Self::StorageFailed,
         Self::StorageLow,
         Self::MarkerFailed,
+        Self::MemoryLow,
         Self::DuplicateKey,
         Self::CertificateSuperseded,
         Self::Rebuilding,
@@ -155,6 +160,7 @@ impl Problem {
             Self::StorageFailed => "storage_failed",
             Self::StorageLow => "storage_low",
             Self::MarkerFailed => "marker_failed",
+            Self::MemoryLow => "memory_low",
             Self::DuplicateKey => "duplicate_key",
             Self::CertificateSuperseded => "certificate_superseded",
             Self::Rebuilding => "rebuilding",
@@ -216,6 +222,7 @@ pub(super) struct HealthFacts {
     pub has_lost_state: bool,
     pub has_lost_ranks: bool,
     pub has_marker_write_failed: bool,
+    pub is_memory_low: bool,
     pub has_duplicate_key: bool,
     pub is_certificate_superseded: bool,
     pub knows_other_relay: bool,
@@ -277,6 +284,7 @@ impl HealthFacts {
             Problem::StorageFailed => {
                 self.is_store_blocked || self.write_error == Some(DiskError::Io)
             }
+            Problem::MemoryLow => self.is_memory_low,
             Problem::DuplicateKey => self.has_duplicate_key,
             Problem::CertificateSuperseded => self.is_certificate_superseded,
             Problem::Rebuilding => self.missing_segment_count > 0,

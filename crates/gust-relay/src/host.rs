@@ -16,6 +16,7 @@ use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 use super::certificate_expiry::CertificateExpiry;
 use super::limits::Limits;
 use super::marker::write_marker;
+use super::memory_monitor::MemoryMonitor;
 use super::store_thread::{StoreThread, StoreWriter};
 use super::traffic_quota::Allowance;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
@@ -39,12 +40,14 @@ pub struct RelayHost<N> {
     segment_store: SegmentStore,
     record_observer: RecordObserver,
     status: HostStatus,
+    handle: ServerHandle<Self>,
 }
 
 /// What the host knows of a relay's condition, and its state machine does not.
 pub(super) struct HostStatus {
     pub started_at: Instant,
     pub limits: Limits,
+    pub memory: MemoryMonitor,
     pub browser_expiry: CertificateExpiry,
     pub is_webtransport_enabled: bool,
     pub is_draining: bool,
@@ -55,10 +58,16 @@ pub(super) struct HostStatus {
 }
 
 impl HostStatus {
-    pub fn new(started_at: Instant, limits: Limits, browser_expiry: CertificateExpiry) -> Self {
+    pub fn new(
+        started_at: Instant,
+        limits: Limits,
+        browser_expiry: CertificateExpiry,
+        memory: MemoryMonitor,
+    ) -> Self {
         Self {
             started_at,
             limits,
+            memory,
             browser_expiry,
             is_webtransport_enabled: false,
             is_draining: false,
@@ -115,7 +124,7 @@ impl<N: RelayNode> RelayHost<N> {
         let handle = segments.handle.get_or_init(|| handle.clone()).clone();
         let broadcast_writer = StoreThread::spawn(BroadcastWriter(broadcast_store, handle.clone()));
         let marker_writer = StoreThread::spawn(MarkerWriter(marker_path));
-        let control_writer = StoreThread::spawn(ControlWriter(control_store, handle));
+        let control_writer = StoreThread::spawn(ControlWriter(control_store, handle.clone()));
         Self {
             node,
             control_writer,
@@ -124,6 +133,7 @@ impl<N: RelayNode> RelayHost<N> {
             segment_store: segments.store,
             record_observer,
             status,
+            handle,
         }
     }
 
@@ -157,18 +167,26 @@ impl<N: RelayNode> RelayHost<N> {
     }
 
     pub(super) fn apply_settings(&mut self, now: Now, settings: RelaySettings, limits: Limits) {
+        let buffer_shares = self.status.limits.buffer_shares;
         self.status.limits = limits;
+        self.status.limits.buffer_shares = buffer_shares;
         (self.status.write_failure).take_if(|(error, _)| *error == DiskError::Full);
         self.segment_store.set_quota(limits.disk_bytes);
         self.relay_mut().apply_settings(now, settings);
+        self.apply_limits();
     }
 
-    /// Applies `allowance`, and returns the new limits.
-    pub(super) fn apply_allowance(&mut self, allowance: Allowance) -> Limits {
+    pub(super) fn apply_allowance(&mut self, allowance: Allowance) {
         self.status.limits.allowance = Some(allowance);
+        self.apply_limits();
+    }
+
+    /// Passes on the limits that follow the traffic credit and the resident memory.
+    fn apply_limits(&mut self) {
         let limits = self.status.limits;
-        (self.relay_mut()).set_capacity(limits.get_live_mbit(), limits.cache_bytes);
-        limits
+        (self.relay_mut()).set_capacity(limits.get_live_mbit(), limits.get_cache_bytes());
+        self.relay_mut().set_buffer_shares(limits.buffer_shares);
+        self.handle.set_limits(limits.to_server_limits());
     }
 
     pub(super) fn begin_drain(&mut self, now: Now) {
@@ -251,6 +269,12 @@ impl<N: RelayNode> ServedNode for RelayHost<N> {
     fn handle_load(&mut self, now: Now, load: ServerLoad) {
         self.relay_mut().handle_input_delay(now, load.input_delay);
         self.relay_mut().handle_cpu_load(load.cpu_percent);
+        let HostStatus { memory, limits, .. } = &mut self.status;
+        if let Some(shares) = memory.poll_shares(now.instant, limits.resident_bytes)
+            && std::mem::replace(&mut limits.buffer_shares, shares) != shares
+        {
+            self.apply_limits();
+        }
     }
 }
 

@@ -105,7 +105,7 @@ impl RelayIdentity {
         let settings = RelaySettings {
             learned_port: addresses.learned_port,
             bandwidth_mbit: limits.get_live_mbit(),
-            cache_bytes: limits.cache_bytes,
+            cache_bytes: limits.get_cache_bytes(),
             memory_bytes: limits.memory_bytes,
             channel_policy,
             ..RelaySettings::new(self.key.clone(), advertisement, self.network.clone(), seed)

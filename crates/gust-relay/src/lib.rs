@@ -17,6 +17,7 @@ mod init;
 mod leave;
 mod limits;
 mod marker;
+mod memory_monitor;
 mod reload;
 mod reloadable;
 pub mod schedule;
@@ -245,7 +246,9 @@ impl<N: RelayNode> RunningRelay<N> {
         );
         seeds::apply_seeded_contacts(&mut settings.network, &seeded_contacts);
         server_options.limits = limits.to_server_limits();
-        let mut status = HostStatus::new(now.instant, limits, sockets.browser_expiry);
+        let memory = memory_monitor::MemoryMonitor::open()
+            .map_err(RelayError::wrap_io("cannot open /proc/self/statm"))?;
+        let mut status = HostStatus::new(now.instant, limits, sockets.browser_expiry, memory);
         status.is_webtransport_enabled = config.browser.webtransport;
         let relay = Relay::new(settings, records, recovered, now).with_broadcasts(broadcasts);
         status.write_failure = (free_bytes < health::MIN_FREE_BYTES)

@@ -5,11 +5,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use gust_log::AdvertisedLimits;
-use gust_swarm::RelaySettings;
+use gust_swarm::{BufferShares, RelaySettings};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::config::{BYTES_PER_MB, LimitsConfig, MIN_MEMORY_MB};
 use super::traffic_quota::Allowance;
+use crate::schedule::MAX_INPUT_BYTES;
 use crate::server::{ServerLimits, UNCHARGED_BYTES_PER_CONNECTION};
 
 pub(super) const BYTES_PER_MBIT: u64 = 125_000;
@@ -18,7 +19,8 @@ const RESERVED_FILE_COUNT: usize = 512;
 /// The code, the stacks and the state of an idle relay.
 const FIXED_BYTES: u64 = 32_000_000;
 /// The live cache, the queued broadcasts, and the connections' fixed state each get one share of the remaining
-/// memory, their buffers up to two, and the state machine gets [`STATE_SHARE_COUNT`].
+/// memory, their buffers up to two, and the state machine gets [`STATE_SHARE_COUNT`]. These limits can add up to more
+/// than the whole, which [`crate::memory_monitor`] enforces.
 const SHARE_COUNT: u64 = 8;
 const STATE_SHARE_COUNT: u64 = 4;
 /// Holds five connections for each viewer of a 10 Gbit/s relay.
@@ -40,9 +42,13 @@ pub(super) struct Limits {
     pub allowance: Option<Allowance>,
     has_storage: bool,
     pub disk_bytes: u64,
+    /// The cap on the resident memory of the process.
+    pub resident_bytes: u64,
+    /// The part of the limits below that the resident memory allows.
+    pub buffer_shares: BufferShares,
     /// The value of [`RelaySettings::memory_bytes`].
     pub memory_bytes: u64,
-    pub cache_bytes: u64,
+    cache_bytes: u64,
     buffered_bytes: usize,
     broadcast_bytes: usize,
     pub connection_count: usize,
@@ -55,9 +61,8 @@ impl Limits {
     pub fn compute(config: &LimitsConfig, weight_mbit: u32) -> Self {
         let bandwidth_mbit = config.bandwidth_mbit.map_or(weight_mbit, u32::from);
         let default_cache_bytes = RelaySettings::compute_default_cache_bytes(bandwidth_mbit);
-        let share = (find_memory_cap(config).max(u64::from(MIN_MEMORY_MB) * BYTES_PER_MB)
-            - FIXED_BYTES)
-            / SHARE_COUNT;
+        let resident_bytes = find_memory_cap(config).max(u64::from(MIN_MEMORY_MB) * BYTES_PER_MB);
+        let share = (resident_bytes - FIXED_BYTES) / SHARE_COUNT;
         let share = match config.memory_mb {
             Some(_) => share,
             None => share.min(MIN_DEFAULT_SHARE_BYTES.max(default_cache_bytes)),
@@ -71,6 +76,8 @@ impl Limits {
             allowance: None,
             has_storage: config.storage,
             disk_bytes: convert_mb(config.disk_mb),
+            resident_bytes,
+            buffer_shares: BufferShares::FULL,
             memory_bytes: STATE_SHARE_COUNT * share,
             cache_bytes: (config.cache_mb).map_or(default_cache_bytes.min(share), convert_mb),
             buffered_bytes: buffered_bytes as usize,
@@ -92,6 +99,10 @@ impl Limits {
 
     pub fn get_bytes_per_second(&self) -> u64 {
         u64::from(self.get_live_mbit().max(1)) * BYTES_PER_MBIT
+    }
+
+    pub fn get_cache_bytes(&self) -> u64 {
+        self.cache_bytes * self.buffer_shares.other_percent / 100
     }
 
     pub fn is_traffic_exhausted(&self) -> bool {
@@ -120,12 +131,14 @@ impl Limits {
             self.allowance
                 .map(|allowance| allowance.egress_bytes_per_second),
         ];
+        let scale_limit = |limit: usize| limit * self.buffer_shares.other_percent as usize / 100;
         ServerLimits {
-            max_connections: self.connection_count,
+            max_connections: scale_limit(self.connection_count).max(1),
             max_connections_per_address: self.connections_per_address,
-            max_sessions: self.session_count,
-            max_buffered_bytes: self.buffered_bytes,
-            max_broadcast_bytes: self.broadcast_bytes,
+            max_sessions: scale_limit(self.session_count),
+            max_buffered_bytes: scale_limit(self.buffered_bytes),
+            max_broadcast_bytes: scale_limit(self.broadcast_bytes),
+            max_input_bytes: scale_limit(MAX_INPUT_BYTES),
             egress_bytes_per_second: egress_caps.into_iter().flatten().min(),
         }
     }
@@ -205,16 +218,20 @@ pub(super) fn limit_retained_memory() {
     }
 }
 
-/// glibc keeps freed pages that lie below a live allocation until it is asked to release them.
 pub(super) async fn release_freed_memory() {
     loop {
         tokio::time::sleep(RELEASE_INTERVAL).await;
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        #[allow(unsafe_code, reason = "malloc_trim has no safe wrapper")]
-        // SAFETY: it takes no pointer and may be called at any time from any thread.
-        unsafe {
-            libc::malloc_trim(0);
-        }
+        trim_heap();
+    }
+}
+
+/// glibc keeps freed pages that lie below a live allocation until it is asked to release them.
+pub(super) fn trim_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "malloc_trim has no safe wrapper")]
+    // SAFETY: it takes no pointer and may be called at any time from any thread.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 
@@ -223,6 +240,7 @@ mod tests {
     use gust_swarm::archive::ArchiveSettings;
 
     use super::*;
+    use crate::memory_monitor::{SAMPLE_INTERVAL, compute_shares};
 
     fn compute_limits(memory_mb: u32) -> Limits {
         let config = LimitsConfig {
@@ -235,35 +253,66 @@ mod tests {
     fn create_archive_settings(limits: &Limits) -> ArchiveSettings {
         ArchiveSettings {
             memory_bytes: limits.memory_bytes,
+            buffer_shares: limits.buffer_shares,
             ..ArchiveSettings::new(gust_log::fixtures::derive_key("relay", 0), 0)
         }
     }
 
-    /// Returns whether the limits add up to less than `memory_mb`.
-    fn is_sum_within_limit(memory_mb: u32) -> bool {
-        let limits = compute_limits(memory_mb);
-        let settings = create_archive_settings(&limits);
-        // Writes have one limit, and uploads half of one. Assembly has one, and at least 32 MiB. What the proxy
-        // forwards is in the connections' buffers.
-        let total_bytes = FIXED_BYTES
-            + settings.max_buffered_bytes() * 3 / 2
-            + settings.max_buffered_bytes().max(32 << 20)
-            + settings.max_read_bytes()
-            + limits.cache_bytes
-            + (limits.buffered_bytes + limits.broadcast_bytes) as u64
-            + limits.connection_count as u64 * BYTES_PER_CONNECTION;
-        total_bytes < u64::from(memory_mb) * BYTES_PER_MB
+    /// Returns the limit of everything that traffic can fill. What the proxy forwards is in the connections' buffers.
+    fn list_buffer_limits(limits: &Limits) -> [u64; 11] {
+        let (archive, server) = (create_archive_settings(limits), limits.to_server_limits());
+        [
+            archive.max_read_bytes(),
+            archive.max_assembly_bytes(),
+            // Writes, and uploads.
+            archive.max_buffered_bytes(),
+            archive.max_buffered_bytes() / 2,
+            // The live cache, and deferred messages.
+            limits.get_cache_bytes(),
+            limits.get_cache_bytes().min(16 << 20),
+            server.max_buffered_bytes as u64,
+            server.max_broadcast_bytes as u64,
+            server.max_input_bytes as u64,
+            server.max_connections as u64 * BYTES_PER_CONNECTION,
+            server.max_sessions as u64 * BYTES_PER_SESSION,
+        ]
     }
 
+    /// The buffers fill in random orders, and never free anything. Reads reach their limit at once, and the
+    /// others at the speed of a network of 1 Gbit/s.
     #[test]
-    fn buffers_and_the_live_cache_add_up_to_less_than_a_large_memory_limit() {
-        assert!([2000, 4000].into_iter().all(is_sum_within_limit));
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_buffers_and_the_live_cache_can_exceed_the_memory_limit() {
-        assert!(is_sum_within_limit(MIN_MEMORY_MB), "known issue");
+    fn buffers_and_the_live_cache_stay_within_the_memory_limit() {
+        let step_bytes = 1000 * BYTES_PER_MBIT * SAMPLE_INTERVAL.as_millis() as u64 / 1000;
+        for (memory_mb, seed) in [MIN_MEMORY_MB, 256, 1000, 2000, 4000]
+            .into_iter()
+            .cycle()
+            .zip(0..1000)
+        {
+            let (mut limits, mut rng) = (compute_limits(memory_mb), fastrand::Rng::with_seed(seed));
+            let (mut usages, mut order) = ([0; 11], Vec::from_iter(0..11));
+            rng.shuffle(&mut order);
+            loop {
+                let used_bytes = FIXED_BYTES + usages.iter().sum::<u64>();
+                assert!(
+                    used_bytes < limits.resident_bytes,
+                    "{memory_mb} MB: {usages:?}"
+                );
+                limits.buffer_shares = compute_shares(used_bytes, limits.resident_bytes);
+                let buffer_limits = list_buffer_limits(&limits);
+                let Some(&index) = order
+                    .iter()
+                    .find(|&&index| usages[index] < buffer_limits[index])
+                else {
+                    break;
+                };
+                let growth_bytes = if index == 0 {
+                    buffer_limits[0]
+                } else {
+                    step_bytes
+                };
+                usages[index] = buffer_limits[index].min(usages[index] + growth_bytes);
+            }
+        }
     }
 
     #[test]

@@ -108,11 +108,7 @@ impl<N: RelayNode> Reloader<N> {
             &self.quota,
         )?;
         apply_seeded_contacts(&mut settings.network, seeded_contacts);
-        let handle = self.handle.clone();
-        self.handle.submit_task(move |host, now| {
-            host.apply_settings(now, settings, limits);
-            handle.set_limits(limits.to_server_limits());
-        });
+        (self.handle).submit_task(move |host, now| host.apply_settings(now, settings, limits));
         Ok(())
     }
 
@@ -128,10 +124,7 @@ impl<N: RelayNode> Reloader<N> {
         if earlier.is_some_and(|earlier| earlier.is_exhausted() != allowance.is_exhausted()) {
             return self.submit_settings(&self.config, &self.identity, &self.seeded_contacts);
         }
-        let handle = self.handle.clone();
-        (self.handle).submit_task(move |host, _| {
-            handle.set_limits(host.apply_allowance(allowance).to_server_limits())
-        });
+        (self.handle).submit_task(move |host, _| host.apply_allowance(allowance));
         Ok(())
     }
 

@@ -28,7 +28,7 @@ mod witness;
 pub use budget::{Budgets, WorkClass};
 pub use network_clock::MIN_CLOCK_OFFSET_MS;
 pub use relay::{Relay, RelayEvent};
-pub use settings::{ChannelPolicy, RelaySettings};
+pub use settings::{BufferShares, ChannelPolicy, RelaySettings};
 #[cfg(feature = "fixtures")]
 pub use sharing::SharedChunks;
 pub use stats::{ChannelStats, Offender, RelayStats};

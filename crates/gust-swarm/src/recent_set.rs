@@ -2,7 +2,7 @@
 
 use crate::sorted_set::{Keyed, SortedSet};
 
-/// Keeps at least its newest `COUNT` entries, and at most twice as many.
+/// Keeps at least its newest `COUNT` entries, and at most twice as many, unless a generation is started early.
 #[derive(Debug)]
 pub(crate) struct RecentSet<T: Copy + Ord, const COUNT: usize>([SortedSet<Entry<T>>; 2]);
 
@@ -26,9 +26,14 @@ impl<T: Copy + Ord, const COUNT: usize> Default for RecentSet<T, COUNT> {
 impl<T: Copy + Ord, const COUNT: usize> RecentSet<T, COUNT> {
     pub fn insert(&mut self, value: T) {
         if self.0[0].len() == COUNT {
-            self.0[1] = std::mem::take(&mut self.0[0]);
+            self.start_generation();
         }
         self.0[0].insert(Entry(value));
+    }
+
+    /// Drops the older generation, and starts a new one.
+    pub fn start_generation(&mut self) {
+        self.0[1] = std::mem::take(&mut self.0[0]);
     }
 
     pub fn contains(&self, value: &T) -> bool {

@@ -42,6 +42,23 @@ pub struct RelaySettings {
     pub channel_policy: ChannelPolicy,
 }
 
+/// The percentages of their limits that a relay's buffers may use. Its host lowers them when memory is short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BufferShares {
+    /// For reads and proxying, which can wait.
+    pub read_percent: u64,
+    /// For live delivery, saves and repair.
+    pub other_percent: u64,
+}
+
+impl BufferShares {
+    /// The whole limits.
+    pub const FULL: Self = Self {
+        read_percent: 100,
+        other_percent: 100,
+    };
+}
+
 /// An operator's allow list and block list. Control records spread for every channel regardless.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChannelPolicy {

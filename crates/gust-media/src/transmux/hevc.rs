@@ -336,3 +336,27 @@ fn skip_reference_set(bits: &mut BitReader, previous_size: Option<u32>) -> Optio
     }
     Some(size)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parameter_set_beyond_the_limit_is_refused_unless_it_replaces_one() {
+        // A video parameter set has its ID in the first four bits, and the header has its layer.
+        let create_set = |index: usize| {
+            [
+                NAL_VPS << 1,
+                (index as u8 / 16) << 3 | 1,
+                (index as u8) << 4 | 1,
+            ]
+        };
+        let mut parser = HevcParser::default();
+        for index in (0..MAX_UNIT_COUNT).chain([0]) {
+            parser.store_parameter_set(&create_set(index)).unwrap();
+        }
+        let result = parser.store_parameter_set(&create_set(MAX_UNIT_COUNT));
+        assert!(matches!(result, Err(TransmuxError::OversizedConfig(_))));
+        assert_eq!(parser.sets.len(), MAX_UNIT_COUNT);
+    }
+}

@@ -65,6 +65,7 @@ impl Snapshot {
                 Some(QuorumObstacle::LostRanks { .. })
             ),
             has_marker_write_failed: host.is_marker_blocked(),
+            is_memory_low: limits.buffer_shares.other_percent < 100,
             has_duplicate_key: relay.has_duplicate_key(now),
             is_certificate_superseded: relay.is_certificate_superseded(),
             knows_other_relay: roster.any(|relay| relay.id() != id),

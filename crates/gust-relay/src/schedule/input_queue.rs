@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::CpuClass;
 
 /// The queued bytes from which the driver must stop reading: about 300 full-size parts.
-const BYTE_LIMIT: usize = 16 << 20;
+pub const MAX_INPUT_BYTES: usize = 16 << 20;
 /// Charged per message on top of its frame.
 const MESSAGE_OVERHEAD: usize = size_of::<Item>();
 /// A live part that waited this long cannot be played within the 5 s lag bound.
@@ -45,6 +45,8 @@ pub struct InputQueue {
     classes: [ClassQueue; CpuClass::ALL.len()],
     /// Holds only the connections that have a queued message.
     backlogs: FxHashMap<ConnectionId, Backlog>,
+    /// Replaces [`MAX_INPUT_BYTES`].
+    byte_limit: Option<usize>,
 }
 
 #[derive(Default)]
@@ -70,6 +72,11 @@ struct Backlog {
 }
 
 impl InputQueue {
+    /// Sets the queued bytes from which the driver must stop reading.
+    pub fn set_byte_limit(&mut self, byte_limit: usize) {
+        self.byte_limit = Some(byte_limit);
+    }
+
     /// Queues `message`. `is_newcomer` is true for a client that is joining and gets no media.
     pub fn push_message(
         &mut self,
@@ -160,7 +167,8 @@ impl InputQueue {
     /// Returns the longest class if the queue is full. The driver then serves it instead of reading.
     pub fn find_overfull_class(&self) -> Option<CpuClass> {
         let get_byte_count = |class: &CpuClass| self.classes[*class as usize].byte_count;
-        let is_full = CpuClass::ALL.iter().map(get_byte_count).sum::<usize>() > BYTE_LIMIT;
+        let is_full = CpuClass::ALL.iter().map(get_byte_count).sum::<usize>()
+            > self.byte_limit.unwrap_or(MAX_INPUT_BYTES);
         is_full.then(|| CpuClass::ALL.into_iter().max_by_key(get_byte_count))?
     }
 
@@ -377,7 +385,7 @@ mod tests {
         let mut queue = InputQueue::default();
         queue.push_message(START, CONNECTION, PING, false);
         let part = create_part(65_536);
-        for _ in 0..BYTE_LIMIT / 65_536 {
+        for _ in 0..MAX_INPUT_BYTES / 65_536 {
             let (request, part) = (0, part.clone());
             let message = ArchiveMessage::Data { request, part }.into();
             queue.push_message(START, CONNECTION, message, false);

@@ -7,5 +7,5 @@ mod input_queue;
 mod scheduler;
 
 pub use client_limiter::ClientLimiter;
-pub use input_queue::{InputQueue, QueuedInput};
+pub use input_queue::{InputQueue, MAX_INPUT_BYTES, QueuedInput};
 pub use scheduler::{CpuClass, CpuScheduler};

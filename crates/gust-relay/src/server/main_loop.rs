@@ -94,6 +94,8 @@ impl<N: ServedNode> MainLoop<N> {
     ) -> io::Result<Self> {
         let worker = Worker::new(metrics.clone())?;
         worker.set_limits(options.limits);
+        let mut inputs = InputQueue::default();
+        inputs.set_byte_limit(options.limits.max_input_bytes);
         let acceptor = Acceptor::new(listeners, worker.registry())?;
         let waker = Arc::new(Waker::new(worker.registry(), WAKER_TOKEN)?);
         let (request_sender, requests) = mpsc::channel();
@@ -112,7 +114,7 @@ impl<N: ServedNode> MainLoop<N> {
             node_connections: FxHashSet::default(),
             excess_connections: ExcessConnections::default(),
             record_readers: RecordReaders::new(),
-            inputs: InputQueue::default(),
+            inputs,
             address_limiter: AddressLimiter::default(),
             pool: WorkerPool::new(worker, waker, &options),
             backlog: Duration::ZERO,
@@ -148,6 +150,7 @@ impl<N: ServedNode> MainLoop<N> {
                     Request::SetLimits(limits) => {
                         self.options.limits = limits;
                         self.pool.local.set_limits(limits);
+                        self.inputs.set_byte_limit(limits.max_input_bytes);
                     }
                     Request::Close => return self.close_connections(),
                     Request::Abort => return Ok(()),

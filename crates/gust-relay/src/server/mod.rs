@@ -126,6 +126,8 @@ pub struct ServerLimits {
     /// Threshold on the queued broadcasts, each counted once. Past it, viewers that fall behind lose
     /// their queued media sooner.
     pub max_broadcast_bytes: usize,
+    /// Cap on the messages that have been read and wait for the node. Past it, reading pauses.
+    pub max_input_bytes: usize,
     /// Cap on the bytes sent per second, served in priority order.
     pub egress_bytes_per_second: Option<u64>,
 }
@@ -153,6 +155,7 @@ impl Default for ServerLimits {
             max_sessions: DEFAULT_MAX_CONNECTIONS,
             max_buffered_bytes: 256 << 20,
             max_broadcast_bytes: 256 << 20,
+            max_input_bytes: crate::schedule::MAX_INPUT_BYTES,
             egress_bytes_per_second: None,
         }
     }

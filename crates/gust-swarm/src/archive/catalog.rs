@@ -58,6 +58,8 @@ pub struct Catalog {
     supplementary_at: Instant,
     /// The headers of the segments that were written, or read for a comparison. Their replays need no read.
     header_digests: RecentSet<Digest, HEADER_DIGEST_COUNT>,
+    /// When their older generation is dropped, so that none outlasts its segment.
+    next_digest_rotation_at: Instant,
     pending_head_count: usize,
     /// When the retention clock had the given value.
     clock_origin: (Instant, u64),
@@ -149,6 +151,7 @@ impl Catalog {
             repair_at: Instant::default(),
             supplementary_at: Instant::default(),
             header_digests: RecentSet::default(),
+            next_digest_rotation_at: now.instant + settings.retention / 2,
             pending_head_count: 0,
             clock_origin: (now.instant, recovered.clock_seconds),
             outage_log: OutageLog::default(),
@@ -197,6 +200,14 @@ impl Catalog {
 
     pub fn max_read_bytes(&self) -> u64 {
         self.settings.max_read_bytes()
+    }
+
+    pub fn max_assembly_bytes(&self) -> u64 {
+        self.settings.max_assembly_bytes()
+    }
+
+    pub fn set_buffer_shares(&mut self, shares: crate::BufferShares) {
+        self.settings.buffer_shares = shares;
     }
 
     pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
@@ -356,6 +367,10 @@ impl Catalog {
 
     /// Requests the expiry of old files, if that is due.
     pub fn expire_files(&mut self, now: Now) {
+        if now.instant >= self.next_digest_rotation_at {
+            self.next_digest_rotation_at = now.instant + self.settings.retention / 2;
+            self.header_digests.start_generation();
+        }
         if now.instant >= self.next_expiry_at {
             self.next_expiry_at = now.instant + self.settings.expiry_interval();
             let clock_seconds = self.read_retention_clock(now.instant);

@@ -159,6 +159,11 @@ impl Archive {
         self.catalog.set_memory_bytes(memory_bytes);
     }
 
+    /// Sets [`ArchiveSettings::buffer_shares`].
+    pub fn set_buffer_shares(&mut self, shares: crate::BufferShares) {
+        self.catalog.set_buffer_shares(shares);
+    }
+
     /// Ends the refusal of shards and supplementary copies, since the quota may have grown.
     pub fn clear_space_shortage(&mut self) {
         self.catalog.clear_space_shortage();

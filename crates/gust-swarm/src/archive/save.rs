@@ -13,10 +13,6 @@ use super::catalog::{Origin, is_backlog};
 use super::disk::measure_part;
 use super::environment::Environment;
 
-/// The lowest limit on assembly. Past it every channel loses parts, and its incomplete segments keep the limit
-/// exceeded. The newest parts are also in the live cache, so they usually take no memory of their own.
-const MIN_ASSEMBLY_BYTES: u64 = 32 << 20;
-
 #[derive(Debug)]
 pub(super) struct Saves {
     /// Signs the receipts.
@@ -89,7 +85,7 @@ impl Saves {
             }
             return;
         }
-        let max_bytes = MIN_ASSEMBLY_BYTES.max(environment.catalog.max_buffered_bytes());
+        let max_bytes = environment.catalog.max_assembly_bytes();
         if let Some(parts) = self
             .assembler
             .insert_part(environment.now.instant, part, max_bytes)

@@ -4,12 +4,17 @@ use std::time::Duration;
 
 use gust_log::SecretKey;
 
+use crate::BufferShares;
+
 /// Resolution of the archive's timeouts, and of repair pacing.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Limit on each kind of buffered media: four seconds of 250 typical channels.
 const MAX_BUFFERED_BYTES: u64 = 256 << 20;
 /// The lowest limit on the segments that readers have yet to acknowledge.
 const MIN_READ_BYTES: u64 = 32 << 20;
+/// The lowest limit on assembly. Past it every channel loses parts, and its incomplete segments keep the limit
+/// exceeded. The newest parts are also in the live cache, so they usually take no memory of their own.
+const MIN_ASSEMBLY_BYTES: u64 = 32 << 20;
 /// Added to half of `memory_bytes`, it gives a quarter of the whole relay's memory.
 const EXTRA_READ_BYTES: u64 = 8_000_000;
 /// The interval between repair rounds. It leaves time for two within the 30 s after which further holders may fail.
@@ -40,6 +45,8 @@ pub struct ArchiveSettings {
     pub repair_bytes_per_second: u64,
     /// The memory that all kinds of buffered media share.
     pub memory_bytes: u64,
+    /// Scales the limits that follow from it.
+    pub buffer_shares: BufferShares,
 }
 
 impl ArchiveSettings {
@@ -51,19 +58,27 @@ impl ArchiveSettings {
             retention: DEFAULT_RETENTION,
             repair_bytes_per_second: DEFAULT_REPAIR_BYTES_PER_SECOND,
             memory_bytes: u64::MAX,
+            buffer_shares: BufferShares::FULL,
         }
     }
 
     /// Returns the limit on each kind of buffered media. A write or an upload starts while its
     /// kind is below it, so a larger segment still passes.
     pub fn max_buffered_bytes(&self) -> u64 {
-        (self.memory_bytes / 4).min(MAX_BUFFERED_BYTES)
+        (self.memory_bytes / 4).min(MAX_BUFFERED_BYTES) * self.buffer_shares.other_percent / 100
+    }
+
+    /// Returns the limit on the live parts of incomplete segments.
+    pub fn max_assembly_bytes(&self) -> u64 {
+        (MIN_ASSEMBLY_BYTES * self.buffer_shares.other_percent / 100).max(self.max_buffered_bytes())
     }
 
     /// Returns the limit on the segments that readers have yet to acknowledge. It exceeds the other limits on
     /// a small relay, because slow readers hold it for seconds, while the others wait.
     pub fn max_read_bytes(&self) -> u64 {
         (self.memory_bytes / 2 + EXTRA_READ_BYTES).clamp(MIN_READ_BYTES, MAX_BUFFERED_BYTES)
+            * self.buffer_shares.read_percent
+            / 100
     }
 
     /// Returns the bytes a second at which repair starts downloads. A segment arrives at once, so a tenth of

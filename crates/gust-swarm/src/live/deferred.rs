@@ -18,6 +18,8 @@ const MAX_BYTES: usize = 16 * 1024 * 1024;
 pub(super) struct Deferred {
     queues: BTreeMap<ChannelId, VecDeque<DeferredMessage>>,
     byte_count: usize,
+    /// A lower limit than [`MAX_BYTES`], for a relay with little memory.
+    byte_limit: Option<usize>,
     /// The number of messages of each open connection. Those of a closed one are dropped when they
     /// leave their queue, so that closing takes constant time.
     message_counts: FxHashMap<ConnectionId, usize>,
@@ -33,6 +35,10 @@ pub(super) struct DeferredMessage {
 }
 
 impl Deferred {
+    pub fn set_byte_limit(&mut self, byte_limit: u64) {
+        self.byte_limit = Some(byte_limit.min(MAX_BYTES as u64) as usize);
+    }
+
     pub fn list_channels(&self) -> Vec<ChannelId> {
         self.queues.keys().copied().collect()
     }
@@ -49,11 +55,8 @@ impl Deferred {
         let byte_count = estimate_memory(&message) + size_of::<DeferredMessage>();
         let is_part = |message: &Message| matches!(message, Message::Live(LiveMessage::Part(_)));
         // Parts leave a quarter of the limit to requests.
-        let limit = if is_part(&message) {
-            MAX_BYTES / 4 * 3
-        } else {
-            MAX_BYTES
-        };
+        let quarter_count = if is_part(&message) { 3 } else { 4 };
+        let limit = self.byte_limit.unwrap_or(MAX_BYTES) / 4 * quarter_count;
         while self.byte_count + byte_count > limit {
             let oldest = self.queues.get_mut(&channel).and_then(|queue| {
                 queue.remove(queue.iter().position(|entry| is_part(&entry.message))?)

@@ -139,6 +139,11 @@ impl Relay {
         self.live.set_capacity(bandwidth_mbit, cache_bytes);
     }
 
+    /// Scales the limits of the archive's buffers. What they hold already stays.
+    pub fn set_buffer_shares(&mut self, shares: crate::BufferShares) {
+        self.context.archive.set_buffer_shares(shares);
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<RelayEvent> {
         self.events.pop_front()

@@ -194,10 +194,7 @@ impl Routes {
         if let Some(hop) = self.find_direct_hop(environment, header.channel, rank.into())
             && hop.queue.count_items() > 0
         {
-            if hop.senders.len() == MAX_SENDER_COUNT {
-                hop.senders.pop_front();
-            }
-            hop.senders.push_back((sender, header.clone(), rank));
+            hop.push_sender(sender, header, rank);
         }
     }
 
@@ -474,6 +471,13 @@ impl Routes {
 }
 
 impl Hop {
+    fn push_sender(&mut self, sender: ConnectionId, header: &SignedHeader, rank: u8) {
+        if self.senders.len() == MAX_SENDER_COUNT {
+            self.senders.pop_front();
+        }
+        self.senders.push_back((sender, header.clone(), rank));
+    }
+
     fn new() -> Self {
         Self {
             queue: OfferQueue::default(),
@@ -515,5 +519,22 @@ impl Hop {
     /// Returns whether the hop is silent, or has left an offer unanswered for too long.
     fn is_stalled(&self, now: Instant) -> bool {
         self.is_silent() || self.offer.is_some() && now - self.sent_at >= ANSWER_TIMEOUT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+
+    use super::*;
+
+    #[test]
+    fn hop_remembers_only_its_newest_senders() {
+        let key = create_session_key(&derive_key("identity", 0), 1, 1..=1);
+        let (mut hop, parts) = (Hop::new(), create_stream(&key, 1..=1, 0));
+        (0..1000).for_each(|number| hop.push_sender(ConnectionId(number), &parts[0].header, 0));
+        let numbers = hop.senders.iter().map(|(sender, ..)| sender.0);
+        assert!(numbers.eq(1000 - MAX_SENDER_COUNT as u64..1000));
     }
 }

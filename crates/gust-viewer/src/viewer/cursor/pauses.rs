@@ -100,6 +100,10 @@ impl Pauses {
             context.now.instant
                 + Duration::from_millis(context.pool.rng.u64(start * 1000..end * 1000))
         });
+        self.push_unchecked(sequences);
+    }
+
+    fn push_unchecked(&mut self, sequences: Range<u64>) {
         if self.unchecked.len() == MAX_PAUSE_COUNT {
             let age = sequences.end.saturating_sub(self.unchecked.remove(0).end);
             self.has_failed |= age < RETENTION.as_secs();
@@ -249,6 +253,24 @@ impl Pauses {
             && let QuorumRead::Running(mut query) = check.quorum
         {
             query.close_connections(check.started_at, &mut pool.outbox);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_beyond_the_limit_is_dropped_and_fails_the_check_unless_it_has_expired() {
+        for (interval_seconds, has_failed) in [(2, true), (10, false)] {
+            let mut pauses = Pauses::default();
+            for index in 0..=MAX_PAUSE_COUNT as u64 {
+                assert!(!pauses.take_failure());
+                pauses.push_unchecked(index * interval_seconds..index * interval_seconds + 1);
+            }
+            assert_eq!(pauses.unchecked.len(), MAX_PAUSE_COUNT);
+            assert_eq!(pauses.take_failure(), has_failed);
         }
     }
 }
