@@ -5,7 +5,7 @@ use gust_check::{Property, Report};
 use crate::known_issues::{is_violated, read_scenario, simulate_text};
 
 /// Returns a scenario that states 200 ms parts with the default part length instead.
-fn read_with_default_parts(name: &str) -> String {
+pub fn read_with_default_parts(name: &str) -> String {
     let text = read_scenario(name);
     assert!(text.contains("\npart_ms = 200\n"));
     text.replace("\npart_ms = 200\n", "\n")

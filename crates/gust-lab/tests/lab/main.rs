@@ -3,6 +3,7 @@
 mod churn;
 mod colluding_homes;
 mod compare;
+mod default_parts;
 mod explore;
 mod first_contact;
 mod known_issues;
