@@ -171,7 +171,7 @@ export interface ShowSpan {
     first: number;
     last: number;
     /**
-     * The title in its signed record.
+     * The last title that the session has seen for it, or else the one in its signed record.
      */
     title: string | undefined;
     /**
@@ -227,6 +227,10 @@ export interface SessionStatus {
      * The retained shows, oldest first.
      */
     shows: ShowSpan[];
+    /**
+     * `shows` rests on the channel's records, and not only on its newest header.
+     */
+    hasShowRecords: boolean;
     /**
      * The highest sequence that the session has played or skipped.
      */
@@ -378,9 +382,10 @@ export class RemoteRecording {
 export function normalizeLink(text: string): string;
 
 /**
- * Verifies `file` against the channel that it names, and the revocations that this browser knows.
+ * Verifies `file` against the channel that it names, and the revocations that this browser knows. It
+ * checks the signatures in two passes.
  */
-export function verifyFile(file: Uint8Array | number[]): VerifiedFile;
+export function verifyFile(file: Uint8Array | number[], listener: { handleRead(byteCount: number): void }): VerifiedFile;
 
 /**
  * Verifies the `records` of an open, listed show of the channel and network of `link`, and its `thumbnail`.
@@ -418,7 +423,7 @@ export interface InitOutput {
     readonly remoterecording_pushBytes: (a: number, b: number, c: number, d: number) => [number, number, number];
     readonly remoterecording_readTail: (a: number, b: number, c: number) => [number, number, number, number];
     readonly remoterecording_startAt: (a: number, b: number, c: number) => [number, number];
-    readonly verifyFile: (a: number, b: number) => [number, number, number];
+    readonly verifyFile: (a: number, b: number, c: any) => [number, number, number];
     readonly verifyListing: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number, number];
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;

@@ -353,14 +353,16 @@ export function normalizeLink(text) {
 }
 
 /**
- * Verifies `file` against the channel that it names, and the revocations that this browser knows.
+ * Verifies `file` against the channel that it names, and the revocations that this browser knows. It
+ * checks the signatures in two passes.
  * @param {Uint8Array | number[]} file
+ * @param {{ handleRead(byteCount: number): void }} listener
  * @returns {VerifiedFile}
  */
-export function verifyFile(file) {
+export function verifyFile(file, listener) {
     const ptr0 = passArray8ToWasm0(file, wasm.__wbindgen_malloc);
     const len0 = WASM_VECTOR_LEN;
-    const ret = wasm.verifyFile(ptr0, len0);
+    const ret = wasm.verifyFile(ptr0, len0, listener);
     if (ret[2]) {
         throw takeFromExternrefTable0(ret[1]);
     }
@@ -431,6 +433,9 @@ function __wbg_get_imports() {
             getDataViewMemory0().setInt32((arg0 >>> 0) + 4 * 1, len1, true);
             getDataViewMemory0().setInt32((arg0 >>> 0) + 4 * 0, ptr1, true);
         }, arguments); },
+        __wbg_handleRead_8c1bd8526b8accf6: function(arg0, arg1) {
+            arg0.handleRead(arg1 >>> 0);
+        },
         __wbg_new_5171a2fe04949f0c: function(arg0) {
             const ret = new Uint8Array(arg0);
             return ret;
