@@ -156,6 +156,9 @@ describeSuite("directory", () => {
       await page.locator(".shows button").nth(1).click();
       await player.waitForState("rewind");
       await waitForText(page, ".figures", /^$/);
+      await page.click("h1");
+      await page.keyboard.press("k");
+      await player.waitForState("paused");
       await page.click(".grid a");
       // The replay would reach the live show only after 20 s.
       await player.waitForState("live", 10_000);

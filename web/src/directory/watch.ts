@@ -34,6 +34,11 @@ export class WatchView {
       this.#live = undefined;
       handleRaid(this.#id);
     });
+    // The other shortcuts are keys that scroll the page.
+    addEventListener(
+      "keydown",
+      (event) => /^[ a-z]$/i.test(event.key) && player.handlePageKey(event),
+    );
     setInterval(() => this.#render(), RENDER_INTERVAL_MS);
   }
 
