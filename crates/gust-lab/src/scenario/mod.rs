@@ -151,6 +151,12 @@ pub struct Channels {
     pub burst_every: u32,
     #[serde(default = "get_default::<1, _>")]
     pub burst_factor: f64,
+    /// Segments from one keyframe to the next.
+    #[serde(default = "get_default::<1, _>")]
+    pub keyframe_every: u32,
+    /// The size of a keyframe's slice relative to the other slices.
+    #[serde(default = "get_default::<1, _>")]
+    pub keyframe_factor: f64,
     pub size_max_kb: Option<f64>,
     /// `None` leaves the streamer's link unlimited.
     pub uplink_factor: Option<f64>,

@@ -132,6 +132,16 @@ impl Scenario {
             "cannot be combined with `byte_stream`",
         )?;
         check_range("channels.burst_factor", channels.burst_factor, 0.01..=100.0)?;
+        check_range(
+            "channels.keyframe_every",
+            channels.keyframe_every,
+            1.0..=30.0,
+        )?;
+        check_range(
+            "channels.keyframe_factor",
+            channels.keyframe_factor,
+            1.0..=100.0,
+        )?;
         check_each("channels.size_max_kb", &channels.size_max_kb, SIZE_KB)?;
         check_each(
             "channels.uplink_factor",

@@ -53,7 +53,7 @@ pub struct Offer {
     pub due_time: Time,
     /// Its size in bytes, in all renditions together.
     pub length: u32,
-    /// It is the first slice of its segment, or any slice of a byte stream.
+    /// It is the first slice of a keyframe interval, or any slice of a byte stream.
     pub is_keyframe: bool,
     /// Its index within its segment.
     pub slice_index: u32,
@@ -85,11 +85,21 @@ impl Plan {
                 + Time::from((slice * settings.part_ms).min(settings.segment_ms)) * MILLISECOND
         };
         let due_time = get_slice_time(slice + 1);
+        let is_keyframe = slice == 0 && segment.is_multiple_of(settings.keyframe_every);
+        // The factor has a mean of 1 over a keyframe interval.
+        let interval = f64::from(slice_count) * f64::from(settings.keyframe_every);
+        let weight = if is_keyframe {
+            settings.keyframe_factor
+        } else {
+            1.0
+        };
+        let factor = weight * interval / (interval - 1.0 + settings.keyframe_factor);
+        let length = f64::from(self.draw_segment_size(rank, segment) / slice_count) * factor;
         (due_time <= self.get_load_end_time()).then(|| Offer {
             capture_time: get_slice_time(slice),
             due_time,
-            length: (self.draw_segment_size(rank, segment) / slice_count).max(MIN_OFFER_LENGTH),
-            is_keyframe: slice == 0 || settings.byte_stream,
+            length: (length as u32).max(MIN_OFFER_LENGTH),
+            is_keyframe: is_keyframe || settings.byte_stream,
             slice_index: slice,
             is_last: slice + 1 == slice_count,
             payload_seed: derive_rng(

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use gust_check::{MILLISECOND, Time};
+use gust_log::MAX_PART_LENGTH;
 use gust_wire::ConnectionId;
 
 use super::connection::{Connection, PACKET_LENGTH, Remote};
@@ -84,7 +85,12 @@ impl Transport {
             && connection.waiting_packet_count == 0
             && end_time <= now + INGRESS_BUFFER;
         if overtakes || (is_idle && end_time <= now) {
-            downlink.idle_time = if is_idle { end_time.max(now) } else { end_time };
+            // A frame may be arriving around a single packet, and its sender has already paced it.
+            downlink.idle_time = if is_idle && !overtakes {
+                now
+            } else {
+                end_time.max(now - scheduler.compute_receive_time(MAX_PART_LENGTH as u64))
+            };
             return Some(packet);
         }
         if is_idle {
