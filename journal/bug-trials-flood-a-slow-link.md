@@ -26,4 +26,4 @@ A backlog that a busy relay sends slowly probably refutes a fast link too, until
 | c9b5ab09, before the fix | 371, 463, 406, 434, 489, 453, 434, 426, 446, 403 | 10 |
 | With the fix | 389, 442, 412, 520, 639, 467, 506, 428, 473, 401 | 7 |
 
-**Open.** Every build, 0.6.0 included, loses about a quarter of this stream, because the older hedges flood the link too. A test in virtual time needs keyframes in the lab's streams.
+[slow-links.md](slow-links.md) traces that cost, and replaces this fix and its test.

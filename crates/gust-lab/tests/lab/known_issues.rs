@@ -1,6 +1,6 @@
 //! Expected failures: the timing promises that are known to be broken. Each test passes only if its
-//! final assertion fails. Each runs one scenario with its own seed, which breaks the promise by a
-//! margin that a change in the order of messages does not close. `sweeps` runs other seeds.
+//! final assertion fails. Each runs one scenario with its own seed, or with several if a change
+//! in the order of messages can hide the bug. `sweeps` runs other seeds.
 
 use gust_check::{Property, Report};
 use gust_lab::explore::simulate_scenario;
@@ -28,6 +28,11 @@ pub fn lengthen_parts(text: &str) -> String {
     text.replace("\n[channels]\n", "\n[channels]\npart_ms = 200\n")
 }
 
+pub fn replace_seed(text: &str, seed: u32) -> String {
+    let line = text.lines().find(|line| line.starts_with("seed = "));
+    text.replacen(line.unwrap(), &format!("seed = {seed}"), 1)
+}
+
 pub fn is_violated(report: &Report, property: Property) -> bool {
     report
         .violations
@@ -38,6 +43,18 @@ pub fn is_violated(report: &Report, property: Property) -> bool {
 fn assert_promise(scenario_name: &str, is_kept: impl Fn(&Report) -> bool) {
     let report = simulate_text(&read_scenario(scenario_name));
     assert!(is_kept(&report), "known issue: {report}");
+}
+
+/// The same for a bug that only some seeds show.
+fn assert_promise_on_seeds(
+    scenario_name: &str,
+    seeds: impl IntoIterator<Item = u32>,
+    is_kept: impl Fn(&Report) -> bool,
+) {
+    for seed in seeds {
+        let report = simulate_text(&replace_seed(&read_scenario(scenario_name), seed));
+        assert!(is_kept(&report), "known issue: {report}");
+    }
 }
 
 #[test]
@@ -135,7 +152,7 @@ fn known_issue_colluders_delay_the_start_of_a_rewind() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_failover_on_a_slow_link_stalls_viewers() {
-    assert_promise("known-issues/slow-link-failover", |report| {
+    assert_promise_on_seeds("known-issues/slow-link-failover", 10..=13, |report| {
         let mut violations = report.violations.iter();
         assert!(
             violations.all(|violation| violation.property == Property::P5b),

@@ -3,6 +3,8 @@
 use gust_lab::explore::simulate_scenario;
 use gust_lab::simulator::SimulatorOptions;
 
+use crate::known_issues::{read_scenario, replace_seed, simulate_text};
+
 /// Two of the relays that serve a 2 Mbit/s channel lose power.
 pub const BASE_SCENARIO: &str = r#"
 name = "viewer-paths"
@@ -80,4 +82,14 @@ fn viewers_stay_live_on_links_of_one_and_a_half_times_the_rate() {
 #[test]
 fn viewers_stay_live_on_long_lossy_paths() {
     assert_passes(LOSSY_CONDITIONS);
+}
+
+#[test]
+fn keyframes_cause_no_flood_of_hedges_on_slow_links() {
+    for seed in 1..=4 {
+        let text = replace_seed(&read_scenario("keyframes-on-slow-links"), seed);
+        let report = simulate_text(&text);
+        let overhead = report.figures.overhead.unwrap();
+        assert!(report.passed && overhead < 1.25, "seed {seed}: {report}");
+    }
 }

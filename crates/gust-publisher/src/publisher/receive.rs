@@ -297,7 +297,9 @@ impl Publisher {
                 first,
                 last,
             } => {
-                self.queue.handle_request(home, first..=last);
+                if let Some(home) = self.homes.get(connection) {
+                    (self.queue).handle_request(now.instant, home, first..=last, &self.homes);
+                }
                 if self.queue.find_header(first).is_none() {
                     let oldest = self.queue.oldest_position();
                     self.output.outbox.send_control(

@@ -89,6 +89,22 @@ fn new_feed_sends_the_backlog_of_a_failover_in_order() {
 }
 
 #[test]
+fn new_feed_sends_a_viewer_nothing_before_its_start() {
+    let mut network = LiveNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 3);
+    let viewers = [7, 12].map(|index| {
+        let start = Start::Position(encoder.parts[index].header.position);
+        let viewer = network.subscribe_client(11, SubscriptionMode::Push, start, true);
+        (viewer, index)
+    });
+    network.run_for(SETTLE_DURATION);
+    for (viewer, index) in viewers {
+        assert_eq!(network.get_parts(viewer), &encoder.parts[index..]);
+    }
+}
+
+#[test]
 fn late_viewer_starts_at_the_newest_keyframe_or_its_position() {
     let mut network = LiveNetwork::new(12);
     let mut encoder = network.add_encoder(0..5, 0);

@@ -19,7 +19,8 @@ use super::timeline::{Timeline, find_push_start, get_edge_distance, is_up_to_edg
 const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
 /// Time for a relay that resumes to get from its old queue to the live edge.
 const USELESS_DURATION: Duration = Duration::from_millis(800);
-/// With a longer backlog, a slow link has no time for the parts in flight from a cancelled push.
+/// With a longer backlog, a full link has no time for the parts in flight from a cancelled push. Half of it
+/// applies to a link that is known to be slow.
 const MAX_DRAINING_BACKLOG: Duration = Duration::from_secs(2);
 /// A standby that is steadily this much earlier than the source gets a trial.
 const MIN_TRIAL_GAIN: Duration = Duration::from_millis(110);
@@ -34,7 +35,7 @@ pub(super) struct Delivery {
     useless_since: Option<Instant>,
     /// When a part last arrived.
     received_at: Option<Instant>,
-    /// A connection to replace, because its cancelled parts delay the missing ones.
+    /// A connection whose cancelled parts delay the missing ones. It is replaced, with the others that owe some.
     duplicate_sender: Option<ConnectionId>,
     /// When an acceptance last took so long that it had probably queued on the viewer's link.
     queued_at: Instant,
@@ -289,10 +290,29 @@ impl Delivery {
         self.send_actions(now, pool, false);
         if !is_new
             && !self.scheduler.is_assigned(connection)
-            && self.scheduler.is_downlink_saturated(now, arrival.duration)
-            && get_edge_distance(timeline, now) >= MAX_DRAINING_BACKLOG
+            && self.is_backlog_urgent(now, &arrival, timeline)
         {
             self.duplicate_sender = Some(connection);
+        }
+    }
+
+    fn is_backlog_urgent(&self, now: Instant, arrival: &Arrival, timeline: &Timeline) -> bool {
+        let backlog = get_edge_distance(timeline, now);
+        self.scheduler.is_downlink_slow() && backlog >= MAX_DRAINING_BACKLOG / 2
+            || self.scheduler.is_downlink_saturated(now, arrival.duration)
+                && backlog >= MAX_DRAINING_BACKLOG
+    }
+
+    /// Replaces the connection of `sender`, and those that have yet to confirm the end of their push.
+    fn reconnect_cancelled_links(&self, now: Now, pool: &mut Pool, sender: ConnectionId) {
+        for index in (0..pool.links.len()).rev() {
+            let link = &pool.links[index];
+            let is_draining = link.is_carrying()
+                && link.subscription.is_pending()
+                && !self.scheduler.is_assigned(link.connection);
+            if link.connection == sender || is_draining && pool.has_spare_retry(now.instant) {
+                pool.reconnect_link(now, index);
+            }
         }
     }
 
@@ -323,10 +343,8 @@ impl Delivery {
         pool: &mut Pool,
         timeline: &Timeline,
     ) -> Option<Instant> {
-        if let Some(index) =
-            (self.duplicate_sender.take()).and_then(|sender| pool.find_index(sender))
-        {
-            pool.reconnect_link(now, index);
+        if let Some(sender) = self.duplicate_sender.take() {
+            self.reconnect_cancelled_links(now, pool, sender);
         }
         self.remove_lost_peers(pool);
         self.useless_since = None;
@@ -342,9 +360,13 @@ impl Delivery {
             excused_until: excused_until.max(pool.late_until()),
         };
         let (links, budget) = pool.split_budget();
+        // A hedge would repeat a higher rendition that may be overloading the link. An overdue push ends that step up.
+        let may_hedge = !timeline.renditions.is_overlapping() || self.scheduler.source().is_none();
         let is_idle = |connection| {
-            (links.iter())
-                .any(|link| link.connection == connection && link.is_idle() && link.is_carrying())
+            may_hedge
+                && (links.iter()).any(|link| {
+                    link.connection == connection && link.is_idle() && link.is_carrying()
+                })
         };
         let deadline = self
             .scheduler

@@ -257,6 +257,14 @@ impl Supply {
         if health != Health::Starved && !self.search.is_regrouping() {
             self.delivery.try_earlier_standby(*now, pool, timeline);
         }
+        // Each further relay would add its handshake and headers to a link that is full.
+        let is_limited = self.delivery.scheduler().is_downlink_limiting()
+            && timeline.find_awaited(*now).is_some();
+        let health = if is_limited {
+            health.min(Health::Degraded)
+        } else {
+            health
+        };
         let health =
             match (self.takeover).replace_silent_source(*now, pool, &mut self.delivery, timeline) {
                 true => Health::Starved,

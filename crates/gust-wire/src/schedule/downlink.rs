@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::assignment::REQUEST_LIFETIME;
 use super::demand::Arrival;
+use super::slow_link::{FAST_LINK_FACTOR, SlowLink};
 use crate::Instant;
 
 /// Peers must together deliver a backlog at this percentage of the stream's rate. A usable path carries
@@ -11,10 +12,10 @@ use crate::Instant;
 const MIN_RATE_PERCENT: u32 = 120;
 /// This many parts in a row above that rate are no coincidence.
 const FULL_LINK_PART_COUNT: u8 = 3;
-/// A link is fast if it carries this multiple of the stream's rate.
-const FAST_LINK_FACTOR: u32 = 3;
-/// The media time of a backlog that measures the link. A shorter one can arrive in one read on any link.
-const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(300);
+/// A slow link is usually lossy when it is full, and a retransmission waits in its queue.
+const SLOW_LINK_MARGIN: Duration = Duration::from_millis(400);
+/// The longest part is forgotten in about this much media time.
+const MAX_MEMORY_SECONDS: f32 = 8.0;
 /// The most time that fast or competing parts earn for a pause.
 pub(super) const MAX_CREDIT: Duration = Duration::from_millis(300);
 
@@ -28,20 +29,25 @@ pub(super) struct Downlink {
     /// How many parts in a row have, as of then.
     prompt_count: u8,
     /// The interval between the last two parts of such a run: the link's time for one part.
-    transfer_time: Duration,
+    transfer_micros: u32,
     /// The highest rate at which a part has followed another, in bytes a second.
     peak_rate: f32,
     is_fast: bool,
-    /// The media time of the parts that have just arrived back to back, and the time that they took.
-    backlog_duration: Duration,
-    backlog_transfer_time: Duration,
-    /// Whether the last measured backlog arrived too slowly for a fast link.
-    is_backlog_slow: bool,
+    slow_link: SlowLink,
+    /// A decaying maximum of the parts' durations.
+    max_seconds: f32,
 }
 
 impl Downlink {
     /// Records a part that was asked for. After a restart, earlier slowness no longer counts.
-    pub fn record_part(&mut self, now: Instant, arrival: &Arrival, is_restart: bool) {
+    /// Its connection needed `latency` for it on a fast link.
+    pub fn record_part(
+        &mut self,
+        now: Instant,
+        arrival: &Arrival,
+        is_restart: bool,
+        latency: Duration,
+    ) {
         let paced_at = self.paced_at + get_transfer_limit(arrival.duration);
         self.paced_at = paced_at.clamp(
             if is_restart { now } else { paced_at.min(now) },
@@ -60,18 +66,12 @@ impl Downlink {
             self.prompt_count =
                 (self.prompt_count * u8::from(is_run) + 1).min(FULL_LINK_PART_COUNT);
             if self.prompt_count == FULL_LINK_PART_COUNT {
-                self.transfer_time = now - previous_at;
-            }
-            if !is_run {
-                (self.backlog_duration, self.backlog_transfer_time) = Default::default();
-            }
-            self.backlog_duration += arrival.duration;
-            self.backlog_transfer_time += interval;
-            if self.backlog_duration >= MIN_BACKLOG_DURATION {
-                self.is_backlog_slow =
-                    self.backlog_transfer_time * FAST_LINK_FACTOR > self.backlog_duration;
+                self.transfer_micros = (now - previous_at).as_micros() as u32;
             }
         }
+        let seconds = arrival.duration.as_secs_f32();
+        self.max_seconds = (self.max_seconds * (1.0 - seconds / MAX_MEMORY_SECONDS)).max(seconds);
+        self.slow_link.record_part(now, arrival, interval, latency);
     }
 
     /// Records that no part was missing before `time`.
@@ -81,13 +81,37 @@ impl Downlink {
 
     /// Returns the link's time for one part, or zero if it has never been full.
     pub fn transfer_time(&self) -> Duration {
-        self.transfer_time
+        Duration::from_micros(self.transfer_micros.into())
     }
 
     /// Returns whether some two parts have arrived at over three times the stream's current rate,
-    /// and the last backlog has not refuted that.
+    /// and no late part has refuted that.
     pub fn is_fast(&self) -> bool {
-        self.is_fast && !self.is_backlog_slow
+        self.is_fast && !self.is_slow()
+    }
+
+    /// See [`SlowLink`].
+    pub fn is_slow(&self) -> bool {
+        self.slow_link.is_slow()
+    }
+
+    /// Returns whether single parts occupy the link for longer than a push's timeout.
+    pub fn has_slow_part(&self) -> bool {
+        self.slow_link.has_slow_part()
+    }
+
+    /// Returns whether any part has arrived.
+    pub fn has_received(&self) -> bool {
+        self.received_at != Instant::default()
+    }
+
+    /// Returns when a slow link has carried a part of `duration`, or a keyframe whose header is unknown.
+    /// If it `is_shared`, another peer may be sending a keyframe too.
+    pub fn find_slow_deadline(&self, duration: Duration, is_shared: bool) -> Option<Instant> {
+        let max_duration = Duration::from_secs_f32(self.max_seconds);
+        let duration = duration.max(max_duration) + max_duration * u32::from(is_shared);
+        self.has_slow_part()
+            .then(|| self.paced_at + get_transfer_limit(duration) + SLOW_LINK_MARGIN)
     }
 
     /// Returns whether parts have lately arrived back to back.
@@ -121,35 +145,4 @@ impl Downlink {
 /// Returns the longest time in which a usable link carries a part of `duration`.
 pub(super) fn get_transfer_limit(duration: Duration) -> Duration {
     duration * 100 / MIN_RATE_PERCENT
-}
-
-#[cfg(test)]
-mod tests {
-    use gust_log::Position;
-
-    use super::*;
-
-    /// Returns whether a link counts as fast after two parts in one read, and then a backlog at `interval_ms`.
-    fn is_fast_after_backlog(interval_ms: u64) -> bool {
-        let (mut downlink, mut now) = (Downlink::default(), Instant::default());
-        for interval_ms in [1000, 0].into_iter().chain([interval_ms; 10]) {
-            now += Duration::from_millis(interval_ms);
-            let arrival = Arrival {
-                position: Position::default(),
-                next_position: Position::default(),
-                length: 6000,
-                duration: Duration::from_millis(50),
-                announced_at: now,
-                is_new: true,
-            };
-            downlink.record_part(now, &arrival, false);
-        }
-        downlink.is_fast()
-    }
-
-    #[test]
-    fn slow_backlog_refutes_two_parts_in_one_read() {
-        assert!(!is_fast_after_backlog(33));
-        assert!(is_fast_after_backlog(5));
-    }
 }

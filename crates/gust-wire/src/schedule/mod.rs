@@ -9,6 +9,7 @@ mod demand;
 mod downlink;
 mod estimate;
 mod peer;
+mod slow_link;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,8 @@ const REQUEST_RESERVE: u64 = 2;
 const REPEAT_RESERVE: u64 = 6;
 /// A peer that is expected this much earlier overtakes a push that has yet to deliver.
 const MIN_GAIN: Duration = Duration::from_millis(170);
+/// Time for the longest part on a link of 1.2 Mbit/s.
+const KEYFRAME_TRANSFER_TIME: Duration = Duration::from_millis(450);
 /// A source with this many more misses than a standby is replaced although it delivers.
 const MAX_MISS_COUNT: u8 = 2;
 
@@ -51,7 +54,7 @@ pub struct Scheduler {
     downlink: Downlink,
     /// Until when duplicates are expected, because they were in flight at a cancellation.
     draining_until: Instant,
-    /// When the second part of an overdue push is due. No other peer joins the race before.
+    /// When the second part of an overdue push, or the first of a join, is due. No other peer joins the race before.
     next_hedge_at: Instant,
 }
 
@@ -121,6 +124,19 @@ impl Scheduler {
     /// Returns whether parts of `duration` fill a link of at most three times the stream's rate.
     pub fn is_downlink_saturated(&self, now: Instant, duration: Duration) -> bool {
         self.downlink.is_full(now) && self.downlink.transfer_time() * 3 >= duration
+    }
+
+    /// Returns whether the receiver's link carries under three times the stream's rate.
+    pub fn is_downlink_slow(&self) -> bool {
+        self.downlink.is_slow()
+    }
+
+    /// Returns whether a slow link is busy with the missing parts, so that no other peer would be faster.
+    pub fn is_downlink_limiting(&self) -> bool {
+        self.downlink.has_slow_part()
+            && self
+                .iter_pushes()
+                .any(|push| !push.is_overdue && push.progressed_at.is_some())
     }
 
     /// Returns the next message and its recipient.
@@ -218,6 +234,7 @@ impl Scheduler {
         };
         let round_trip = peer.estimate().round_trip();
         let slow_start = round_trip * SLOW_START_ROUND_TRIP_COUNT;
+        let latency = peer.estimate().estimate_latency(arrival.length.into());
         peer.record_part(now, arrival);
         let position = arrival.position;
         let is_skipped = arrival.is_new && self.assign_skipped_parts(now, connection, position);
@@ -237,7 +254,7 @@ impl Scheduler {
                         || assignment.is_overdue
                         || assignment.progressed_at.is_none()
                 });
-            self.downlink.record_part(now, arrival, is_restart);
+            self.downlink.record_part(now, arrival, is_restart, latency);
         }
         let Some(index) = index else {
             return;
@@ -456,6 +473,9 @@ impl Scheduler {
         let transfer_time = get_transfer_limit(want.duration);
         let started_at = want.announced_at.max(assignment.asked_at);
         let pause = transfer_time + round_trip + SLACK;
+        let is_shared = self.assignments.len() > 1 || self.draining_until > want.announced_at;
+        let deadline = (self.downlink.find_slow_deadline(want.duration, is_shared))
+            .map_or(deadline, |time| deadline.max(time + round_trip));
         self.downlink
             .extend_deadline(deadline, started_at, assignment.progressed_at, pause)
     }
@@ -621,6 +641,10 @@ impl Scheduler {
         let positions = start.unwrap_or_default()..=LAST_POSITION;
         if let Some(peer) = self.find_peer_mut(connection) {
             peer.set_waiting(true);
+        }
+        // Nothing is known of the link yet, and two pushes may be filling it with a keyframe.
+        if start.is_none() && !self.downlink.has_received() && self.source().is_some() {
+            self.next_hedge_at = now + KEYFRAME_TRANSFER_TIME;
         }
         self.assignments
             .push(Assignment::new(now, connection, kind, positions));

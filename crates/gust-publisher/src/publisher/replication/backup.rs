@@ -35,7 +35,9 @@ impl ReplicationQueue {
 
     /// Returns whether all homes seem slow, so that copies would only add to their work.
     fn is_overloaded(&self, now: Instant, homes: &Homes) -> bool {
-        homes.is_recovering(now) || self.forwarding_time >= STEP_TIMEOUT
+        homes.is_recovering(now)
+            || self.forwarding_time >= STEP_TIMEOUT
+            || homes.needs_long_parts(now)
     }
 
     /// Names the primary to the other links if it is a substitute. Their own search along the storage order can

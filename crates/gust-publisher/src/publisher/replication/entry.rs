@@ -81,6 +81,11 @@ impl Entry {
         self.holders.contains(&connection)
     }
 
+    /// Returns whether a holder still answers.
+    pub fn has_responsive_holder(&self, now: Instant, homes: &Homes) -> bool {
+        (homes.iter_responsive(now)).any(|home| self.is_held_by(home.connection))
+    }
+
     /// Returns whether some home got the part from another home.
     pub fn is_forwarded(&self) -> bool {
         self.forwarded_count > 0

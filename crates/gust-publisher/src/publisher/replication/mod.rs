@@ -227,10 +227,19 @@ impl ReplicationQueue {
     }
 
     /// Queues the parts in `range` for `home`, at most once each.
-    pub fn handle_request(&mut self, home: &Home, range: RangeInclusive<Position>) {
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        home: &Home,
+        range: RangeInclusive<Position>,
+        homes: &Homes,
+    ) {
         for entry in &mut self.entries {
             // A new home's backlog comes from the swarm, or from the spool if it stays unsaved.
-            let is_backlog = home.is_joining(entry.signed_at) && !entry.is_under_replicated();
+            // The swarm may lack a part whose holders have all failed.
+            let is_backlog = home.is_joining(entry.signed_at)
+                && !entry.is_under_replicated()
+                && entry.has_responsive_holder(now, homes);
             if range.contains(&entry.part.header.position) && !is_backlog {
                 entry.add_requester(home.connection);
             }

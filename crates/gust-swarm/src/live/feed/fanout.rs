@@ -30,6 +30,8 @@ pub(super) struct Fanout {
     announced: Option<Position>,
     /// The newest keyframe at the first push, where the subscriptions start that preceded it.
     first_keyframe: Option<Position>,
+    /// The highest position at which a push has started, if that can exist yet.
+    latest_start: Position,
     cadence: Cadence,
     viewer_cadence: StandbyCadence,
     /// When it arrived, if the cadence left it out.
@@ -70,6 +72,11 @@ impl Fanout {
         self.requesters.contains_key(&connection)
     }
 
+    /// Returns whether some push may have started after `position`.
+    fn is_backlog(&self, window: &Window, position: Position) -> bool {
+        window.is_behind_latest(position) || position < self.latest_start
+    }
+
     /// Pushes the part at `position`, which replaces one with the `previous` renditions if that is
     /// given. Child relays come first, since each stands for many viewers.
     pub fn push_part(
@@ -80,7 +87,7 @@ impl Fanout {
         previous: Option<RenditionSet>,
     ) {
         self.first_keyframe = self.first_keyframe.or(window.keyframe());
-        let first_keyframe = self.first_keyframe;
+        let (first_keyframe, is_backlog) = (self.first_keyframe, self.is_backlog(window, position));
         for (group, priority) in [
             (Group::PushRelays, Priority::Relay),
             (Group::PushViewers, Priority::Viewer),
@@ -98,20 +105,21 @@ impl Fanout {
                 let Some(part) = part else {
                     continue;
                 };
-                let connections =
-                    match group {
-                        // A backlog that is fetched for one subscriber would fill the links of the whole subtree.
-                        _ if window.is_behind_latest(position) => scope
+                let connections = match group {
+                    // A backlog that is fetched for one subscriber would fill the links of the whole subtree.
+                    _ if is_backlog => {
+                        scope
                             .subscribers
                             .filter_connections(group, renditions, |subscriber| {
                                 subscriber.covers_position(position, first_keyframe)
-                            }),
-                        Group::PushViewers => {
-                            self.coalescer.push_part(scope, renditions, part);
-                            continue;
-                        }
-                        _ => scope.subscribers.get_connections(group, renditions),
-                    };
+                            })
+                    }
+                    Group::PushViewers => {
+                        self.coalescer.push_part(scope, renditions, part);
+                        continue;
+                    }
+                    _ => scope.subscribers.get_connections(group, renditions),
+                };
                 scope
                     .context
                     .outbox
@@ -214,6 +222,9 @@ impl Fanout {
             }
             Start::Keyframe => prepare_entry(scope, window, peer)?,
         };
+        if first.sequence <= scope.context.now.unix_ms / 1000 {
+            self.latest_start = self.latest_start.max(first);
+        }
         if window.is_evicted(first) {
             send_unavailable(scope, peer, first, window.oldest_position());
         }
@@ -286,7 +297,7 @@ impl Fanout {
                     && subscriber.mode == SubscriptionMode::Push
                     && (peer.relay.is_none() || previous.is_none())
                     && (subscriber.covers_position(position, self.first_keyframe)
-                        || !window.is_behind_latest(position));
+                        || !self.is_backlog(window, position));
             if subscriber.receives_media() && !has_copy && served.insert(peer.connection) {
                 self.send_parts(scope, window, peer, position..=position);
             }
