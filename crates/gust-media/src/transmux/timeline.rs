@@ -11,7 +11,7 @@ use super::timing::{DEFAULT_FRAME_DURATION_MS, MAX_FRAME_DURATION_MS};
 
 /// A step of all tracks that exceeds the time that has passed by more than this is a reset of the clock.
 const MAX_FORWARD_STEP_MS: i64 = 3_000;
-/// A step that the other track does not make alike is a pause up to this length, however it arrives.
+/// A step is a pause up to this length, however it arrives, unless the other track makes it alike or continues without it.
 const MAX_PAUSE_MS: i64 = 60_000;
 /// A track that is this far behind the other has stopped, and timestamps this far apart are from different clocks.
 pub(super) const MAX_INTERLEAVING_MS: i64 = 10_000;
@@ -24,6 +24,8 @@ pub(super) const MAX_JITTER_MS: i64 = 250;
 const MAX_OVERLAP_MS: i64 = 40;
 /// The audio of a file starts with frames that precede its nominal start, and so overlap the previous file.
 const MAX_PRIMING_MS: i64 = 70;
+/// The frames after a join that may be the first of the joined stream. A demultiplexer can hold one of the previous.
+const JOIN_FRAME_COUNT: u8 = 2;
 /// The resets by which one track can be behind the other.
 const MAX_OFFSET_COUNT: usize = 8;
 
@@ -46,6 +48,8 @@ pub(super) struct Timeline {
     /// The track of the last frame, if that was contiguous.
     last_kind: Option<TrackKind>,
     has_different_bases: bool,
+    /// One track has stepped while the other continued, so neither follows the other's offset without a step.
+    has_separate_offsets: bool,
     /// The container states that the tracks have one base, so a later start is no sign of another.
     has_shared_clock: bool,
     /// When messages resumed after seconds without any.
@@ -67,8 +71,14 @@ struct TrackTime {
     progress_ms: i64,
     /// How far the track has recently been behind the progress.
     max_lag_ms: i64,
-    /// The next frames that may be its first of a joined stream. A demultiplexer can hold one of the previous stream.
+    /// The next frames that may be its first of a joined stream.
     join_frame_count: u8,
+    /// The time of its last frame that followed a step of over [`MAX_SKEW_MS`].
+    resumed_ms: i64,
+    /// The last backward step of over [`MAX_SKEW_MS`] in its timestamps, and the time after it.
+    last_reset: Option<(i64, i64)>,
+    /// The end of its last silence, and the time that this had then reached.
+    silence_end: Option<(Instant, i64)>,
     received_at: Instant,
 }
 
@@ -82,6 +92,12 @@ struct FurtherTrack {
 }
 
 impl TrackTime {
+    /// Returns the time that a silence of this track has reached, if it lasts until `now` or has just ended.
+    fn find_silence_end(&self, now: Instant) -> Option<i64> {
+        let silence_ms = Some(measure_ms(self.received_at, now));
+        find_silence_end(self.time_ms, silence_ms, self.silence_end, now)
+    }
+
     fn get_timestamp(&self) -> u32 {
         (self.time_ms as u32).wrapping_sub(self.offset)
     }
@@ -109,8 +125,9 @@ impl Timeline {
     /// Records that another stream follows, whose frames come after all earlier ones.
     pub fn declare_join(&mut self) {
         for track in self.tracks.iter_mut().flatten() {
-            (track.join_frame_count, self.join_ms) = (2, Some(self.progress_ms));
+            (track.join_frame_count, self.join_ms) = (JOIN_FRAME_COUNT, Some(self.progress_ms));
         }
+        self.has_separate_offsets = false;
     }
 
     /// Records when the picture in `frame` is presented. If that is after a step in the decode times, the step is a pause.
@@ -204,13 +221,78 @@ impl Timeline {
         other.is_none_or(|other| other.time_ms + MAX_INTERLEAVING_MS < self.progress_ms)
     }
 
+    /// Returns whether a frame has a planned offset, or no other track to wait for.
+    fn is_decided(&self, kind: TrackKind, timestamp_ms: u32) -> bool {
+        self.is_only_track(kind) || self.get_planned_offset(kind, timestamp_ms).is_some()
+    }
+
     /// Returns whether only the next frames can show if a frame resets the clock, and which offset then suits both
     /// tracks.
     pub fn is_ambiguous(&self, kind: TrackKind, timestamp_ms: u32, now: Instant) -> bool {
-        if self.is_only_track(kind) || self.get_planned_offset(kind, timestamp_ms).is_some() {
+        if self.is_decided(kind, timestamp_ms) {
             return false;
         }
         self.is_discontinuous(kind, timestamp_ms, now)
+            // What suits a return to the other's offset may be a step of both tracks.
+            || (self.has_separate_offsets && !self.is_contiguous(kind, None, timestamp_ms))
+            // The first frame of a track cannot show whether a joined stream continues the clock.
+            || (!self.has_track(kind) && self.tracks.iter().flatten().any(|other| other.join_frame_count == JOIN_FRAME_COUNT))
+    }
+
+    /// Returns whether a frame steps back by over [`MAX_SKEW_MS`], or forward by more than a pause explains, and no
+    /// known offset removes that. A pause shows in the time of the other track or of the arrival.
+    pub fn is_unexplained_step(&self, kind: TrackKind, timestamp_ms: u32, now: Instant) -> bool {
+        let (Some(own), Some(other)) = (self.tracks[kind as usize], self.tracks[1 - kind as usize])
+        else {
+            return false;
+        };
+        let step_ms = measure_step(own.get_timestamp(), timestamp_ms);
+        let is_like_other = |step_ms: i64| {
+            other.last_reset.is_some_and(|(other_step_ms, time_ms)| {
+                (other_step_ms - step_ms).abs() <= MAX_SKEW_MS
+                    && other.time_ms <= time_ms + MAX_INTERLEAVING_MS
+            })
+        };
+        let is_shared = is_like_other(step_ms)
+            && own
+                .last_reset
+                .is_none_or(|(step_ms, _)| !is_like_other(step_ms));
+        if own.join_frame_count > 0
+            || own.is_contiguous(timestamp_ms)
+            || is_shared
+            || self.is_decided(kind, timestamp_ms)
+        {
+            return false;
+        }
+        let pause_end_ms = (self.find_latest_time(&own, now))
+            .max(other.time_ms - self.get_usual_lag_ms(kind))
+            .max(own.find_silence_end(now).unwrap_or(0));
+        // The lag of a track is unknown until both have run side by side, and may change while either pauses.
+        let has_paused = pause_end_ms.max(other.resumed_ms) > own.time_ms + MAX_SKEW_MS;
+        let latest_ms = match has_paused || other.time_ms < other.resumed_ms + MAX_FORWARD_STEP_MS {
+            true => pause_end_ms.max(self.progress_ms) + MAX_INTERLEAVING_MS,
+            false => pause_end_ms + own.step_ms + MAX_SKEW_MS,
+        };
+        let known = self.find_offset(kind, timestamp_ms, now, MAX_FORWARD_STEP_MS);
+        !(own.time_ms - MAX_SKEW_MS..=latest_ms)
+            .contains(&own.apply_offset(timestamp_ms, own.offset))
+            && known.is_none_or(|(offset, _)| offset == own.offset)
+    }
+
+    /// Returns whether `timestamp_ms` of `kind` follows `last_ms`, or else the last mapped frame, without a pause.
+    pub fn is_contiguous(&self, kind: TrackKind, last_ms: Option<u32>, timestamp_ms: u32) -> bool {
+        self.tracks[kind as usize].is_some_and(|own| {
+            let step_ms = measure_step(last_ms.unwrap_or(own.get_timestamp()), timestamp_ms);
+            (-MAX_JITTER_MS..=MAX_SKEW_MS).contains(&step_ms)
+        })
+    }
+
+    /// Returns how far `timestamp_ms` of `kind` is beyond the last frame of the other track.
+    pub fn measure_lead_ms(&self, kind: TrackKind, timestamp_ms: u32) -> i64 {
+        let tracks = self.tracks[kind as usize].zip(self.tracks[1 - kind as usize]);
+        tracks.map_or(0, |(own, other)| {
+            own.apply_offset(timestamp_ms, own.offset) - other.time_ms
+        })
     }
 
     /// Returns whether a frame continues neither its own track nor the other.
@@ -252,11 +334,20 @@ impl Timeline {
         now: Instant,
     ) {
         let [audio_ms, video_ms] = timestamps_ms;
+        // Separate offsets keep their difference, unless the new timestamps lack it.
+        let difference = match (self.has_separate_offsets, self.tracks) {
+            (true, [Some(audio), Some(video)]) => video.offset.wrapping_sub(audio.offset),
+            _ => 0,
+        };
+        let measure_skew =
+            |difference| measure_step(audio_ms, video_ms.wrapping_add(difference)).abs();
+        let difference = std::cmp::min_by_key(0, difference, |&it| measure_skew(it));
+        let differences = [0, difference];
         let max_skew_ms = match self.has_different_bases {
             true => MAX_SKEW_MS,
             false => MAX_INTERLEAVING_MS,
         };
-        if measure_step(audio_ms, video_ms).abs() > max_skew_ms {
+        if measure_skew(difference) > max_skew_ms {
             return;
         }
         self.has_different_bases = false;
@@ -273,7 +364,11 @@ impl Timeline {
                 let step_ms = measure_step(last_ms, timestamps_ms[index]);
                 Some((
                     step_ms,
-                    start_ms + measure_step(timestamps_ms[index], audio_ms),
+                    start_ms
+                        + measure_step(
+                            timestamps_ms[index].wrapping_add(differences[index]),
+                            audio_ms,
+                        ),
                 ))
             })
             .unzip();
@@ -289,14 +384,24 @@ impl Timeline {
         }
         let time_ms = earliest_times_ms.into_iter().max().unwrap_or(0);
         let offset = (time_ms as u32).wrapping_sub(audio_ms);
-        self.planned_offsets = timestamps_ms.map(|timestamp_ms| Some((timestamp_ms, offset)));
+        self.planned_offsets = [0, 1].map(|index| {
+            Some((
+                timestamps_ms[index],
+                offset.wrapping_add(differences[index]),
+            ))
+        });
     }
 
-    /// Makes the coming frame with `timestamp_ms` continue its track, which then returns to its clock.
-    pub fn plan_outlier(&mut self, kind: TrackKind, timestamp_ms: u32) {
+    /// Makes the coming frame with `timestamp_ms` continue its track, on an offset that the other does not share.
+    pub fn plan_separate_offset(&mut self, kind: TrackKind, timestamp_ms: u32, now: Instant) {
         if let Some(own) = self.tracks[kind as usize] {
-            let offset = ((own.time_ms + own.step_ms) as u32).wrapping_sub(timestamp_ms);
+            let time_ms = match self.estimate_time(kind, now) {
+                time_ms if time_ms > own.time_ms + MAX_SKEW_MS => time_ms,
+                _ => own.time_ms + own.step_ms,
+            };
+            let offset = (time_ms as u32).wrapping_sub(timestamp_ms);
             self.planned_offsets[kind as usize] = Some((timestamp_ms, offset));
+            self.has_separate_offsets = true;
         }
     }
 
@@ -370,8 +475,28 @@ impl Timeline {
             max_lag_ms: (self.progress_ms - time_ms)
                 .max(own.map_or(0, |last| last.max_lag_ms - step_ms.max(0) / 8)),
             join_frame_count: continued.map_or(0, |last| last.join_frame_count.saturating_sub(1)),
+            resumed_ms: own
+                .filter(|_| step_ms <= MAX_SKEW_MS)
+                .map_or(time_ms, |last| last.resumed_ms),
+            last_reset: own.and_then(|last| {
+                match measure_step(last.get_timestamp(), timestamp_ms) {
+                    step_ms if step_ms < -MAX_SKEW_MS => Some((step_ms, time_ms)),
+                    _ => last.last_reset,
+                }
+            }),
+            silence_end: own.and_then(|last| match measure_ms(last.received_at, now) {
+                silence_ms if silence_ms > MAX_SKEW_MS => Some((now, last.time_ms + silence_ms)),
+                _ => last.silence_end,
+            }),
             received_at: now,
         });
+        if self.has_separate_offsets
+            && self.tracks[1 - kind as usize].is_none_or(|other| other.offset == offset)
+        {
+            self.has_separate_offsets = false;
+            // The offsets of an excursion belong to no clock.
+            while self.offsets.pop_front_if(|it| *it != offset).is_some() {}
+        }
         time_ms.max(0) as u64
     }
 
@@ -401,20 +526,32 @@ impl Timeline {
     /// Returns the time that a silence has reached, if it lasts until `now` or has just ended. The first frames after
     /// it may be ones that were held through it.
     fn find_silence_end(&self, now: Instant) -> Option<i64> {
-        let silence_ms = self.measure_silence(now).filter(|&ms| ms > MAX_SKEW_MS);
-        let ended =
-            (self.silence_end).filter(|&(ended_at, _)| measure_ms(ended_at, now) <= MAX_SKEW_MS);
-        (silence_ms.map(|silence_ms| self.progress_ms + silence_ms))
-            .or(ended.map(|(_, end_ms)| end_ms))
+        find_silence_end(
+            self.progress_ms,
+            self.measure_silence(now),
+            self.silence_end,
+            now,
+        )
     }
 
     /// Returns the time that the track of `kind` has now, if it lags as usual.
     fn estimate_present_time(&self, kind: TrackKind) -> i64 {
-        let lag_ms = match kind {
+        self.progress_ms - self.get_usual_lag_ms(kind).max(0)
+    }
+
+    /// Returns how far the track of `kind` is usually behind the other, which is negative if it leads.
+    fn get_usual_lag_ms(&self, kind: TrackKind) -> i64 {
+        match kind {
             TrackKind::Audio => self.video_lead_ms,
             TrackKind::Video => -self.video_lead_ms,
-        };
-        self.progress_ms - lag_ms.max(0)
+        }
+    }
+
+    /// Returns the latest time that a presentation, a silence or the wait for the successor of `own` has reached.
+    fn find_latest_time(&self, own: &TrackTime, now: Instant) -> i64 {
+        (self.presented_ms)
+            .max(own.time_ms + measure_ms(own.received_at, now))
+            .max(self.find_silence_end(now).unwrap_or(0))
     }
 
     /// Returns the time of the next frame of `kind`, if its timestamp says nothing.
@@ -454,10 +591,7 @@ impl Timeline {
             true => MAX_PAUSE_MS,
             false => max_step_ms,
         };
-        let latest_ms = (self.progress_ms.max(self.presented_ms))
-            .max(own.time_ms + measure_ms(own.received_at, now))
-            .max(self.find_silence_end(now).unwrap_or(0))
-            + max_step_ms;
+        let latest_ms = self.find_latest_time(&own, now).max(self.progress_ms) + max_step_ms;
         let join_ms = self.join_ms.filter(|_| own.join_frame_count > 0);
         let lag_ms = own.progress_ms - own.time_ms;
         let earliest_ms = (own.time_ms - MAX_OVERLAP_MS)
@@ -472,7 +606,13 @@ impl Timeline {
             Some(_) => (earliest_ms..=latest_ms).contains(&own_ms),
         };
         let own_choice = is_own_valid.then_some((own.offset, own_ms));
-        if is_own_valid && (other.is_none() || self.has_different_bases) {
+        // This track has passed the time of the other's step without making it.
+        let has_passed_step = self.has_separate_offsets
+            && other.is_some_and(|other| {
+                self.is_newer(other.offset, own.offset)
+                    && own.time_ms > other.offset_start_ms + MAX_SKEW_MS
+            });
+        if has_passed_step || is_own_valid && (other.is_none() || self.has_different_bases) {
             return own_choice;
         }
         if let Some(other) = other
@@ -490,6 +630,7 @@ impl Timeline {
             };
             if time_ms > own_ms
                 && is_following
+                && !self.has_separate_offsets
                 && (time_ms - self.progress_ms).abs() <= MAX_INTERLEAVING_MS
             {
                 return Some((other.offset, time_ms));
@@ -500,13 +641,26 @@ impl Timeline {
         }
         // A track that was absent must not continue where it has stopped.
         let earliest_ms = earliest_ms.max(self.progress_ms - own.max_lag_ms - 2 * MAX_SKEW_MS);
+        let silence_end_ms = own
+            .find_silence_end(now)
+            .filter(|_| self.has_separate_offsets);
+        let present_ms = self
+            .estimate_present_time(kind)
+            .max(silence_end_ms.unwrap_or(0));
+        // A pause of both tracks is no return to the other's offset.
+        let has_stepped = other.is_some_and(|other| self.is_newer(own.offset, other.offset));
+        let latest_return_ms = match !has_stepped || present_ms > own.time_ms + MAX_SKEW_MS {
+            true => present_ms.max(own.time_ms) + MAX_SKEW_MS,
+            false => own.time_ms + own.step_ms + MAX_JITTER_MS,
+        };
         let newer_offsets = self.offsets.iter().copied();
         (newer_offsets.take_while(|&offset| offset != own.offset))
             .chain(other.map(|other| other.offset))
             .map(|offset| (offset, own.apply_offset(timestamp_ms, offset)))
             .filter(|(_, time_ms)| (earliest_ms..=latest_ms).contains(time_ms))
+            .filter(|&(_, time_ms)| !self.has_separate_offsets || time_ms <= latest_return_ms)
             .chain(own_choice)
-            .min_by_key(|&(_, time_ms)| time_ms.abs_diff(self.estimate_present_time(kind)))
+            .min_by_key(|&(_, time_ms)| time_ms.abs_diff(present_ms))
     }
 
     /// The same for the first frame of a track, which follows frames of the `other`.
@@ -526,6 +680,20 @@ impl Timeline {
             .map(|&offset| (offset, other.apply_offset(timestamp_ms, offset)))
             .find(|(_, time_ms)| (earliest_ms..=latest_ms).contains(time_ms))
     }
+}
+
+/// Returns the end of a silence that has lasted for `silence_ms` since `start_ms`, or else that of `last_silence` if
+/// it is recent.
+fn find_silence_end(
+    start_ms: i64,
+    silence_ms: Option<i64>,
+    last_silence: Option<(Instant, i64)>,
+    now: Instant,
+) -> Option<i64> {
+    let ended = last_silence.filter(|&(ended_at, _)| measure_ms(ended_at, now) <= MAX_SKEW_MS);
+    (silence_ms.filter(|&ms| ms > MAX_SKEW_MS))
+        .map(|silence_ms| start_ms + silence_ms)
+        .or(ended.map(|(_, end_ms)| end_ms))
 }
 
 /// Returns `later_ms` minus `earlier_ms`, which may have wrapped.

@@ -109,6 +109,46 @@ fn generate_source(rng: &mut Rng) -> Vec<SourceFrame> {
     frames
 }
 
+/// Shifts the timestamps of one track for a moment, for seconds, or in the last section to its end. Both tracks
+/// arrive without a pause or reset around each step.
+fn add_excursion(frames: &mut [SourceFrame], rng: &mut Rng) {
+    let first = frames[rng.usize(..frames.len())];
+    let durations_ms = [1, rng.i64(1..1000), rng.i64(1000..8000), 1 << 40];
+    let end_ms = first.time_ms + rng.choice(durations_ms).unwrap();
+    let last = frames.iter().max_by_key(|frame| frame.time_ms).unwrap();
+    let is_permanent = end_ms > last.time_ms && first.section_index == last.section_index;
+    let lag_ms = frames.iter().map(|frame| frame.arrival_ms - frame.time_ms);
+    let lag_ms = lag_ms.filter(|&lag_ms| [300, 700, 4000].contains(&lag_ms));
+    let lag_ms = lag_ms.max().unwrap_or(0);
+    let is_steady = |time_ms: i64| {
+        let range_ms = time_ms - 4000 - lag_ms..time_ms + 2000 + lag_ms;
+        [Audio, Video].into_iter().all(|kind| {
+            let track = frames.iter().filter(|frame| {
+                (frame.kind, frame.section_index) == (kind, first.section_index)
+                    && range_ms.contains(&frame.time_ms)
+            });
+            let mut times_ms = Vec::from_iter(track.map(|frame| frame.time_ms));
+            times_ms.insert(0, range_ms.start);
+            times_ms.push(range_ms.end);
+            times_ms.is_sorted_by(|earlier_ms, later_ms| later_ms - earlier_ms <= 500)
+        })
+    };
+    if !is_steady(first.time_ms) || !(is_permanent || is_steady(end_ms)) {
+        return;
+    }
+    // A smaller step is jitter, or at two pictures a second a pause.
+    let max_step_ms = rng.choice([7000, 70_000, 4_000_000]).unwrap();
+    let step_ms = match rng.bool() {
+        true => rng.i32(1600..max_step_ms),
+        false => -rng.i32(1600..max_step_ms),
+    };
+    for frame in frames {
+        if frame.kind == first.kind && (first.time_ms..end_ms).contains(&frame.time_ms) {
+            frame.timestamp_ms = frame.timestamp_ms.wrapping_add_signed(step_ms);
+        }
+    }
+}
+
 /// Returns the decode times of the published frames, by [`TrackKind`]. `samples` are a configuration and a frame of
 /// each track.
 fn transmux_source(
@@ -170,8 +210,11 @@ fn find_skew(frames: &[SourceFrame], times_ms: &[Vec<i64>; 2]) -> Option<String>
     })
 }
 
-/// Describes the first skew of each source with one of `seeds`.
-fn list_failures(seeds: impl Iterator<Item = u64>) -> Vec<String> {
+/// Describes the first skew of each source with one of `seeds`, after `edit_source`.
+fn list_failures(
+    seeds: impl Iterator<Item = u64>,
+    edit_source: fn(&mut [SourceFrame], &mut Rng),
+) -> Vec<String> {
     let tags = read_tags(&encode_clip("-t 0.2 -s 16x16 -g 1 -bf 0 -ar 32000 -b:a 8k"));
     let samples = [Audio, Video].map(|kind| {
         let track = tags.iter().filter(|tag| tag.kind == kind);
@@ -181,14 +224,14 @@ fn list_failures(seeds: impl Iterator<Item = u64>) -> Vec<String> {
     });
     Vec::from_iter(seeds.filter_map(|seed| {
         let mut rng = Rng::with_seed(seed);
-        let (frames, is_live) = (generate_source(&mut rng), rng.bool());
+        let (mut frames, is_live) = (generate_source(&mut rng), rng.bool());
+        edit_source(&mut frames, &mut rng);
         let skew = find_skew(&frames, &transmux_source(&frames, &samples, is_live))?;
         Some(format!("seed {seed}, live {is_live}: {skew}"))
     }))
 }
 
-#[test]
-fn the_offset_between_the_tracks_survives_pauses_losses_wraps_and_joins() {
+fn list_seeds() -> std::ops::Range<u64> {
     let read_variable = |name| {
         std::env::var(name)
             .ok()
@@ -196,7 +239,18 @@ fn the_offset_between_the_tracks_survives_pauses_losses_wraps_and_joins() {
     };
     let first_seed = read_variable("GUST_FIRST_SEED").unwrap_or(0);
     let seed_count = read_variable("GUST_SEED_COUNT").unwrap_or(DEFAULT_SEED_COUNT);
-    let failures = list_failures(first_seed..first_seed + seed_count);
+    first_seed..first_seed + seed_count
+}
+
+#[test]
+fn the_offset_between_the_tracks_survives_pauses_losses_wraps_and_joins() {
+    let failures = list_failures(list_seeds(), |_, _| {});
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn the_offset_between_the_tracks_survives_a_step_of_one_track() {
+    let failures = list_failures(list_seeds(), add_excursion);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
@@ -205,6 +259,28 @@ fn the_offset_between_the_tracks_survives_pauses_losses_wraps_and_joins() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_timestamps_that_suit_two_clocks_shift_a_track_for_a_moment() {
-    let failures = list_failures([500_105, 506_385, 507_263].into_iter());
+    let failures = list_failures([500_105, 506_766, 507_263].into_iter(), |_, _| {});
+    assert!(failures.is_empty(), "known issue: {failures:?}");
+}
+
+/// These failed once. The first starts a track in a joined stream. In the others, a pause looks like a step.
+#[test]
+fn a_pause_before_the_lag_is_known_and_a_track_that_a_join_adds_stay_in_sync() {
+    let seeds = [
+        506_385, 4086, 500_649, 504_531, 700_261, 700_745, 705_826, 706_401, 707_444,
+    ];
+    assert_eq!(list_failures(seeds.into_iter(), |_, _| {}), [""; 0]);
+}
+
+/// Without a signal, each track takes the step for jitter, and makes it up at its own rate.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_small_step_back_of_both_tracks_shifts_them_for_a_moment() {
+    let failures = list_failures(0..100, |frames, rng| {
+        let (start_ms, step_ms) = (frames[frames.len() / 2].time_ms, rng.u32(100..1000));
+        for frame in frames.iter_mut().filter(|frame| frame.time_ms >= start_ms) {
+            frame.timestamp_ms = frame.timestamp_ms.wrapping_sub(step_ms);
+        }
+    });
     assert!(failures.is_empty(), "known issue: {failures:?}");
 }
