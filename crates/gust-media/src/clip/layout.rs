@@ -28,6 +28,8 @@ pub(super) enum ClipVersion {
     LinkGaps = 2,
     /// Video whose shape changes leaves its aspect ratio to the bitstream.
     VariableShape = 3,
+    /// The edit of video that starts late begins at the presentation of its first picture.
+    DelayedEdit = 4,
 }
 
 /// Positions in a clip.
@@ -74,6 +76,7 @@ impl Layout {
             Some(1) => ClipVersion::PositionGaps,
             Some(2) => ClipVersion::LinkGaps,
             Some(3) => ClipVersion::VariableShape,
+            Some(4) => ClipVersion::DelayedEdit,
             Some(&version) => return Err(ClipError::UnsupportedVersion(version)),
         };
         let chain_header = encode_chain_header(version);

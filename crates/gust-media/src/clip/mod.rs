@@ -95,7 +95,7 @@ pub fn write_clip(
     let (movie, contents, version) = split_recording(
         recording,
         channel,
-        ClipVersion::VariableShape,
+        ClipVersion::DelayedEdit,
         |remainder, media| {
             layout::write_piece(scratch, remainder, media.len())?;
             output.write_all(media)
@@ -197,6 +197,10 @@ fn split_recording(
     if max_version >= ClipVersion::VariableShape && movie.has_variable_shape() {
         movie.remove_pixel_aspects();
         version = ClipVersion::VariableShape;
+    }
+    movie.has_decode_time_edit = max_version < ClipVersion::DelayedEdit;
+    if !movie.has_decode_time_edit && movie.has_delayed_edit() {
+        version = ClipVersion::DelayedEdit;
     }
     Ok((movie, reader.into_contents(), version))
 }

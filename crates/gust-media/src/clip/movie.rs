@@ -22,6 +22,8 @@ pub(crate) struct Movie {
     pub(super) tables: [Option<SampleTable>; 2],
     /// The video track declares no pixel aspect ratio.
     omits_pixel_aspects: bool,
+    /// The edit of late video starts at its first decode time, as in clips before version 4.
+    pub(super) has_decode_time_edit: bool,
 }
 
 pub(super) struct SampleTable {
@@ -83,6 +85,13 @@ impl Movie {
         formats
             .iter()
             .any(|format| !format.has_same_shape(&formats[0]))
+    }
+
+    /// Returns whether the video starts late, and its first picture is presented after its decode time.
+    pub fn has_delayed_edit(&self) -> bool {
+        self.tables[0]
+            .as_ref()
+            .is_some_and(|table| table.get_edit_delay() > 0)
     }
 
     pub fn remove_pixel_aspects(&mut self) {
@@ -152,9 +161,9 @@ impl Movie {
         let (mut output, mut result) = (Vec::new(), Ok(()));
         write_box(&mut output, b"moov", |output| {
             write_movie_header(output, duration_ms);
-            result = (1..).zip(tables()).try_for_each(|(id, table)| {
-                table.write_track(output, id, media_offset, self.omits_pixel_aspects)
-            });
+            result = (1..)
+                .zip(tables())
+                .try_for_each(|(id, table)| table.write_track(output, id, media_offset, self));
         });
         result.map(|()| output)
     }
@@ -219,19 +228,29 @@ impl SampleTable {
             .unwrap_or(u32::MAX)
     }
 
+    /// Returns the composition offset of the first sample of a track that starts late. ffmpeg presents that sample at
+    /// the start of its edit, so the edit must start with it.
+    fn get_edit_delay(&self) -> u32 {
+        let first = self
+            .samples
+            .first()
+            .filter(|first| self.convert_to_ms(first.decode_time) > 0);
+        first.map_or(0, |first| first.composition_offset.max(0) as u32)
+    }
+
     fn write_track(
         &self,
         output: &mut Vec<u8>,
         track_id: u32,
         media_offset: u64,
-        omits_pixel_aspects: bool,
+        movie: &Movie,
     ) -> Result<(), Mp4Error> {
         let mut formats = self.formats.clone();
         // ffmpeg derives a pixel aspect ratio if the track's size differs from that of its last sample entry.
         if let Some(last) = formats
             .last()
             .and_then(|format| format.geometry)
-            .filter(|_| omits_pixel_aspects)
+            .filter(|_| movie.omits_pixel_aspects)
         {
             for format in &mut formats {
                 *format = format.remove_pixel_aspect(last.coded_size)?;
@@ -264,7 +283,20 @@ impl SampleTable {
                     .map(|sample| sample.composition_offset.max(0) as u64);
                 let duration_ms = (end_ms - start_ms)
                     .saturating_add(self.convert_to_ms(offsets.max().unwrap_or(0)));
-                let edits = [0, 2, start_ms, u32::MAX, 1 << 16, duration_ms, 0, 1 << 16];
+                let delay = self.get_edit_delay() * u32::from(!movie.has_decode_time_edit);
+                let delay_ms = self.convert_to_ms(delay.into());
+                let (empty_ms, duration_ms) =
+                    (start_ms.saturating_add(delay_ms), duration_ms - delay_ms);
+                let edits = [
+                    0,
+                    2,
+                    empty_ms,
+                    u32::MAX,
+                    1 << 16,
+                    duration_ms,
+                    delay,
+                    1 << 16,
+                ];
                 write_box(output, b"edts", |output| {
                     write_fields(output, b"elst", edits)
                 });

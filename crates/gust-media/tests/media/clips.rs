@@ -147,10 +147,9 @@ fn skipped_sequences_take_no_time_in_a_clip() {
     }
 }
 
-/// The edit list is valid, but ffmpeg presents the first picture at the start of its edit.
+/// ffmpeg presents the first picture at the start of its edit.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_ffmpeg_presents_late_video_of_a_clip_early_by_its_reordering_delay() {
+fn ffmpeg_presents_late_video_of_a_clip_in_sync() {
     let source = encode_clip("-t 6 -vsync vfr -vf fps=5,select='gte(t,2)' -x264-params b-adapt=0");
     let clip = save_file(&export_clip(&sign_chunks(
         transmux_tags(read_tags(&source)),
@@ -163,6 +162,6 @@ fn known_issue_ffmpeg_presents_late_video_of_a_clip_early_by_its_reordering_dela
     .map(|[video, audio]| video.last().unwrap().0 - audio.last().unwrap().0);
     assert!(
         actual_ms.abs_diff(expected_ms) < 50,
-        "known issue: {actual_ms} ms, not {expected_ms}"
+        "{actual_ms} ms, not {expected_ms}"
     );
 }
