@@ -35,6 +35,16 @@ impl ContainerDemuxer {
         bytes: &[u8],
         inputs: &mut Vec<Input>,
     ) -> Result<(), ConnectionError> {
+        self.push_slice(bytes, &[], inputs)
+    }
+
+    /// The same, if the `next_bytes` have already arrived.
+    pub fn push_slice(
+        &mut self,
+        bytes: &[u8],
+        next_bytes: &[u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), ConnectionError> {
         self.unread.extend_from_slice(bytes);
         let Some(format) = self.detect_format() else {
             return Ok(());
@@ -43,7 +53,7 @@ impl ContainerDemuxer {
             Format::Flv(offset) => Format::Flv(read_flv_tags(&mut self.unread, offset, inputs)?),
             Format::Transport(mut demuxer) => {
                 demuxer
-                    .push_bytes(&self.unread.split(), inputs)
+                    .push_slice(&self.unread.split(), next_bytes, inputs)
                     .map_err(explain_error)?;
                 Format::Transport(demuxer)
             }

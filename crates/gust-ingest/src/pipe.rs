@@ -73,10 +73,12 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
                         return Ok(StreamState::Ended);
                     }
                     Ok(length) => {
-                        for slice in self.read_buffer[..length].chunks(POSITION_RESOLUTION) {
+                        let mut rest = &self.read_buffer[..length];
+                        for slice in rest.chunks(POSITION_RESOLUTION) {
+                            rest = &rest[slice.len()..];
                             let initial_count = inputs.len();
                             self.byte_count += slice.len() as u64;
-                            self.demuxer.push_bytes(slice, inputs)?;
+                            self.demuxer.push_slice(slice, rest, inputs)?;
                             (self.positions)
                                 .extend(repeat_n(self.byte_count, inputs.len() - initial_count));
                         }
@@ -98,9 +100,10 @@ impl<R: AsyncRead + Unpin + Send> FrameSource for PipeSource<R> {
         }
     }
 
-    fn take_held_frames(&mut self, inputs: &mut Vec<Input>) {
+    fn take_held_frames<'a>(&'a mut self, inputs: &'a mut Vec<Input>) -> BoxFuture<'a, ()> {
         // The input may be stopped before it has shown its format.
         let _ = std::mem::take(&mut self.demuxer).finish(true, inputs);
+        Box::pin(async {})
     }
 
     fn get_stop_timeout(&self) -> Duration {

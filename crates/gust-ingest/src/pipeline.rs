@@ -87,7 +87,7 @@ impl Pipeline {
                         .as_ref()
                         .is_some_and(|budget| budget.idle_duration.is_zero())
                 {
-                    source.take_held_frames(&mut inputs);
+                    source.take_held_frames(&mut inputs).await;
                     return self.push_inputs(source, inputs.drain(..)).map(drop);
                 }
                 tokio::select! {

@@ -36,6 +36,8 @@ pub struct QueuedSource {
 struct Shared {
     queued_size: AtomicUsize,
     needs_keyframe: AtomicBool,
+    /// The pipeline reads only what the sender still holds.
+    is_stopped: AtomicBool,
     waker: Arc<Notify>,
 }
 
@@ -45,6 +47,7 @@ pub fn create_queue(waker: Arc<Notify>) -> (FrameSender, QueuedSource) {
     let shared = Arc::new(Shared {
         queued_size: 0.into(),
         needs_keyframe: false.into(),
+        is_stopped: false.into(),
         waker,
     });
     (
@@ -99,7 +102,7 @@ impl FrameSender {
 
     /// Returns whether the pipeline has closed the source, because it failed, was replaced or was stopped.
     pub fn is_closed(&self) -> bool {
-        self.inputs.is_closed()
+        self.inputs.is_closed() || self.shared.is_stopped.load(Ordering::Relaxed)
     }
 
     pub fn take_keyframe_request(&self) -> bool {
@@ -131,6 +134,13 @@ impl FrameSource for QueuedSource {
 
     fn take_delivery(&mut self) -> Delivery {
         self.deliveries.pop_front().unwrap_or_default()
+    }
+
+    fn take_held_frames<'a>(&'a mut self, inputs: &'a mut Vec<Input>) -> BoxFuture<'a, ()> {
+        self.shared.is_stopped.store(true, Ordering::Relaxed);
+        self.shared.waker.notify_one();
+        // The session ends at its next poll, and drops the sender.
+        Box::pin(async { while let Ok(StreamState::Open) = self.read_frames(inputs).await {} })
     }
 
     fn request_keyframe(&mut self) {

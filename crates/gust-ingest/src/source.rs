@@ -26,7 +26,9 @@ pub(crate) trait FrameSource: Send {
     }
 
     /// Appends to `inputs` the complete frames that wait for more data, once the source has been stopped.
-    fn take_held_frames(&mut self, _inputs: &mut Vec<Input>) {}
+    fn take_held_frames<'a>(&'a mut self, _inputs: &'a mut Vec<Input>) -> BoxFuture<'a, ()> {
+        Box::pin(async {})
+    }
 
     /// Asks the encoder for a keyframe, if the protocol can.
     fn request_keyframe(&mut self) {}

@@ -10,6 +10,8 @@ mod program;
 mod stream;
 mod video;
 
+use std::convert::identity;
+
 use gust_media::transmux::{TransmuxError, TransmuxWarning};
 
 use crate::source::Input;
@@ -72,6 +74,16 @@ pub struct TransportDemuxer {
 impl TransportDemuxer {
     /// Appends to `inputs` what `bytes` complete.
     pub fn push_bytes(&mut self, bytes: &[u8], inputs: &mut Vec<Input>) -> Result<(), DemuxError> {
+        self.push_slice(bytes, &[], inputs)
+    }
+
+    /// The same, if the `next_bytes` have already arrived. They show whether the last packet of `bytes` is whole.
+    pub fn push_slice(
+        &mut self,
+        bytes: &[u8],
+        next_bytes: &[u8],
+        inputs: &mut Vec<Input>,
+    ) -> Result<(), DemuxError> {
         let mut unread = std::mem::take(&mut self.unread);
         unread.extend_from_slice(bytes);
         let mut rest = &unread[..];
@@ -79,6 +91,11 @@ impl TransportDemuxer {
             let Some((packet, following)) = rest.split_first_chunk() else {
                 break;
             };
+            if let Some(size) = measure_truncated_packet(rest, next_bytes) {
+                rest = &rest[size..];
+                self.record_loss(inputs);
+                continue;
+            }
             rest = following;
             self.handle_packet(packet, inputs)?;
         }
@@ -241,7 +258,7 @@ impl TransportDemuxer {
             .streams
             .extract_if(.., |stream| !tracks.contains(&stream.track))
         {
-            removed.finish(false, inputs)?;
+            removed.finish(true, inputs)?;
         }
         let added = tracks.into_iter().filter(|track| !current.contains(track));
         self.streams.extend(added.map(ElementaryStream::new));
@@ -251,4 +268,19 @@ impl TransportDemuxer {
         }
         Ok(())
     }
+}
+
+/// Returns the size of the packet that starts `bytes`, if another stream starts inside it. `next_bytes` follow them.
+fn measure_truncated_packet(bytes: &[u8], next_bytes: &[u8]) -> Option<usize> {
+    let list_sync_matches = |start: usize| {
+        let offsets = (start..).step_by(PACKET_SIZE).take(SYNC_PACKET_COUNT);
+        offsets.map_while(|offset| {
+            let byte = (bytes.get(offset)).or_else(|| next_bytes.get(offset - bytes.len()))?;
+            Some(*byte == SYNC_BYTE)
+        })
+    };
+    let starts_run = |start: &usize| {
+        list_sync_matches(*start).all(identity) && list_sync_matches(*start).count() > 1
+    };
+    (!list_sync_matches(0).all(identity)).then(|| (1..PACKET_SIZE).find(starts_run))?
 }

@@ -157,7 +157,14 @@ impl ElementaryStream {
                 .take_if(|_| packet.payload.is_none() && packet.is_discontinuous);
             return Ok(());
         };
-        let continuity = self.check_continuity(packet);
+        let continuity = match self.check_continuity(packet) {
+            Continuity::Kept
+                if self.follows_join && packet.is_unit_start && packet.is_random_access =>
+            {
+                Continuity::Restarted
+            }
+            continuity => continuity,
+        };
         (self.last_counter, self.initial_counters) = (Some(packet.counter), [None; 2]);
         self.follows_join = false;
         payload.clone_into(&mut self.last_payload);

@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use gust_media::transmux::{Codec, Content, Frame, PictureStart, TrackKind, convert_start_codes};
+use gust_media::transmux::{
+    Codec, Content, Frame, PictureStart, TrackKind, TransmuxWarning, convert_start_codes,
+};
 
 use super::DemuxError;
 use super::access_unit::{AccessUnit, AccessUnitSplitter, PictureTimes};
@@ -20,6 +22,8 @@ const MAX_UNTIMED_COUNT: u32 = 1000;
 const RECENT_STEP_COUNT: usize = 8;
 /// A picture has arrived by its decode time, and audio is sent at most this long before its own (section 2.4.2.6).
 const MAX_AUDIO_LEAD_TICKS: i64 = 90_000;
+/// A packet without a decode time steps back by at most this much, if its picture is reordered.
+const MAX_REORDERING_TICKS: i64 = 90_000;
 
 pub(super) struct PictureAssembler {
     codec: Codec,
@@ -77,6 +81,13 @@ impl PictureAssembler {
                 .is_some_and(|(step, usual)| (1..=usual.saturating_add(usual / 2)).contains(&step))
         };
         match continuity {
+            // The counters of another stream may continue by chance.
+            Continuity::Kept
+                if is_random_access
+                    && step_ticks.is_some_and(|step| step < -MAX_REORDERING_TICKS) =>
+            {
+                self.restart_stream(inputs)
+            }
             Continuity::Kept => {}
             Continuity::Restarted if is_next_within(steps_ticks.clone().max()) => {}
             Continuity::PossiblyRestarted | Continuity::Broken
@@ -86,10 +97,7 @@ impl PictureAssembler {
             {
                 self.record_loss(inputs)
             }
-            Continuity::Restarted | Continuity::PossiblyRestarted => {
-                self.follows_loss |= self.end_picture(self.is_end_marked(), inputs);
-                (self.follows_restart, self.timestamp_ms) = (true, None);
-            }
+            Continuity::Restarted | Continuity::PossiblyRestarted => self.restart_stream(inputs),
             Continuity::Broken => self.record_loss(inputs),
         }
         if let Some(step_ticks) = step_ticks.filter(|&step_ticks| step_ticks > 0) {
@@ -138,6 +146,11 @@ impl PictureAssembler {
         }
     }
 
+    fn restart_stream(&mut self, inputs: &mut Vec<Input>) {
+        self.follows_loss |= self.end_picture(self.is_end_marked(), inputs);
+        (self.follows_restart, self.timestamp_ms) = (true, None);
+    }
+
     pub fn record_loss(&mut self, inputs: &mut Vec<Input>) {
         self.end_picture(self.is_end_marked(), inputs);
         self.follows_loss |= self.stated_ticks.is_some();
@@ -149,7 +162,11 @@ impl PictureAssembler {
         may_be_truncated: bool,
         inputs: &mut Vec<Input>,
     ) -> Result<(), DemuxError> {
-        self.end_picture(!may_be_truncated || self.is_end_marked(), inputs);
+        if self.end_picture(!may_be_truncated || self.is_end_marked(), inputs) {
+            inputs.push(Input::Warning(TransmuxWarning::TruncatedPicture));
+        } else if self.follows_loss {
+            inputs.push(Input::Warning(TransmuxWarning::LostData("video")));
+        }
         match self.untimed_count > 0 && self.stated_ticks.is_none() {
             true => Err(DemuxError::NoTimestamps),
             false => Ok(()),

@@ -1,6 +1,7 @@
 //! Answers an SDP offer. Gust decodes nothing, so it accepts more than str0m would negotiate.
 
 use std::iter::Skip;
+use std::net::IpAddr;
 use std::str::Split;
 
 use str0m::Rtc;
@@ -19,6 +20,23 @@ pub(super) enum OfferError {
     Invalid(String),
     #[error("the WHIP offer has no {0}; set the encoder to H.264 and Opus")]
     Unsupported(&'static str),
+    #[error(
+        "Firefox sends nothing to a loopback address; restart gust publish with --whip 0.0.0.0:{0}"
+    )]
+    LoopbackAddress(u16),
+}
+
+/// Returns whether `offer` is from a Firefox that would send nothing to a loopback address. Its setting
+/// `media.peerconnection.ice.loopback` changes that, and adds a candidate.
+pub(super) fn ignores_loopback(offer: &str) -> bool {
+    let is_loopback_candidate = |line: &str| {
+        let address = line
+            .strip_prefix("a=candidate:")
+            .and_then(|fields| fields.split(' ').nth(4));
+        address.is_some_and(|address| address.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()))
+    };
+    offer.lines().any(|line| line.starts_with("o=mozilla"))
+        && !offer.lines().any(is_loopback_candidate)
 }
 
 /// Returns a session from `create_session` that has accepted every track of `offer`, and its answer.
@@ -136,7 +154,7 @@ fn set_profile(line: &str, profile: &str) -> String {
 mod tests {
     use std::time::Instant;
 
-    use super::super::session::create_config;
+    use super::super::session::{Session, create_config};
     use super::*;
 
     const OPUS: &str = "UDP/TLS/RTP/SAVPF 109\na=rtpmap:109 opus/48000/2";
@@ -156,6 +174,23 @@ mod tests {
         negotiate_session(&offer, || create_config().build(Instant::now()))
             .map(|(_, answer)| answer)
             .map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn firefox_is_refused_only_if_it_cannot_reach_any_address() {
+        let is_refused = |origin: &str, candidate_ip: &str, local_ip: &str| {
+            let offer = format!(
+                "v=0\r\no={origin} 1 0 IN IP4 0.0.0.0\r\na=candidate:0 1 UDP 1 {candidate_ip} 5000 typ host\r\n"
+            );
+            let address = (local_ip.parse::<IpAddr>().unwrap(), 8889).into();
+            let result = Session::accept_offer(&offer, address, &[address], Default::default());
+            matches!(result, Err(OfferError::LoopbackAddress(8889)))
+        };
+        let firefox = "mozilla...THIS_IS_SDPARTA-99.0";
+        assert!(is_refused(firefox, "192.0.2.2", "127.0.0.1"));
+        assert!(!is_refused(firefox, "127.0.0.1", "127.0.0.1"));
+        assert!(!is_refused(firefox, "192.0.2.2", "192.0.2.1"));
+        assert!(!is_refused("-", "192.0.2.2", "127.0.0.1"));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use str0m::{Candidate, Event, Output, Rtc, RtcConfig, RtcError};
 use tokio::sync::Notify;
 
 use super::clock::{FrameTimes, SessionClock};
-use super::offer::{OfferError, negotiate_session};
+use super::offer::{OfferError, ignores_loopback, negotiate_session};
 use super::stun::add_priority;
 use crate::datagram::Datagram;
 use crate::event::ConnectionError;
@@ -41,7 +41,6 @@ pub(super) struct Session {
     rtc: Rtc,
     /// The first local candidate. The socket may be bound to a wildcard, so every datagram counts as sent to it.
     local_address: SocketAddr,
-    is_loopback_only: bool,
     received_at: Instant,
     deleted_at: Option<Instant>,
     /// Until ICE and DTLS have connected. An offer alone must not replace the encoder.
@@ -62,6 +61,11 @@ impl Session {
         local_addresses: &[SocketAddr],
         waker: Arc<Notify>,
     ) -> Result<(Self, String), OfferError> {
+        if (local_addresses.iter()).all(|address| address.ip().is_loopback())
+            && ignores_loopback(offer)
+        {
+            return Err(OfferError::LoopbackAddress(local_addresses[0].port()));
+        }
         let now = Instant::now();
         let (mut rtc, answer) = negotiate_session(offer, || {
             let mut rtc = create_config().build(now);
@@ -79,7 +83,6 @@ impl Session {
             address,
             rtc,
             local_address: local_addresses[0],
-            is_loopback_only: (local_addresses.iter()).all(|address| address.ip().is_loopback()),
             received_at: now,
             deleted_at: None,
             unconnected_source: Some(source),
@@ -138,13 +141,8 @@ impl Session {
         }
         if now >= end && self.deleted_at.is_none() {
             let message = format!(
-                "no WebRTC packet arrived for {IDLE_TIMEOUT:?}; the encoder must reach UDP port {}{}",
+                "no WebRTC packet arrived for {IDLE_TIMEOUT:?}; the encoder must reach UDP port {}",
                 self.local_address.port(),
-                match self.is_loopback_only && !self.is_connected() {
-                    true =>
-                        ". Firefox sends nothing to a loopback address, and needs --whip 0.0.0.0:8889",
-                    false => "",
-                }
             );
             self.error = Some(std::io::Error::new(ErrorKind::TimedOut, message).into());
         }

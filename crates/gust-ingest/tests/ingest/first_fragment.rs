@@ -66,3 +66,19 @@ fn a_picture_that_arrives_after_its_placeholder_shifts_no_later_picture() {
         "{actual} ms, not {expected}"
     );
 }
+
+#[tokio::test]
+async fn slow_reordered_video_and_a_start_between_keyframes_have_one_set_of_tracks() {
+    let inputs = "-f lavfi -i testsrc2=s=96x64:r=30:d=8 -f lavfi -i sine=d=8 -c:v libx264 -g 120";
+    for (options, skipped_share) in [
+        ("-c:a aac -vf select='eq(n,0)+gte(t,4)'", 0.0),
+        ("-c:a libopus -vf fps=1", 0.0),
+        ("-c:a aac", 0.1),
+    ] {
+        let arguments = format!("{inputs} {options} -vsync vfr -f mpegts -");
+        let stream = run_ffmpeg(&arguments, &[]).stdout;
+        let start = (stream.len() as f64 * skipped_share) as usize;
+        let chunks = repackage_input(&stream[start..]).await.unwrap().0;
+        assert_eq!(count_player_inits(&chunks), 1, "{options}");
+    }
+}

@@ -285,3 +285,106 @@ fn damaged_streams_never_cause_a_panic() {
     }
     assert!(chunk_count > 1000, "{chunk_count}");
 }
+
+/// Returns the frames of `stream`, and whether a loss was reported.
+fn demultiplex_stream(stream: &[u8]) -> (Vec<bytes::Bytes>, bool) {
+    let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
+    demuxer.push_bytes(stream, &mut inputs).unwrap();
+    demuxer.finish(false, &mut inputs).unwrap();
+    let is_reported = inputs.iter().any(|input| match input {
+        Input::Frame(frame) => frame.follows_loss,
+        input => matches!(input, Input::Warning(_)),
+    });
+    let frames = inputs.into_iter().filter_map(|input| match input {
+        Input::Frame(frame) => Some(frame.data),
+        _ => None,
+    });
+    (frames.collect(), is_reported)
+}
+
+#[test]
+fn a_stream_that_is_cut_anywhere_and_followed_by_another_yields_only_whole_frames() {
+    let first = convert_to_mpegts(&encode_clip("-t 3"), "");
+    let (first_frames, _) = demultiplex_stream(&first);
+    let clip = encode_clip("-t 0.3 -s 96x64");
+    for options in [
+        "",
+        "-mpegts_flags initial_discontinuity",
+        "-mpegts_start_pid 300",
+        "-output_ts_offset 9",
+    ] {
+        let second = convert_to_mpegts(&clip, options);
+        let (second_frames, _) = demultiplex_stream(&second);
+        // The prime step reaches every offset in a packet.
+        let start = first.len() / 2 / 188 * 188;
+        for size in (start..first.len())
+            .step_by(188)
+            .chain((start..first.len()).step_by(53))
+        {
+            let (frames, is_reported) = demultiplex_stream(&[&first[..size], &second].concat());
+            let is_whole = |frame| first_frames.contains(frame) || second_frames.contains(frame);
+            assert!(
+                frames.iter().all(is_whole),
+                "options {options:?}, size {size}"
+            );
+            assert!(
+                second_frames.iter().all(|frame| frames.contains(frame)),
+                "options {options:?}, size {size}"
+            );
+            let is_inside_picture = get_pid(&first[size / 188 * 188..]) == VIDEO_PID
+                && first[size / 188 * 188 + 1] & 0x40 == 0;
+            assert!(
+                is_reported || !is_inside_picture,
+                "options {options:?}, size {size}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_pipe_drops_a_packet_inside_which_another_stream_starts() {
+    let stream = convert_to_mpegts(&encode_clip("-an -bf 0 -t 1"), "");
+    let mut starts = (stream.chunks(188).enumerate())
+        .filter(|(_, it)| get_pid(it) == VIDEO_PID && it[1] & 0x40 != 0);
+    let (index, _) = starts.next_back().unwrap();
+    let last_index = (0..index)
+        .rfind(|index| get_pid(&stream[index * 188..]) == VIDEO_PID)
+        .unwrap();
+    // One byte of the 29th picture is missing.
+    let input = [&stream[..last_index * 188 + 187], &stream].concat();
+    let mut events = gust_ingest::spawn_repackager(
+        std::io::Cursor::new(input),
+        &create_config(),
+        Default::default(),
+        std::future::pending(),
+    );
+    let mut chunks = Vec::new();
+    while let Some(event) = events.recv().await {
+        if let gust_ingest::IngestEvent::Chunk(chunk, ..) = event {
+            chunks.push(chunk);
+        }
+    }
+    let expected = decode_frames(&stream).video;
+    assert!(decode_chunks(&chunks).video == [&expected[..28], &expected].concat());
+}
+
+/// Only the next picture, or a second of audio, proves that a picture is complete.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_the_picture_of_a_still_without_audio_waits_for_the_next() {
+    let clip = encode_clip("-an -bf 0 -vf trim=end_frame=15");
+    let (mut demuxer, mut inputs) = (TransportDemuxer::default(), Vec::new());
+    (demuxer.push_bytes(&convert_to_mpegts(&clip, ""), &mut inputs)).unwrap();
+    assert_eq!(count_pictures(&inputs), 15, "known issue");
+}
+
+/// Without stuffing, the last packet of a picture looks like any other.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_last_picture_that_fills_its_packet_is_dropped_at_a_join() {
+    let stream = convert_to_mpegts(&encode_clip("-an -bf 0 -t 2"), "");
+    let mut payloads = list_payloads(&stream);
+    payloads.last_mut().unwrap().2.resize(184, 0);
+    let (frames, _) = demultiplex_stream(&[encode_packets(payloads), stream].concat());
+    assert_eq!(frames.len(), 120, "known issue");
+}

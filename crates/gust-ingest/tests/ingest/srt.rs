@@ -364,3 +364,28 @@ async fn a_recovered_packet_does_not_count_against_the_buffer() {
         receive_looped_clip(&mut server, proxy, &clip, &query, Duration::from_secs(31)).await;
     assert!(decode_chunks(&chunks).video[..900] == decode_frames(&clip).video[..900]);
 }
+
+#[tokio::test]
+async fn a_stopped_server_keeps_the_last_picture_of_an_open_connection() {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap();
+    let (stop_sender, stop) = tokio::sync::oneshot::channel::<()>();
+    let events = gust_ingest::spawn_ingest(
+        vec![Listener::Srt(socket, None)],
+        STREAM_KEY,
+        create_config(),
+        async { drop(stop.await) },
+    );
+    let mut server = Server { address, events };
+    // The proxy withholds the encoder's shutdown, which follows the acknowledgement of all its data.
+    let mut stop_sender = Some(stop_sender);
+    let is_shutdown = move |datagram: &[u8], _| {
+        let is_shutdown = datagram.starts_with(&[0x80, 5]);
+        stop_sender.take_if(|_| is_shutdown);
+        is_shutdown
+    };
+    let proxy = spawn_proxy(address, Duration::ZERO, is_shutdown).await;
+    let clip = encode_clip("-an -bf 0 -t 1");
+    publish_clip(proxy, &clip, "-omit_video_pes_length 0", QUERY);
+    assert_received(&mut server, &clip).await;
+}

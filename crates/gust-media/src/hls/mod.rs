@@ -18,7 +18,7 @@ use gust_log::{ChannelId, Link, MAX_RENDITION_COUNT, Position, Rendition, Rendit
 use gust_viewer::{Gap, GapReason, OmissionTracker, Play, PlayedRendition};
 use tokio::sync::watch;
 
-use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
+use crate::{Fragment, FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
 use audio_filter::AudioFilter;
 use cursor::PlayerCursor;
 use master::format_master_playlist;
@@ -72,6 +72,23 @@ struct Variant {
 }
 
 impl Variant {
+    fn push_fragment(&mut self, fragment: Fragment, source: Option<(ChannelKey, Link)>) {
+        if let Some(start_time) = self.playlist.find_open_start(&fragment)
+            && self.audio_filter.is_none()
+            && let Some(init) = self.adapter.add_late_audio(&fragment, start_time)
+        {
+            self.playlist.replace_open_map(&init);
+        }
+        let adapted = self.adapter.adapt_fragment(fragment);
+        let filtered = adapted.and_then(|fragment| match &mut self.audio_filter {
+            Some(filter) => filter.filter_fragment(fragment),
+            None => Some(fragment),
+        });
+        for piece in filtered.into_iter().flat_map(split_fragment) {
+            self.playlist.push_fragment(&piece, source);
+        }
+    }
+
     /// Returns whether the part `link` belongs to the replay of the withheld segments. A part that skips
     /// or replaces one of theirs ends the replay, and they are dropped.
     fn replay_part(&mut self, key: ChannelKey, link: Link) -> bool {
@@ -402,13 +419,7 @@ impl HlsGateway {
                 }
                 match variant.assembler.push_part(part) {
                     Ok(fragments) => (fragments.into_iter())
-                        .filter_map(|fragment| variant.adapter.adapt_fragment(fragment))
-                        .filter_map(|fragment| match &mut variant.audio_filter {
-                            Some(filter) => filter.filter_fragment(fragment),
-                            None => Some(fragment),
-                        })
-                        .flat_map(split_fragment)
-                        .for_each(|fragment| variant.playlist.push_fragment(&fragment, source)),
+                        .for_each(|fragment| variant.push_fragment(fragment, source)),
                     Err(error) => result = Err(error),
                 }
             }

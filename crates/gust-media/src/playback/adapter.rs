@@ -18,7 +18,7 @@ const MIN_PAUSE_DURATION: Duration = Duration::from_millis(200);
 /// HLS players bridge a shorter hole in the audio by themselves.
 const MIN_SILENCE_MS: u64 = 100;
 /// Bounds the silence in one fragment to about 20 s.
-const MAX_SILENT_FRAMES: u64 = 1000;
+pub(crate) const MAX_SILENT_FRAMES: u64 = 1000;
 /// A 20 ms Opus packet with the silence flag (RFC 6716 section 4.3).
 const OPUS_SILENCE: (&[u8], u32) = (&[0xf8, 0xff, 0xfe], 960);
 
@@ -116,6 +116,28 @@ impl PlayerAdapter {
             }
         }
         (fragment.video.is_some() || fragment.audio.is_some()).then_some(fragment)
+    }
+
+    /// Declares the audio that `fragment` adds between keyframes, with silence from the keyframe at `start_time` on.
+    /// Returns the initialization segment that replaces that keyframe's, which no player may have received.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub(crate) fn add_late_audio(
+        &mut self,
+        fragment: &Fragment,
+        start_time: Duration,
+    ) -> Option<Arc<InitSegment>> {
+        let (init, audio) = self.init.as_ref().zip(fragment.init.audio.as_ref())?;
+        let has_sync_picture = (fragment.video.as_ref()).is_some_and(|run| run.samples[0].is_sync);
+        if init.audio.is_some()
+            || init.video != fragment.init.video
+            || has_sync_picture
+            || fragment.is_discontinuity
+        {
+            return None;
+        }
+        self.select_tracks(&fragment.init, true);
+        self.audio_end = Some((start_time * audio.timescale).as_secs());
+        self.init.clone()
     }
 
     /// Returns whether the initialization segment changed.
@@ -257,7 +279,7 @@ fn exclude_pause(fragment: &mut Fragment) {
     }
 }
 
-fn create_silent_sample(track: &Track) -> Sample {
+pub(crate) fn create_silent_sample(track: &Track) -> Sample {
     match &track.codec {
         Codec::Aac(config, _) => Sample::from_audio(
             config.encode_silent_frame().into(),

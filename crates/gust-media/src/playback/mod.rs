@@ -18,6 +18,8 @@ use gust_viewer::Play;
 use crate::mp4::boxes::BoxBody;
 use crate::mp4::{InitSegment, Mp4Error, Run, Sample, Track, decode_fragment, encode_fragment};
 pub use adapter::PlayerAdapter;
+#[cfg(not(target_arch = "wasm32"))]
+pub(crate) use adapter::{MAX_SILENT_FRAMES, create_silent_sample};
 pub use captions::CaptionDecoder;
 pub use frames::{EncodedFrame, FrameFormat, TrackFrames};
 use splice::Splicer;

@@ -18,6 +18,8 @@ pub const STILL_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_PENDING_SIZE: usize = 4 << 20;
 /// The first fragment waits this long for a second track, so that a pipe declares it instead of a placeholder.
 const SECOND_TRACK_TIMEOUT_MS: u64 = 1000;
+/// It waits this long for a keyframe of video that was joined between two.
+const FIRST_KEYFRAME_TIMEOUT_MS: u64 = 5000;
 /// It lasts at least this long, since readers align the tracks, and ffmpeg the reordered pictures, by it.
 const MIN_FIRST_DURATION_MS: u64 = 200;
 /// While pictures arrive, audio waits for the next one for at least this long, so that it needs no fragments of
@@ -86,6 +88,7 @@ pub(super) struct Fragmenter {
     recent_steps_ms: VecDeque<u64>,
     /// The slices of some picture came in several messages.
     has_split_picture: bool,
+    has_skipped_picture: bool,
     last_keyframe_ms: Option<u64>,
     keyframe_interval_ms: u64,
     cuts: VecDeque<Cut>,
@@ -143,6 +146,11 @@ impl Fragmenter {
     /// Declares a video track whose first keyframe has not arrived.
     pub fn declare_video(&mut self, format: Option<TrackFormat>) {
         self.video.format = format;
+    }
+
+    /// Records that a picture has arrived which cannot be decoded.
+    pub fn record_skipped_picture(&mut self) {
+        self.has_skipped_picture = true;
     }
 
     pub fn set_audio_format(&mut self, format: &TrackFormat) {
@@ -290,7 +298,14 @@ impl Fragmenter {
     fn get_cut_duration_ms(&self) -> u64 {
         let has_both_tracks = !self.video.samples.is_empty() && !self.audio.samples.is_empty();
         self.fragment_duration_ms.max(match self.fragment_count {
-            0 if !has_both_tracks => SECOND_TRACK_TIMEOUT_MS,
+            0 if !has_both_tracks => match self.video.samples.first() {
+                // The audio starts at the presentation of that picture, which at a low frame rate is seconds later.
+                Some(first) => {
+                    SECOND_TRACK_TIMEOUT_MS + first.sample.composition_offset.max(0) as u64
+                }
+                None if self.has_skipped_picture => FIRST_KEYFRAME_TIMEOUT_MS,
+                None => SECOND_TRACK_TIMEOUT_MS,
+            },
             0 => MIN_FIRST_DURATION_MS,
             _ => 0,
         })

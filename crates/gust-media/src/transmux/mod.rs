@@ -529,6 +529,7 @@ impl Transmuxer {
             .iter()
             .any(|picture| picture.kind == PictureKind::Unconfigured)
         {
+            self.fragmenter.record_skipped_picture();
             return Ok(false);
         }
         if pictures.is_empty() {
@@ -627,6 +628,7 @@ impl Transmuxer {
                     self.queue_source_picture();
                 }
                 Media::Video(..) => {
+                    self.fragmenter.record_skipped_picture();
                     self.skipped_picture_count += 1;
                     if self.skipped_picture_count == MAX_WAITING_FRAMES {
                         self.warnings.add_warning(TransmuxWarning::MissingKeyframe);

@@ -97,6 +97,8 @@ pub enum TransmuxWarning {
         "some {0} was lost on its way from the encoder, which viewers notice as a short freeze or silence"
     )]
     LostData(&'static str),
+    #[error("the MPEG-TS stream may end inside its last picture, which is dropped")]
+    TruncatedPicture,
     #[error(
         "{0} is late or has stopped, so viewers do without it for now; if it is transcoded, the machine may be too slow"
     )]

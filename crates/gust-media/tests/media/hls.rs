@@ -686,3 +686,92 @@ async fn the_audio_variant_has_no_video_after_a_raid_to_a_channel_without_rendit
     let clip_frame_count = decode_frames(&encode_clip("")).audio.len();
     assert!(frames.audio.len() >= 2 * clip_frame_count - 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audio_variant_is_silent_after_a_raid_to_a_channel_without_audio() {
+    let (mut gateway, address) = start_gateway().await;
+    let chunks = transmux_tags(crate::renditions::create_multitrack(&["-s 80x44"]));
+    for (mut play, chunk) in sign_renditions(&chunks).into_iter().zip(&chunks) {
+        let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap().into();
+        play.rendition = Some(PlayedRendition { manifest, index: 0 });
+        gateway.push_play(&play).unwrap();
+    }
+    for (serial, options) in [(2, "-an"), (3, "")] {
+        gateway.handle_gap();
+        for play in sign_clip(serial, &encode_clip(options)) {
+            gateway.push_play(&play).unwrap();
+        }
+    }
+    gateway.end_stream();
+    let [video, audio] = decode_timed_frames(&format!("-i http://{address}/2{PLAYLIST_PATH}"), &[]);
+    assert!(video.is_empty());
+    assert!(audio.last().unwrap().0 > 11_900);
+    assert!(audio.is_sorted_by(|first, second| (1..150).contains(&(second.0 - first.0))));
+}
+
+/// Returns how many audio frames that start at `start_s` the HLS segments lack, with a keyframe every `interval_s`.
+async fn count_missing_late_audio(start_s: f64, interval_s: u32) -> usize {
+    let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+    let options = format!(
+        "-t 8 -bf 0 -g {} -af asetpts=PTS+{start_s}/TB",
+        30 * interval_s
+    );
+    let clip = encode_clip(&options);
+    let mut tags = read_tags(&clip);
+    // The configuration arrives with the first frame, as in MPEG-TS.
+    let is_audio = |tag: &Tag| tag.kind == gust_media::transmux::TrackKind::Audio;
+    let config = tags.remove(tags.iter().position(is_audio).unwrap());
+    tags.insert(tags.iter().position(is_audio).unwrap(), config);
+    for part in split_into_parts(&transmux_tags(tags)) {
+        gateway.push_part(part).unwrap();
+    }
+    gateway.end_stream();
+    // Each map starts a file of its own.
+    let (playlist, mut files) = (fetch_response(address, PLAYLIST_PATH).await, Vec::new());
+    for name in playlist.split(['"', '\n']) {
+        if name.ends_with(".mp4") {
+            files.push(Vec::new());
+        }
+        if name.ends_with(".mp4") || name.ends_with(".m4s") {
+            let data = fetch_bytes(address, &format!("/{name}")).await;
+            files.last_mut().unwrap().extend(data);
+        }
+    }
+    assert_eq!(
+        playlist.matches("#EXT-X-DISCONTINUITY\n").count(),
+        files.len() - 1
+    );
+    let expected = decode_frames(&clip);
+    let video = files.iter().flat_map(|file| decode_frames(file).video);
+    assert!(video.eq(expected.video));
+    let list_packets = |file: &[u8]| {
+        let listing = run_ffmpeg("-i - -vn -c copy -f framemd5 -", file).stdout;
+        let lines = String::from_utf8(listing).unwrap();
+        Vec::from_iter(
+            lines
+                .lines()
+                .filter_map(|line| Some(line.split(',').nth(5)?.to_owned())),
+        )
+    };
+    let actual = list_packets(files.last().unwrap());
+    let expected = list_packets(&clip);
+    assert!(expected.len() > 100);
+    expected
+        .iter()
+        .filter(|hash| !actual.contains(hash))
+        .count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audio_that_starts_between_keyframes_is_served_whole() {
+    for start_s in [1.4, 3.2] {
+        assert_eq!(count_missing_late_audio(start_s, 2).await, 0, "{start_s}");
+    }
+}
+
+/// The segment with the last keyframe has been served, and a player needs a keyframe after a new map.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn known_issue_audio_that_starts_in_a_long_group_of_pictures_waits_for_a_keyframe() {
+    assert_eq!(count_missing_late_audio(3.2, 6).await, 0, "known issue");
+}

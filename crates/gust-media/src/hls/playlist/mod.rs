@@ -124,6 +124,25 @@ impl Playlist {
         self.open_data.extend_from_slice(&data);
     }
 
+    /// Returns the start time of the segment that is being filled, if that starts with a keyframe and has room for
+    /// `fragment`. Its map can then still change.
+    pub fn find_open_start(&self, fragment: &Fragment) -> Option<Duration> {
+        let start_time = fragment.time.start.checked_sub(self.open_info.duration)?;
+        let is_open = !self.open_data.is_empty() && self.open_info.starts_with_keyframe;
+        (is_open && fragment.time.end <= start_time + MAX_SEGMENT_DURATION).then_some(start_time)
+    }
+
+    /// Makes `init` the map of the segment that is being filled.
+    pub fn replace_open_map(&mut self, init: &InitSegment) {
+        if let Some((last, _)) = self.segments.back() {
+            let open = &mut self.open_info;
+            open.discontinuity_number =
+                open.discontinuity_number.max(last.discontinuity_number + 1);
+        }
+        self.open_info.init_number += 1;
+        self.open_info.init = init.data.clone();
+    }
+
     pub fn end_stream(&mut self) {
         self.discard_withheld();
         self.close_segment();
