@@ -20,15 +20,18 @@ The limiter now keeps Chromium's own count, and spends at most seven failures in
 The first probe made one `RTCPeerConnection` each, 396 in ten minutes. A loop showed that the 501st throws, closed or not, until garbage is collected. Reuse after a
 rollback gathered nothing. Reuse with an ICE restart works but keeps each socket, so a connection serves 32 probes.
 
-Seconds from the return of five real relays to "Verified live", one run each on a busy machine:
+Seconds from the return of five real relays to "Verified live", on a busy machine. The ten minutes, and the first of two figures, are with one connection for each probe:
 
 | Outage | Chromium | Firefox |
 |---|---|---|
-| Three killed, 20 s later the others, for 30 s | 2.8 | 2.9 |
-| All stopped for 90 s | 1.9 | 2.2 |
-| All killed for 90 s | 1.7 | 1.7 |
+| All killed for 30 s | 1.8 | 1.8 |
+| Three killed, 20 s later the others, for 30 s | 2.8, 1.4 | 2.9, 1.4 |
+| All stopped for 90 s | 1.9, 1.7 | 2.2, 1.8 |
+| All killed for 90 s | 1.7, 1.6 | 1.7, 1.5 |
 | All killed for ten minutes | 1.6 | 1.6 |
+| All killed for 15 minutes, beside five browser tests on three cores | 5.5 | 6.1 |
 
 - **Tests:** `webtransport: keeps asking for its relays in an outage`, `an outage costs few dials, and a dial follows the answer to a probe`, `response_has_the_senders_address`.
 - **Cost:** a relay answers STUN for anybody, with 12 or 24 bytes more than it got, at most 1,000 times a second. Without WebRTC, or with relays of an earlier release,
   Chromium dials about 0, 4, 16, 52, 160 and 300 s into an outage. Colluders that answer probes and no dials still cost penalties.
+  Firefox retransmits a handshake for 30 s, also after `close`, so up to 20 that the viewer has given up can complete when the relays return.

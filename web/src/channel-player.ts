@@ -137,7 +137,7 @@ export class ChannelPlayer implements Player {
       timeline: this.#getTimeline(session),
       shows: isDenied ? [] : session.shows,
       hasShowRecords: session.hasShowRecords,
-      hasNoReplay: this.#emptyReplayEnd === session.shows.at(-1)?.last,
+      hasNoReplay: this.#emptyReplayEnd === (session.shows.at(-1)?.last ?? NaN),
     };
   }
 

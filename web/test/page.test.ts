@@ -57,10 +57,9 @@ describeSuite("page", () => {
 
     await pasteLink(`${link}&t=${first - 86_400}`);
     await waitUntil("the records", async () => (await player.readStatus()).hasShowRecords);
-    const startMs = Date.now();
-    await page.getByText("The relays no longer have the moment").waitFor();
-    // Without the records, the page waits for twice as long.
-    assert.ok(Date.now() - startMs < 4000);
+    // The page's own timer is shorter, so it runs first however slow the machine is.
+    await page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 200)));
+    assert.match(await page.innerText("main > p"), /no longer have the moment/);
   });
 
   testPlayer(
@@ -88,6 +87,8 @@ describeSuite("page", () => {
       await player.waitForFrames();
       await page.keyboard.press("c");
       await assertHiddenControlsIgnoreTap(fixture);
+      await player.waitForIndex(8 * FRAME_RATE);
+      await page.keyboard.press("k");
       await cluster.runCommand(
         "gust profile --network network.toml --identity identity.key --title Renamed",
       );
@@ -95,8 +96,7 @@ describeSuite("page", () => {
         "the title",
         async () => (await player.readStatus()).shows![0]!.title === "Renamed",
       );
-      await player.waitForIndex(8 * FRAME_RATE);
-      await page.keyboard.press("k");
+      assert.equal((await player.readStatus()).title, "Show");
       await page.keyboard.press("Home");
       assert.equal((await player.readStatus()).title, "Renamed");
       await runScript("player.seekTo(player.status.timeline.first + 4)");
@@ -131,6 +131,7 @@ describeSuite("page", () => {
       });
 
       await second.publisher.stop("SIGINT");
+      await waitUntil("the end marker", async () => !(await player.readStatus()).isRewound);
       await runScript("player.seekTo(player.status.shows[1].last - 3); player.play()");
       await player.waitForFrames({ clipId: 2, state: "rewind", count: 1 });
       await player.waitForState("ended");

@@ -27,7 +27,7 @@ describeSuite("nginx", () => {
     await cluster.runCommand("gust player export --network network.toml --output site");
     const options = "-g 15 -b:v 4M -minrate 4M -maxrate 4M -bufsize 1M -x264-params nal-hrd=cbr";
     const clip = { seconds: 6, options };
-    const { link } = await broadcastClips(fixture, [clip], "--record site/show.gust");
+    const { link, publisher } = await broadcastClips(fixture, [clip], "--record site/show.gust");
     await cluster.runCommand(`gust export site/show.gust --channel ${link} --output site/show.mp4`);
     const { url, server } = await startNginx(
       cluster,
@@ -57,7 +57,10 @@ describeSuite("nginx", () => {
     await player.assertFramesInOrder();
 
     server.child.kill("SIGSTOP");
-    await runScript("player.pause(); player.seekTo(3); player.play()");
+    // The timeline starts with the publisher, and the encoder at any time after that.
+    const first = Number(await publisher.waitForLog(/(?<=Live from sequence )\d+/));
+    const seconds = (await publisher.readMediaEvents()).at(-1)!.sequence - first - 1;
+    await runScript(`player.pause(); player.seekTo(${seconds}); player.play()`);
     await waitForWarning("the server is silent");
     const startMs = Date.now();
     server.child.kill("SIGCONT");
