@@ -128,6 +128,10 @@ impl AccessUnitSplitter {
             let has_zero_byte = index > 0 && self.unread[index - 1] == 0;
             let offset = code_offset - u64::from(has_zero_byte);
             self.classify_unit(Some(offset), units);
+            let offset = match self.is_zero_byte_trailing(code_offset) {
+                true => code_offset,
+                false => offset,
+            };
             let packet = self.packets.iter_mut().find(|it| it.offset <= offset);
             self.scanned_offset = code_offset + START_CODE.len() as u64;
             self.unclassified_unit = Some(UnitStart {
@@ -155,6 +159,15 @@ impl AccessUnitSplitter {
         let is_dropped = last.is_some() && !is_complete;
         units.extend(last.filter(|_| is_complete));
         is_dropped
+    }
+
+    /// Returns whether the start code at `code_offset` begins a packet with times, and the packet before it has none
+    /// left. Some multiplexers leave the zero byte of a start code there, with the previous picture.
+    fn is_zero_byte_trailing(&self, code_offset: u64) -> bool {
+        let mut packets = self.packets.iter().skip_while(|it| it.offset > code_offset);
+        (packets.next()).is_some_and(|it| it.offset == code_offset && it.times.is_some())
+            && (packets.next())
+                .is_none_or(|it| it.times.is_none() || Some(it.offset) <= self.claimed_offset)
     }
 
     fn find_start_code(&self) -> Option<usize> {

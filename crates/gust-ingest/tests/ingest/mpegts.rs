@@ -388,3 +388,21 @@ fn known_issue_a_last_picture_that_fills_its_packet_is_dropped_at_a_join() {
     let (frames, _) = demultiplex_stream(&[encode_packets(payloads), stream].concat());
     assert_eq!(frames.len(), 120, "known issue");
 }
+
+#[tokio::test]
+async fn the_zero_byte_of_a_start_code_may_end_the_previous_pes_packet() {
+    for options in ["", HEVC_OPTIONS] {
+        let stream = convert_to_mpegts(&encode_clip("-an"), options);
+        let video = list_pictures(&stream)
+            .into_iter()
+            .flat_map(|(header, data)| {
+                let packet = [&header, &data[1..], &[0]].concat();
+                Vec::from_iter(
+                    (packet.chunks(184).enumerate())
+                        .map(|(index, part)| (VIDEO_PID, index == 0, part.to_vec())),
+                )
+            });
+        let input = encode_packets(list_payloads(&stream).into_iter().take(3).chain(video));
+        assert_repackaged(&input, &stream).await;
+    }
+}
