@@ -1,7 +1,8 @@
 //! Serves ffmpeg, and players that are built on it, after a change of the AAC format. They ignore every `EXT-X-MAP`
-//! but the first, so each map declares the first format, and each frame names its own in an ADTS header. No other
-//! player accepts that.
+//! but their first, so each map declares that format, and each frame names its own in an ADTS header. No other
+//! player accepts that. A cookie states with which map a player has started.
 
+use axum::http::{HeaderMap, HeaderValue, header};
 use bytes::Bytes;
 
 use crate::InitSegment;
@@ -12,8 +13,42 @@ use crate::output::convert_run;
 /// The starts of their `User-Agent` headers.
 const USER_AGENTS: [&str; 3] = ["Lavf", "libmpv", "mpv"];
 
-pub(super) fn keeps_first_map(user_agent: &[u8]) -> bool {
-    (USER_AGENTS.iter()).any(|name| user_agent.starts_with(name.as_bytes()))
+/// The AAC format of a segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct AacVersion {
+    /// In the distinct formats of its playlist.
+    pub format_index: usize,
+    pub change_count: u64,
+}
+
+impl AacVersion {
+    /// Returns that of the first map that the player has received of the variant `variant_index`.
+    pub fn from_cookie(headers: &HeaderMap, variant_index: usize) -> Option<Self> {
+        let prefix = format!("aac{variant_index}=");
+        let mut cookies = headers.get(header::COOKIE)?.to_str().ok()?.split(';');
+        let value = cookies.find_map(|cookie| cookie.trim().strip_prefix(&prefix))?;
+        let (format_index, change_count) = value.split_once('-')?;
+        Some(Self {
+            format_index: format_index.parse().ok()?,
+            change_count: change_count.parse().ok()?,
+        })
+    }
+
+    pub fn format_cookie(self, variant_index: usize) -> Option<HeaderValue> {
+        let Self {
+            format_index,
+            change_count,
+        } = self;
+        format!("aac{variant_index}={format_index}-{change_count}; Path=/")
+            .parse()
+            .ok()
+    }
+}
+
+pub(super) fn keeps_first_map(headers: &HeaderMap) -> bool {
+    (headers.get(header::USER_AGENT)).is_some_and(|user_agent| {
+        (USER_AGENTS.iter()).any(|name| user_agent.as_bytes().starts_with(name.as_bytes()))
+    })
 }
 
 /// Returns the map `init` with the AAC track `first`.

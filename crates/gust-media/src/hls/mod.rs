@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use crate::{Fragment, FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
 use audio_filter::AudioFilter;
 use cursor::PlayerCursor;
+use first_map::AacVersion;
 use master::format_master_playlist;
 use playlist::{ChannelKey, Playlist};
 use split::split_fragment;
@@ -454,8 +455,8 @@ async fn serve_file(
     headers: axum::http::HeaderMap,
     Path((index, name)): Path<(usize, String)>,
 ) -> Response {
-    let keeps_first_map = (headers.get(header::USER_AGENT))
-        .is_some_and(|value| first_map::keeps_first_map(value.as_bytes()));
+    let keeps_first_map = first_map::keeps_first_map(&headers);
+    let first_aac = AacVersion::from_cookie(&headers, index).filter(|_| keeps_first_map);
     let number: Option<u64> = name.strip_suffix(".m4s").and_then(|text| text.parse().ok());
     let released = variants.wait_for(|variants| {
         let requested = variants.get(index).zip(number);
@@ -471,17 +472,24 @@ async fn serve_file(
                 let number = number.parse().ok()?;
                 let first = playlist.find_rewind_start();
                 let first = first.filter(|_| !has_player(&variants));
-                let (start, data) = playlist.get_segment(number, keeps_first_map)?;
+                let (start, data) = playlist.get_segment(number, first_aac)?;
                 if let Some(start) = start {
                     cursor.record_request((index, playlist), number, start);
                     cursor.record_gap(first.unwrap_or(start.1)..start.1, GapReason::Late);
                 }
                 build_response("video/mp4", data)
             }
-            (number, "mp4") => build_response(
-                "video/mp4",
-                playlist.get_init(number.parse().ok()?, keeps_first_map)?,
-            ),
+            (number, "mp4") => {
+                let (data, aac) = playlist.get_init(number.parse().ok()?, first_aac)?;
+                let mut response = build_response("video/mp4", data);
+                if keeps_first_map
+                    && first_aac.is_none()
+                    && let Some(cookie) = aac.and_then(|aac| aac.format_cookie(index))
+                {
+                    response.headers_mut().insert(header::SET_COOKIE, cookie);
+                }
+                response
+            }
             _ => return None,
         })
     });

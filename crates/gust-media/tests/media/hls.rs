@@ -775,3 +775,19 @@ async fn audio_that_starts_between_keyframes_is_served_whole() {
 async fn known_issue_audio_that_starts_in_a_long_group_of_pictures_waits_for_a_keyframe() {
     assert_eq!(count_missing_late_audio(3.2, 6).await, 0, "known issue");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ffmpeg_that_joins_after_a_change_of_the_sample_rate_gets_the_new_format() {
+    let (mut gateway, address) = start_gateway().await;
+    let clips = ["-ar 48000", "-ar 44100 -t 20"].map(|it| read_tags(&encode_clip(it)));
+    for part in split_into_parts(&transmux_tags(join_streams(clips, 4100))) {
+        gateway.push_part(part).unwrap();
+    }
+    gateway.end_stream();
+    let arguments = format!("-i http://{address}{PLAYLIST_PATH} -vn -c copy -f framecrc -");
+    let listing = String::from_utf8(run_ffmpeg(&arguments, &[]).stdout).unwrap();
+    assert!(
+        listing.contains("#sample_rate 0: 44100") && listing.contains("#tb 0: 1/44100"),
+        "{listing}"
+    );
+}

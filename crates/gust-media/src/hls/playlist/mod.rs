@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gust_log::{ChannelId, Link, Position};
 
-use super::first_map::{convert_map, convert_segment};
+use super::first_map::{AacVersion, convert_map, convert_segment};
 use crate::mp4::{Codec, LastPicture, Track};
 use crate::{Fragment, InitSegment};
 
@@ -32,6 +32,8 @@ const PLAYER_START_COUNT: usize = 3;
 const MAX_LISTED_COUNT: usize = 50;
 /// 2.5 s at 50 Mbit/s. It bounds memory whatever durations the stream declares.
 const MAX_SEGMENT_SIZE: usize = 16 << 20;
+/// Players that start with a further AAC format are not told of its changes.
+const MAX_AAC_FORMAT_COUNT: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Playlist {
@@ -45,8 +47,8 @@ pub(super) struct Playlist {
     first_listed_number: u64,
     /// That of the newest fragment.
     init: Option<Arc<InitSegment>>,
-    /// The first audio track that was AAC.
-    first_aac: Option<Track>,
+    /// The distinct audio tracks that were AAC.
+    aac_formats: Vec<Track>,
     is_ended: bool,
     /// The number after the highest segment that a player has requested.
     next_requested_number: AtomicU64,
@@ -64,8 +66,8 @@ struct SegmentInfo {
     init: Bytes,
     duration: Duration,
     starts_with_keyframe: bool,
-    /// This or an earlier segment has another format than `first_aac`.
-    follows_aac_change: bool,
+    /// That of this segment, or of the last one with AAC.
+    aac: Option<AacVersion>,
     /// The lowest key on which its parts depend.
     key: Option<ChannelKey>,
     /// The parts that it was made from.
@@ -112,8 +114,7 @@ impl Playlist {
         if let Some(track) = &fragment.init.audio
             && matches!(track.codec, Codec::Aac(..))
         {
-            let first = self.first_aac.get_or_insert_with(|| track.clone());
-            self.open_info.follows_aac_change |= first != track;
+            self.record_aac_format(track);
         }
         self.init = Some(fragment.init.clone());
         self.open_info.init = fragment.init.data.clone();
@@ -122,6 +123,21 @@ impl Playlist {
             self.last_picture = LastPicture::locate(run, self.open_data.len() as u64);
         }
         self.open_data.extend_from_slice(&data);
+    }
+
+    fn record_aac_format(&mut self, track: &Track) {
+        let known_index = self.aac_formats.iter().position(|known| known == track);
+        let format_index = known_index.unwrap_or(self.aac_formats.len());
+        if known_index.is_none() && format_index < MAX_AAC_FORMAT_COUNT {
+            self.aac_formats.push(track.clone());
+        }
+        let change_count = (self.open_info.aac).map_or(0, |last| {
+            last.change_count + u64::from(last.format_index != format_index)
+        });
+        self.open_info.aac = Some(AacVersion {
+            format_index,
+            change_count,
+        });
     }
 
     /// Returns the start time of the segment that is being filled, if that starts with a keyframe and has room for
@@ -178,7 +194,7 @@ impl Playlist {
     pub fn get_segment(
         &self,
         number: u64,
-        keeps_first_map: bool,
+        first_aac: Option<AacVersion>,
     ) -> Option<(Option<(ChannelId, Position)>, Bytes)> {
         let (info, data) = self
             .segments
@@ -187,13 +203,19 @@ impl Playlist {
         self.next_requested_number
             .fetch_max(number + 1, Ordering::Relaxed);
         let start = (info.key.zip(info.links.first())).map(|(key, link)| (key.0, link.position));
-        let converted = (self.select_first_aac(info, keeps_first_map))
+        let converted = (self.select_first_aac(info, first_aac))
             .and_then(|first| convert_segment(data, &info.init, first));
         Some((start, converted.unwrap_or_else(|| data.clone())))
     }
 
-    fn select_first_aac(&self, info: &SegmentInfo, keeps_first_map: bool) -> Option<&Track> {
-        (self.first_aac.as_ref()).filter(|_| keeps_first_map && info.follows_aac_change)
+    /// Returns the track of `first_aac`, if the format has changed between that and the segment.
+    fn select_first_aac(
+        &self,
+        info: &SegmentInfo,
+        first_aac: Option<AacVersion>,
+    ) -> Option<&Track> {
+        let first_aac = first_aac.filter(|_| first_aac != info.aac)?;
+        self.aac_formats.get(first_aac.format_index)
     }
 
     /// Returns whether a player has requested a segment.
@@ -235,14 +257,18 @@ impl Playlist {
             .count()
     }
 
-    pub fn get_init(&self, number: u64, keeps_first_map: bool) -> Option<Bytes> {
+    pub fn get_init(
+        &self,
+        number: u64,
+        first_aac: Option<AacVersion>,
+    ) -> Option<(Bytes, Option<AacVersion>)> {
         let (info, _) = self
             .segments
             .iter()
             .find(|(info, _)| info.init_number == number)?;
-        let converted = (self.select_first_aac(info, keeps_first_map))
+        let converted = (self.select_first_aac(info, first_aac))
             .and_then(|first| convert_map(&info.init, first));
-        Some(converted.unwrap_or_else(|| info.init.clone()))
+        Some((converted.unwrap_or_else(|| info.init.clone()), info.aac))
     }
 
     pub fn close_segment(&mut self) {
