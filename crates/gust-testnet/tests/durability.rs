@@ -674,6 +674,11 @@ fn saved_segment_counts_as_registered_only_once_a_quorum_has_its_record() {
     assert!(!is_registered(&setup.network));
     setup.network.heal_partitions();
     (setup.network).wait_until(Duration::from_secs(40), is_registered);
+    let publisher = setup.network.get_client(publisher).get_publisher();
+    assert!(
+        !publisher.is_registered(sequence - 100),
+        "no record counts it"
+    );
 }
 
 #[test]

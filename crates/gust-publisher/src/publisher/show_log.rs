@@ -196,9 +196,9 @@ impl ShowLog {
 
     /// Returns whether a version of the record that counts `sequence` is known to be registered.
     pub fn is_sequence_registered(&self, sequence: u64) -> bool {
-        self.entries.iter().all(|entry| {
-            let sequences = (entry.content.broadcast).compute_sequences(&entry.content.progress);
-            entry.is_registered || !sequences.contains(&sequence)
+        let entries = self.entries.iter().filter(|entry| entry.is_registered);
+        (entries.map(|entry| &entry.content).chain(&self.settled)).any(|content| {
+            (content.broadcast.compute_sequences(&content.progress)).contains(&sequence)
         })
     }
 
