@@ -94,7 +94,7 @@ fn create_listing(
         previous_sequence: None,
         coded_sequences: Vec::new(),
         is_truncated: false,
-        retained_from_sequence: catalog.compute_retained_from(now),
+        retained_from_sequence: catalog.compute_repaired_from(now),
         is_synchronized: control.is_channel_synchronized(now, channel) && !control.has_lost_state(),
         rebuilding_through_sequence: status.find_last_incomplete(channel),
         save_ages_seconds: Vec::new(),

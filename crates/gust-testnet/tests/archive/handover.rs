@@ -8,6 +8,7 @@ use gust_log::{
 };
 use gust_swarm::archive::{DiskRequest, DiskResponse, Handover};
 use gust_testnet::{Host, TestNetwork, create_channel};
+use gust_viewer::fetch::MissingReason;
 use gust_wire::{ArchiveMessage, ControlMessage};
 
 use super::fixture::ArchiveNetwork;
@@ -145,6 +146,39 @@ fn relay_that_was_off_alone_and_boots_with_a_stale_clock_brings_no_expired_video
     network.set_clock_offset(order[0], 0);
     network.run_for_seconds(60);
     assert_eq!(network.find_holders(SEQUENCES), order[..1]);
+}
+
+#[test]
+fn saved_video_that_no_holder_supplies_has_not_expired_in_an_outage() {
+    let (mut network, order, _) = start_with_stream(7);
+    // Every relay has some video, and none has that of the registered show.
+    let (sequences, holders) = (START - 60..=START - 55, [order[5], order[6], order[0]]);
+    network.store_parts(&order[5..], &sign_stream(1, SEQUENCES, 0));
+    network.register_broadcast(
+        &holders,
+        &sign_stream(1, sequences.clone(), 0),
+        BroadcastState::Ended,
+    );
+    simulate_outage(&mut network);
+    let items = network.fetch_range(sequences);
+    assert_eq!(items[0].get_defect(), Some(MissingReason::Unreachable));
+}
+
+/// It cannot tell the network's outage from its own, and so takes its video for expired.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_holder_that_returns_late_after_an_outage_does_not_repair() {
+    let (mut network, order, _) = start_with_stream(12);
+    network.run_for_seconds(2400);
+    (0..12).for_each(|index| network.crash_relay(index));
+    network.step_clocks(3);
+    (order[HOME_COUNT..].iter()).for_each(|&index| network.start_relay(index));
+    network.run_for_seconds(2400);
+    network.start_relay(order[0]);
+    network.run_for_seconds(120);
+    let holders = network.find_holders(SEQUENCES);
+    assert!(holders.contains(&order[0]));
+    assert!(holders.len() >= HOME_COUNT, "known issue: {holders:?}");
 }
 
 #[test]

@@ -109,7 +109,7 @@ pub struct Listing {
     pub previous_sequence: Option<u64>,
     /// The range holds more segments, all with higher sequences than those listed. They or their statements do not fit.
     pub is_truncated: bool,
-    /// By the relay's wall clock, lower sequences are past retention.
+    /// By the running time of the relay's network, lower sequences are past retention.
     pub retained_from_sequence: u64,
     /// If false, the absence of a segment means nothing.
     pub is_synchronized: bool,
