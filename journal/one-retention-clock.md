@@ -30,3 +30,11 @@ It costs one entry of about 12 bytes for each repaired segment, and one more fsy
 
 Downtime is recorded as an outage first, and removed once the horizon shows a running network, so a crash in between errs towards repair.
 A relay knows only the outages after which it returned within a lease of the others.
+
+## What a relay tells readers
+
+A listing gave its retention boundary by the wall clock, so after an outage a fetch called missing video expired and exited 0. It now omits the outages too
+(`saved_video_that_no_holder_supplies_has_not_expired_in_an_outage`). A reader takes the median, so that needs most relays to have had video during the outage.
+
+A holder that returns over a lease after the others still repairs nothing (`known_issue_holder_that_returns_late_after_an_outage_does_not_repair`). Its own running time
+failed above. Adopting the neighbours' outages was not built: any rule short of a majority lets colluders spread a false one, and a majority needs a new message and a log on every relay.
