@@ -7,3 +7,6 @@
 - **Fix:** after two answers in a row omit a relay, the publisher asks for its lease, and forgets it if that is a signed departure. A finishing run that misses relays registers its last record again.
 - **Tests:** `show_is_spread_on_the_relays_that_remain_after_others_have_left` and `finishing_run_spreads_a_show_on_the_relays_that_remain`.
 - **Cost:** one small request for each such relay.
+
+That fix caused a loss, which another model tester found: the departed relays' receipts still counted toward the lower target, so a segment with one remaining holder left the spool.
+A relay's receipts now go with it, also at a denial (`receipts_of_departed_relays_do_not_make_a_segment_spread`).

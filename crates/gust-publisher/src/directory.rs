@@ -90,7 +90,8 @@ impl Directory {
     }
 
     /// Forgets an omitted relay if `lease` is its departure. Omissions alone could be lies, and take minutes to count.
-    pub fn apply_lease(&mut self, lease: &Signed<RelayLease>) -> Result<(), Rejection> {
+    /// Returns whether it did.
+    pub fn apply_lease(&mut self, lease: &Signed<RelayLease>) -> Result<bool, Rejection> {
         if lease.standing == LeaseStanding::Departed
             && self.omission_counts.contains_key(&lease.relay)
         {
@@ -98,8 +99,9 @@ impl Directory {
             self.omission_counts.remove(&lease.relay);
             self.order.remove_relay(lease.relay);
             self.sample.retain(|relay| relay.id() != lease.relay);
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Verifies `relays` and adds them to the sample, displacing its oldest entries.

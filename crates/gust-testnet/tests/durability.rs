@@ -960,6 +960,27 @@ fn show_is_spread_on_the_relays_that_remain_after_others_have_left() {
 }
 
 #[test]
+fn receipts_of_departed_relays_do_not_make_a_segment_spread() {
+    let mut setup = Setup::start(5, 32);
+    setup.set_quotas(3, 0);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.run_for_seconds(8);
+    let first_sequence = setup.network.get_client(publisher).list_saved_sequences()[0];
+    for rank in 0..2 {
+        let index = setup.order[rank];
+        setup.remove_relays(index..index + 1);
+    }
+    setup.network.run_for_seconds(70);
+    let segments = setup
+        .network
+        .get_client(publisher)
+        .get_spool()
+        .load_state()
+        .segments;
+    assert_eq!(segments[0].last_position().sequence, first_sequence);
+}
+
+#[test]
 fn finishing_run_spreads_a_show_on_the_relays_that_remain() {
     let mut setup = Setup::start(5, 31);
     setup.set_quotas(3, 0);

@@ -196,7 +196,7 @@ impl Publisher {
             self.record_other_encoder(instant);
         }
         let fencing = &mut self.fencing;
-        if !fencing.quorum.is_renewed(instant) {
+        if !fencing.quorum.is_widely_renewed(instant) {
             fencing.paired_until =
                 (fencing.paired_until).map(|until| until.max(instant + MIN_LEASED_DURATION));
         }

@@ -118,6 +118,12 @@ impl LeaseQuorum {
         self.has_quorum(|registrar| is_current(registrar.renewed_at, now))
     }
 
+    /// Returns whether over two thirds have renewed it. Otherwise the rest may be a partition with a standby in it.
+    pub fn is_widely_renewed(&self, now: Instant) -> bool {
+        let renewed = self.iter_counted(|registrar| is_current(registrar.renewed_at, now));
+        3 * renewed.count() > 2 * self.member_ids.len()
+    }
+
     /// Returns whether a quorum has recently answered, whatever it said.
     pub fn is_reachable(&self, now: Instant) -> bool {
         self.has_quorum(|registrar| {

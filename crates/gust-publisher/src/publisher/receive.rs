@@ -350,15 +350,22 @@ impl Publisher {
         self.request_tick(now);
     }
 
+    /// A relay that the order has lost no longer raises the required copies, so its own must not count either.
+    fn remove_relay(&mut self, now: Instant, relay: gust_log::RelayId) {
+        self.homes.remove_relay(now, relay, &mut self.output.outbox);
+        self.spool.remove_receipts(relay);
+    }
+
     fn apply_record(&mut self, now: Instant, record: &ControlRecord) -> Result<(), Rejection> {
         if let ControlRecord::Denial(denial) = record
             && self.discovery.directory.apply_denial(denial)?
         {
-            self.homes
-                .remove_relay(now, denial.subject.into(), &mut self.output.outbox);
+            self.remove_relay(now, denial.subject.into());
         }
-        if let ControlRecord::Lease(lease) = record {
-            self.discovery.directory.apply_lease(lease)?;
+        if let ControlRecord::Lease(lease) = record
+            && self.discovery.directory.apply_lease(lease)?
+        {
+            self.remove_relay(now, lease.relay);
         }
         if let ControlRecord::Advertisement(relay) = record {
             self.discovery.directory.extend_order(vec![relay.clone()])?;

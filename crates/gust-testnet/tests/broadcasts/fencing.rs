@@ -378,6 +378,32 @@ fn a_primary_knows_of_its_standby_after_a_restart_and_forgets_it_after_ten_minut
     }
 }
 
+/// Returns whether a primary streams in a minority, after 610 s in which its standby and `silent_count` of 12 relays were silent.
+fn check_streaming_after_silence(silent_count: usize) -> bool {
+    let mut encoders = Encoders::start(0, 12, 2);
+    encoders.network.pause_process(encoders.clients[1]);
+    let order = encoders.network.get_storage_order(0, get_channel());
+    let silent = &order[12 - silent_count..];
+    (silent.iter()).for_each(|&index| encoders.network.pause_process(index));
+    encoders.network.run_for_seconds(610);
+    (silent.iter()).for_each(|&index| encoders.network.resume_process(index));
+    enter_minority(&mut encoders);
+    encoders.network.run_for_seconds(20);
+    encoders.is_streaming()
+}
+
+#[test]
+fn a_primary_does_not_forget_a_standby_while_a_third_of_its_registrars_are_silent() {
+    assert!(!check_streaming_after_silence(4));
+}
+
+/// It cannot tell that standby from one that has stopped, beside relays that are absent.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_primary_forgets_a_standby_that_is_cut_off_with_few_relays() {
+    assert!(!check_streaming_after_silence(2), "known issue");
+}
+
 #[test]
 fn a_relay_cannot_invent_a_takeover() {
     let mut encoders = Encoders::start(0, 12, 2);

@@ -510,6 +510,13 @@ impl Spool {
         self.vouches.request_vouch();
     }
 
+    /// Removes the receipts of `relay`, which has left the network.
+    pub fn remove_receipts(&mut self, relay: gust_log::RelayId) {
+        for segment in self.segments.values_mut().chain(self.retained.values_mut()) {
+            segment.remove_receipts(|other, _| other == relay);
+        }
+    }
+
     /// Makes the receipts older by `duration`, which the monotonic clock has not counted.
     pub fn backdate_receipts(&mut self, duration: Duration) {
         let segments = self.segments.values_mut();

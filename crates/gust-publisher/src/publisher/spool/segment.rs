@@ -153,8 +153,14 @@ impl Segment {
 
     /// Their relays are then offered the segment again, which renews their copies.
     pub fn remove_expired_receipts(&mut self, now: Instant) {
-        let is_expired = |_: &RelayId, instant: &mut Instant| now - *instant > MAX_RECEIPT_AGE;
-        for (relay, _) in self.receipt_times.extract_if(.., is_expired) {
+        self.remove_receipts(|_, instant| now - instant > MAX_RECEIPT_AGE);
+    }
+
+    /// Removes the receipts for whose relay and time of arrival `is_removed` holds.
+    pub fn remove_receipts(&mut self, is_removed: impl Fn(RelayId, Instant) -> bool) {
+        for (relay, _) in
+            (self.receipt_times).extract_if(.., |&relay, instant| is_removed(relay, *instant))
+        {
             self.receipts
                 .retain(|receipt| receipt.record.relay != relay);
             self.waiting_receipts
