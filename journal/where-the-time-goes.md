@@ -358,3 +358,8 @@ Real, 7365fd59, 32 cores, emulated links, 5 KB segments in 200 ms parts, 200 col
 
 The first size was scaled down from the run on 132 machines, which was a wrong guess: the emulator's threads take about as much CPU as the relays' own. As before, relays that share
 a full machine do not recover, because each is late without being busy. In the second run the peak came with 20 relays restarting and the fork, not with the raid.
+
+## The target after the fixes of slow links
+
+**Question.** Do the changes to hedges, quorums and a relay's memory keep every property of `gusthaven` on seed 707 and an unseen one, and of the tenth at 50 ms on three?
+It needs 32 idle cores and 64 GB, so one separate machine of that size answers it. The same machine runs 10,000 unseen seeds of the model test.
