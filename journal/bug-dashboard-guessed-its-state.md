@@ -6,7 +6,7 @@
 
 **Cause.** The process never told the page its result, so the page inferred one from silence. Polls had no timeout. The form sent both fields, and their commands ran at once. The page ignored the DTLS close.
 
-**Fix.** The state has an `outcome`, and the exit waits until the page acknowledges it. Silence makes every figure "Unknown". Only edited fields are sent, one command at a time. The page gets the passphrase, and the terminal still does not.
+**Fix.** The state has an `outcome`, and the exit waits until the page acknowledges it. Silence makes every figure "Unknown". Only edited fields are sent, one command at a time. The page gets the passphrase, and the terminal still does not. At first it was percent-encoded, which a tester found that ffmpeg 5.1 does not undo, so one with `&#%+` or a space now has its own field.
 
 **Options for the outcome.** A fixed sleep before the exit loses it on a busy machine. A long poll needs to know when the response has left the process. An acknowledgement needs neither.
 

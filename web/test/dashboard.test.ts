@@ -164,7 +164,7 @@ describeSuite("dashboard", () => {
     const { page } = player;
     await page.addInitScript(CAPTURE_SCRIPT);
     await cluster.generateIdentity();
-    const listeners = "--rtmp 127.0.0.1:0 --srt 127.0.0.1:0 --srt-passphrase correct-horse";
+    const listeners = "--rtmp 127.0.0.1:0 --srt 127.0.0.1:0 --srt-passphrase correct-horse!";
     const [publisher, clipFile] = await Promise.all([
       openDashboard(fixture, `--state-directory state ${listeners} --dashboard`),
       cluster.encodeClip(),

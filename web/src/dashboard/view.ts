@@ -125,7 +125,7 @@ export function renderEncoders(encoders: Encoder[]): void {
 
 /** A value with the stream key is masked, since a streamer may be sending this very screen. */
 export function createCopyField(text: string, value: string): HTMLElement {
-  const isSecret = /key|token/i.test(text) || value.includes("streamid=");
+  const isSecret = /key|token|passphrase/i.test(text) || value.includes("streamid=");
   const input = Object.assign(document.createElement("input"), { value, readOnly: true });
   input.type = isSecret ? "password" : "text";
   const [label, button] = [document.createElement("label"), document.createElement("button")];

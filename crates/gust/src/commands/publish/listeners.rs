@@ -19,6 +19,7 @@ use crate::listener::{
 const SRT_LINGER: &str = "linger=3";
 /// The last parameter of an SRT address.
 const PASSPHRASE_PARAMETER: &str = "&passphrase=";
+const PASSPHRASE_LABEL: &str = "Passphrase";
 
 /// Several protocols may be given. The newest encoder on any of them is published.
 #[derive(Args)]
@@ -120,18 +121,15 @@ impl ListenerOptions {
         }
         if let Some(address) = &self.srt {
             let socket = bind_socket("--srt", address).await?;
-            let passphrase = (self.srt_passphrase.as_ref()).map_or(String::new(), |passphrase| {
-                let text = form_urlencoded::byte_serialize(passphrase.as_str().as_bytes());
-                format!("{PASSPHRASE_PARAMETER}{}", String::from_iter(text))
-            });
+            let passphrase = self.srt_passphrase.as_ref().map(SrtPassphrase::as_str);
             settings.push(EncoderSettings::new(
                 "Custom",
                 socket.local_addr()?,
                 |address| {
-                    vec![(
-                        "Server",
-                        format!("srt://{address}?streamid={stream_key}&{SRT_LINGER}{passphrase}"),
-                    )]
+                    list_srt_fields(
+                        format!("srt://{address}?streamid={stream_key}&{SRT_LINGER}"),
+                        passphrase,
+                    )
                 },
             ));
             listeners.push(Listener::Srt(socket, self.srt_passphrase.clone()));
@@ -166,6 +164,18 @@ impl ListenerOptions {
     }
 }
 
+/// Only some encoders undo percent-encoding, so a `passphrase` that would need it gets a field of its own.
+fn list_srt_fields(url: String, passphrase: Option<&str>) -> Vec<(&'static str, String)> {
+    let is_literal = |character: char| character.is_ascii_graphic() && !"&#%+".contains(character);
+    match passphrase {
+        None => vec![("Server", url)],
+        Some(text) if text.chars().all(is_literal) => {
+            vec![("Server", format!("{url}{PASSPHRASE_PARAMETER}{text}"))]
+        }
+        Some(text) => vec![("Server", url), (PASSPHRASE_LABEL, text.into())],
+    }
+}
+
 async fn bind_socket(option: &str, address: &str) -> anyhow::Result<UdpSocket> {
     (UdpSocket::bind(address.trim()).await).with_context(|| describe_bind_failure(option, address))
 }
@@ -189,10 +199,11 @@ impl EncoderSettings {
     /// Leaves the SRT passphrase out, since the text may go to a log.
     fn format_text(&self) -> String {
         let lines = self.fields.iter().map(|(label, value)| {
-            let value = (value.split_once(PASSPHRASE_PARAMETER))
-                .map_or(value.clone(), |(start, _)| {
-                    format!("{start}{PASSPHRASE_PARAMETER}PASSPHRASE")
-                });
+            let value = match value.split_once(PASSPHRASE_PARAMETER) {
+                _ if *label == PASSPHRASE_LABEL => "PASSPHRASE".into(),
+                Some((start, _)) => format!("{start}{PASSPHRASE_PARAMETER}PASSPHRASE"),
+                None => value.clone(),
+            };
             format!("  {:<13} {value}\n", format!("{label}:"))
         });
         format!(
@@ -205,4 +216,26 @@ impl EncoderSettings {
 
 fn parse_passphrase(text: &str) -> anyhow::Result<SrtPassphrase> {
     SrtPassphrase::new(text).context("an SRT passphrase has 10 to 79 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_passphrase_is_never_encoded_or_printed() {
+        for (passphrase, expected) in [
+            ("secret-word!", "srt://host?a=b&passphrase=secret-word!"),
+            ("secret & word", "secret & word"),
+        ] {
+            let fields = list_srt_fields("srt://host?a=b".into(), Some(passphrase));
+            assert_eq!(fields.last().unwrap().1, expected);
+            let service = "Custom";
+            assert!(
+                !EncoderSettings { service, fields }
+                    .format_text()
+                    .contains("secret")
+            );
+        }
+    }
 }
