@@ -17,4 +17,4 @@
 
 **Cost.** Among 6,000 relays, a channel with one viewer shows "up to 1,202". Among five it shows "up to 3". Liars can still move a small channel within a list.
 
-**Test.** `an_audience_that_colluders_can_move_by_over_a_factor_of_two_is_shown_as_a_true_bound` replaces the expected failure, which required the estimate itself to stay within a factor of two.
+**Test.** `an_audience_that_colluders_can_move_by_over_a_factor_of_two_is_shown_as_a_true_bound`. The expected failure for the estimate itself stays.

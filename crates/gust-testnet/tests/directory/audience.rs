@@ -296,6 +296,17 @@ fn an_audience_that_colluders_can_move_by_over_a_factor_of_two_is_shown_as_a_tru
     assert_eq!(bound_audience(&draw_counts(6000, 30_000, 0)), None);
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_colluders_move_a_small_audiences_estimate_by_over_a_factor_of_two() {
+    for [lowest, highest] in list_extremes(&draw_counts(6000, 20, 0), 6000, 50) {
+        assert!(
+            lowest >= 10 && highest <= 40,
+            "known issue: {lowest} to {highest}"
+        );
+    }
+}
+
 /// Prints the extrapolated rows.
 #[test]
 #[ignore = "a measurement"]
