@@ -17,6 +17,7 @@ The tester's script now shows 0.00 s, for audio and video.
 | Two runs of frames of each track; a silence counts for a second after a held frame | 33 in 1,500 seeds |
 | A step that the other track has just made is explained | 0 in 3,000 seeds; 12 in 10,002 unseen ones |
 | Only a backward step that this track has not yet made counts as such; a return must come within a second, or beside the other track | 0 in seeds 0 to 10,001; 12 in 10,002 further unseen ones, 5 of them regressions |
-| No forward step under 10 s is removed until the other track has run for 3 s | Those 5 pass. See [the limits](one-timeline.md#limits) |
+| No forward step under 10 s is removed until the other track has run for 3 s | Those 5 pass; 1 in seeds 0 to 10,001 |
+| The usual lag is not measured while only one track has passed a pause | 0 in seeds 0 to 10,001. See [the limits](one-timeline.md#limits) |
 
 **Cost.** Up to 1 s of delay at such a step. A step under 1 s, or under 10 s next to a pause, is still taken as stated.

@@ -82,3 +82,15 @@ async fn slow_reordered_video_and_a_start_between_keyframes_have_one_set_of_trac
         assert_eq!(count_player_inits(&chunks), 1, "{options}");
     }
 }
+
+/// Nothing shows that a picture will come, so the stream starts with its audio. ffmpeg on HLS stops at the second map.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_video_that_starts_seconds_after_the_audio_adds_a_track() {
+    let clip = encode_clip("-bf 0 -vsync vfr -vf setpts=PTS+2/TB");
+    let chunks = repackage_input(&convert_to_mpegts(&clip, ""))
+        .await
+        .unwrap()
+        .0;
+    assert_eq!(count_player_inits(&chunks), 1, "known issue");
+}

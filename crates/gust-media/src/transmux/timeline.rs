@@ -449,8 +449,10 @@ impl Timeline {
         let continued = own.filter(|last| last.offset == offset);
         let is_contiguous = continued.is_some_and(|last| last.is_contiguous(timestamp_ms));
         let last_kind = std::mem::replace(&mut self.last_kind, is_contiguous.then_some(kind));
-        if let (Some(TrackKind::Audio), Some(TrackKind::Video), [Some(audio), _]) =
+        // The tracks show no lag while only one has passed a pause.
+        if let (Some(TrackKind::Audio), Some(TrackKind::Video), [Some(audio), Some(video)]) =
             (last_kind, self.last_kind, self.tracks)
+            && time_ms.min(audio.time_ms) >= audio.resumed_ms.max(video.resumed_ms)
         {
             self.video_lead_ms += (time_ms - audio.time_ms - self.video_lead_ms) / 8;
         }

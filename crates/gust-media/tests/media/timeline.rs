@@ -267,7 +267,7 @@ fn known_issue_timestamps_that_suit_two_clocks_shift_a_track_for_a_moment() {
 #[test]
 fn a_pause_before_the_lag_is_known_and_a_track_that_a_join_adds_stay_in_sync() {
     let seeds = [
-        506_385, 4086, 500_649, 504_531, 700_261, 700_745, 705_826, 706_401, 707_444,
+        506_385, 3292, 4086, 500_649, 504_531, 700_261, 700_745, 705_826, 706_401, 707_444,
     ];
     assert_eq!(list_failures(seeds.into_iter(), |_, _| {}), [""; 0]);
 }
