@@ -11,7 +11,7 @@ use crate::exit::UsageError;
 
 #[derive(Args)]
 pub struct ListingOptions {
-    /// Put the show in `gust list` and in directories. Otherwise only its link leads to it
+    /// Put the show in `gust list` and in directories. Otherwise it is unlisted, but not secret
     #[arg(long)]
     listed: bool,
     /// Category in directories, up to 40 characters
