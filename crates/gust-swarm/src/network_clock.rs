@@ -13,7 +13,7 @@ use gust_wire::{ConnectionId, Instant, Now, Outbox, SessionMessage};
 /// A smaller offset is neither compensated nor reported.
 pub const MIN_CLOCK_OFFSET_MS: i64 = CLOCK_TOLERANCE_SECONDS as i64 * 1000 / 2;
 /// The documented tolerance. It also bounds how far lying neighbours can move the clock.
-const MAX_COMPENSATION_MS: i64 = 300_000;
+pub(crate) const MAX_COMPENSATION_MS: i64 = 300_000;
 /// A smaller change is attributed to network delay or drift.
 const RESOLUTION_MS: u64 = 5_000;
 /// Interval between the readings of a neighbour's clock while it agrees, and while it does not.

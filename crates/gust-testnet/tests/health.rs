@@ -56,6 +56,29 @@ fn relay_with_a_clock_error_of_up_to_five_minutes_saves_and_reports_it() {
 }
 
 #[test]
+fn relay_with_a_slow_clock_catches_up_on_recent_records_before_it_knows_its_offset() {
+    let (mut network, (identity, channel)) = (start_network(3, 8), create_channel(0));
+    let publisher = network.start_publisher(&identity);
+    network.run_for_seconds(8);
+    network.wait_until_saved(publisher);
+    for index in 0..2 {
+        network.set_message_filter(index, |_, message| match message {
+            Message::Session(SessionMessage::Pong { .. }) => None,
+            _ => Some(Duration::ZERO),
+        });
+    }
+    network.replace_disk(2, Default::default());
+    network.set_clock_offset(2, -MAX_CLOCK_ERROR_MS);
+    network.start_relay(2);
+    network.wait_until(MINUTE, |network| {
+        network.get_relay(2).stats().has_all_broadcast_records
+    });
+    let [expected, held] = [0, 2]
+        .map(|index| Vec::from_iter(network.get_relay(index).iter_broadcast_records(channel)));
+    assert!(!expected.is_empty() && held == expected);
+}
+
+#[test]
 fn clocks_that_are_corrected_in_turn_end_without_an_offset() {
     let mut network = start_network(6, 2);
     (0..6).for_each(|index| network.set_clock_offset(index, -240_000));

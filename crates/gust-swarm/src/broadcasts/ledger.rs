@@ -13,6 +13,7 @@ use super::disk::{StoredBroadcasts, WriteQueue};
 use super::expiry::{ClockReadings, READING_INTERVAL, compute_nominal_horizon_ms};
 use super::table::{Placement, RecordTable};
 use crate::control::ControlPlane;
+use crate::network_clock::MAX_COMPENSATION_MS;
 
 /// A channel can add one version in this time, after a burst.
 const VERSION_INTERVAL: Duration = Duration::from_secs(10);
@@ -114,7 +115,10 @@ impl Ledger {
         arrival: Arrival,
     ) -> Result<Option<Insertion>, RegistrarRefusal> {
         let (channel, records) = (record.channel, control.records());
-        let max_time_ms = now.unix_ms.saturating_add(CLOCK_TOLERANCE_SECONDS * 1000);
+        // The clock's offset is measured on the same new links, and no second exchange follows that.
+        let clock_error_ms = MAX_COMPENSATION_MS as u64 * u64::from(arrival != Arrival::Current);
+        let max_time_ms =
+            (now.unix_ms).saturating_add(CLOCK_TOLERANCE_SECONDS * 1000 + clock_error_ms);
         if arrival == Arrival::Current && !control.is_admitted(channel) {
             return Err(RegistrarRefusal::NotAdmitted);
         } else if arrival != Arrival::CatchUp && record.serial() < records.floor(channel) {
