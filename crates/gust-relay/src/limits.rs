@@ -269,7 +269,7 @@ mod tests {
             archive.max_buffered_bytes() / 2,
             // The live cache, and deferred messages.
             limits.get_cache_bytes(),
-            limits.get_cache_bytes().min(16 << 20),
+            (2 * limits.get_cache_bytes()).min(16 << 20),
             server.max_buffered_bytes as u64,
             server.max_broadcast_bytes as u64,
             server.max_input_bytes as u64,

@@ -78,7 +78,7 @@ impl Live {
 
     pub fn set_capacity(&mut self, bandwidth_mbit: u32, cache_bytes: u64) {
         (self.table.load).set_limits(bandwidth_mbit, cache_bytes);
-        self.deferred.set_byte_limit(cache_bytes);
+        self.deferred.set_byte_limit(cache_bytes.saturating_mul(2));
     }
 
     pub fn set_limits(&mut self, settings: &RelaySettings) {
