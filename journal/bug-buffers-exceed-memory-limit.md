@@ -1,4 +1,4 @@
-# A relay's buffers together exceeded a small memory limit: partly fixed
+# A relay's buffers together exceeded a small memory limit
 
 - **Found by:** a model, by reading. Another showed it on real processes.
 - **Symptom:** four channels of 20 Mbit/s, and 96 viewers and fetches pinned to one relay and then suspended, took it to 170 MB with
@@ -20,7 +20,5 @@
 - **Partly undone:** a model tester of this fix found that 0 of 20 fetches on slow links finished at 128, against 20 before, because the smaller limit on reads made
   [readers evict one another](bug-slow-readers-evict-one-another.md). Reads, the proxy and the connections' buffers have their earlier limits again. The tester's script then
   passed 20 of 20, and 40 of 40 at 6 Mbit/s. The load above peaks at 120 and 125 MB at 128, and was not measured again at 256.
-- **Remains:** under 2 GB the limits add up to more than the whole (185 MB at 128), though no load has reached them all at once. A model reviewer noted that the first test left out
-  assembly's minimum. The 16 MiB each of the input queue and of deferred messages, and the last segment that a buffer admits, are not in the sum.
-- **Tests:** `unread_broadcasts_are_dropped_sooner_only_beyond_their_limit`, `readers_get_a_quarter_of_a_small_memory_limit`, and
-  `known_issue_buffers_and_the_live_cache_can_exceed_the_memory_limit`, which adds up the limits. The peak itself depends on the machine's speed, and has no test.
+- **Then:** under 2 GB the limits still added up to more than the whole (185 MB at 128), and a heavier load reached 161 MB. They now follow [one budget](memory-budget.md).
+- **Tests:** `unread_broadcasts_are_dropped_sooner_only_beyond_their_limit` and `readers_get_a_quarter_of_a_small_memory_limit`.
