@@ -238,14 +238,19 @@ fn minority_has_no_quorum_after_a_clock_error() {
 
 #[test]
 fn clock_that_steps_back_to_the_start_of_a_partition_gives_a_minority_no_quorum() {
-    let mut network = start_network(5, LEASE);
-    network.partition_hosts([0, 1]);
-    network.run_for_seconds(60);
-    for index in [0, 1] {
-        network.set_clock_offset(index, -60_000);
-        assert!(!network.run_until(LEASE / 10, |network| has_quorum_basis(network, index)));
+    for is_restarted in [false, true] {
+        let mut network = start_network(5, LEASE);
+        network.partition_hosts([0, 1]);
+        network.run_for_seconds(60);
+        for index in [0, 1] {
+            network.set_clock_offset(index, -60_000);
+            if is_restarted {
+                network.start_relay(index);
+            }
+            assert!(!network.run_until(LEASE / 10, |network| has_quorum_basis(network, index)));
+        }
+        assert!(!network.run_until(LEASE, |network| has_quorum_basis(network, 0)));
     }
-    assert!(!network.run_until(LEASE, |network| has_quorum_basis(network, 0)));
 }
 
 #[test]

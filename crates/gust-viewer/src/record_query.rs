@@ -48,7 +48,10 @@ pub struct RecordQuery {
 #[derive(Clone, Copy, Debug)]
 enum Phase {
     Reading,
-    Waiting { retry_at: Instant },
+    Waiting {
+        retry_at: Instant,
+        error: QuorumError,
+    },
     Finished(Result<(), QuorumError>),
 }
 
@@ -93,9 +96,12 @@ impl RecordQuery {
         }
     }
 
-    /// Reads again. The records are kept, and only new ones are transferred.
+    /// Reads again. The records are kept, and only new ones are transferred. See [`RegistrarRound::repeat_round`].
     pub fn restart_query(&mut self, now: Instant, outbox: &mut Outbox) {
-        self.round.restart_round(now, outbox);
+        match self.phase {
+            Phase::Finished(Err(error)) => self.round.repeat_round(now, error, outbox),
+            _ => self.round.restart_round(now, outbox),
+        }
         (self.phase, self.started_at) = (Phase::Reading, now);
     }
 
@@ -120,8 +126,10 @@ impl RecordQuery {
         now: Instant,
         outbox: &mut Outbox,
     ) -> Option<Result<(), QuorumError>> {
-        if matches!(self.phase, Phase::Waiting { retry_at } if now >= retry_at) {
-            self.round.restart_round(now, outbox);
+        if let Phase::Waiting { retry_at, error } = self.phase
+            && now >= retry_at
+        {
+            self.round.repeat_round(now, error, outbox);
             self.phase = Phase::Reading;
         }
         if matches!(self.phase, Phase::Reading) {
@@ -131,7 +139,7 @@ impl RecordQuery {
                     if error.is_transient() && now - self.started_at < self.retry_duration =>
                 {
                     let retry_at = now + RETRY_DELAY.mul_f64(0.5 + self.rng.f64());
-                    Phase::Waiting { retry_at }
+                    Phase::Waiting { retry_at, error }
                 }
                 Some(result) => Phase::Finished(result),
             };
@@ -143,7 +151,7 @@ impl RecordQuery {
     pub fn poll_timeout(&self) -> Option<Instant> {
         match self.phase {
             Phase::Reading => Some(self.round.poll_timeout()),
-            Phase::Waiting { retry_at } => Some(retry_at),
+            Phase::Waiting { retry_at, .. } => Some(retry_at),
             Phase::Finished(_) => None,
         }
     }

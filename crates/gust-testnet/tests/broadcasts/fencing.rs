@@ -635,3 +635,17 @@ fn paired_primary_streams_after_half_of_its_registrars_have_lapsed_or_most_have_
         );
     }
 }
+
+/// Two of the three remaining members are a quorum, and so is the third with the two relays that return to it.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_lapsed_relays_that_return_to_a_new_partition_fork_paired_encoders() {
+    let mut encoders = start_with_short_leases(5);
+    let zone = encoders.network.partition_hosts([0, 1]);
+    encoders.network.run_for_seconds(120);
+    encoders.network.set_zone(2, zone);
+    encoders.network.set_zone(encoders.clients[1], zone);
+    encoders.reset_cut_connections();
+    encoders.network.run_for_seconds(90);
+    assert_eq!(encoders.find_fork(), None, "known issue");
+}

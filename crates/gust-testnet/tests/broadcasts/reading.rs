@@ -145,3 +145,23 @@ fn a_colluder_is_no_quorum_by_the_list_of_a_relay_that_has_not_caught_up() {
     }
     assert!(list_shows(&mut network).confirmation.is_err());
 }
+
+#[test]
+fn read_has_a_quorum_although_only_a_third_of_the_registrars_have_room_at_a_time() {
+    let mut network = start_network(30);
+    for index in 0..30 {
+        let mut request_count = index;
+        network.set_message_filter(index, move |_, message| {
+            if let Message::Broadcast(BroadcastMessage::Records { answer, .. }) = message {
+                request_count += 1;
+                if request_count % 3 != 0 {
+                    answer.refusal = Some(RegistrarRefusal::Overloaded);
+                }
+            }
+            Some(Duration::ZERO)
+        });
+    }
+    for _ in 0..10 {
+        assert_eq!(list_shows_in(&mut network, Zone::MAIN).confirmation, Ok(()));
+    }
+}

@@ -170,7 +170,9 @@ impl QuorumRead {
         }
         self.state = match query.advance_query(now, outbox) {
             None => return false,
-            Some(Ok(())) => ReadState::Confirmed { started_at },
+            Some(Ok(())) => ReadState::Confirmed {
+                started_at: started_at.min(query.round().started_at()),
+            },
             Some(Err(error)) => ReadState::Failed {
                 ended_at: now,
                 error,

@@ -241,6 +241,30 @@ impl RegistrarRound {
         self.reset_attempt(now);
     }
 
+    /// Continues a round that has ended with `error`. If relays were busy, the confirmations stay and only the others are
+    /// asked, since full relays rarely have room at the same time. Otherwise, or near its timeout, it is restarted.
+    pub fn repeat_round(&mut self, now: Instant, error: QuorumError, outbox: &mut Outbox) {
+        let attempt = &mut self.attempt;
+        if error != QuorumError::Refused(RegistrarRefusal::Overloaded)
+            || now - attempt.started_at >= ROUND_TIMEOUT * 2 / 3
+        {
+            return self.restart_round(now, outbox);
+        }
+        let is_known = |id: &RelayId| self.known_relays.iter().any(|relay| relay.id() == *id);
+        for peer in &mut attempt.peers {
+            if peer.state != RequestState::Answered || !peer.view.iter().all(is_known) {
+                *peer = Peer::new(peer.id, peer.is_introducer);
+            }
+        }
+        attempt.refusals.retain(Option::is_none);
+        (attempt.busy_count, attempt.activity) = (0, Activity::new(now));
+    }
+
+    /// Returns when the earliest request was sent whose answer counts.
+    pub fn started_at(&self) -> Instant {
+        self.attempt.started_at
+    }
+
     fn reset_attempt(&mut self, now: Instant) {
         self.evidence.clear_clocks();
         let authorities = self.attempt.requests.authorities().into();

@@ -71,7 +71,9 @@ impl Majority {
             updated_at: now,
             counted_at: None,
             history: VecDeque::new(),
-            table_at_step: None,
+            table_at_step: (records.get_lease(own_id))
+                .filter(|lease| duration.is_in_future(lease.signed_at_seconds, now.unix_ms))
+                .map(|_| records.roster_table().clone()),
         }
     }
 
