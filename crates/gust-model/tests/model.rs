@@ -95,6 +95,13 @@ fn assert_no_violation(seeds: &[u64], known_classes: &[Class]) {
 }
 
 #[test]
+#[ignore = "any change of timing can hide it in this seed"]
+#[should_panic(expected = "known issue")]
+fn known_issue_encoders_that_start_seconds_apart_in_one_minority_fork() {
+    assert_no_violation(&[71_002_599], &[Class::HonestFork]);
+}
+
+#[test]
 fn gap_has_no_false_reason_if_a_partition_hides_the_records_of_a_revocation() {
     for seed in [801_744, 804_748, 806_258, 900_375] {
         let report = run_seeds(seed..seed + 1, None);

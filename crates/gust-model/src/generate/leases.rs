@@ -12,8 +12,8 @@ use crate::scenario::{
 pub const LEASE_SECONDS: u64 = 30;
 pub const LEASE_MS: u64 = LEASE_SECONDS * 1000;
 pub const DAY_MS: u64 = 86_400_000;
-/// The odd seeds from this one on have departures, rejoins and clock steps.
-const FIRST_ADMINISTRATION_SEED: u64 = 1000;
+/// The odd ones of these seeds have departures, rejoins and clock steps. Tests pin seeds on both sides of the range.
+const ADMINISTRATION_SEEDS: std::ops::Range<u64> = 1000..40_000_000;
 
 pub fn add_steps(builder: &mut Builder, seed: u64) -> (NetworkConfig, Vec<KeyKind>) {
     let network = builder.draw_network(&[3, 4, 5, 6, 7, 8, 9, 10, 14, 24]);
@@ -33,7 +33,7 @@ pub fn add_steps(builder: &mut Builder, seed: u64) -> (NetworkConfig, Vec<KeyKin
     let start_ms = builder.draw_ms(LEASE_SECONDS..=LEASE_SECONDS * 3 / 2);
     let start_ms = add_show(builder, start_ms, Side::Main);
     let end_ms = match builder.rng.u8(..5) {
-        _ if seed >= FIRST_ADMINISTRATION_SEED && seed % 2 == 1 => {
+        _ if ADMINISTRATION_SEEDS.contains(&seed) && seed % 2 == 1 => {
             add_administration(builder, relay_count, start_ms)
         }
         0 => add_shutdown(builder, relay_count, start_ms),

@@ -284,11 +284,14 @@ impl Publisher {
                 quorum.handle_view(connection, relays, is_synchronized, authorities)?;
             }
             Input::Message {
-                message: Message::Broadcast(BroadcastMessage::Records { records, .. }),
+                message:
+                    Message::Broadcast(BroadcastMessage::Records {
+                        records, answer, ..
+                    }),
                 ..
             } => {
                 self.known_broadcasts.insert_records(records)?;
-                quorum.handle_answer(now, connection, None);
+                quorum.handle_records(now, connection, answer.refusal);
             }
             Input::Message {
                 message:

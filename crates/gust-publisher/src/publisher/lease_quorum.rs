@@ -11,8 +11,8 @@ use gust_log::{
 };
 use gust_wire::{
     BroadcastMessage, Capabilities, ConnectionId, Contact, ENCODER_LEASE_DURATION, IngestMessage,
-    Instant, LeaseAction, LeaseRequest, Message, MessageType, Outbox, RecordRequest, RelayQuery,
-    RetryBudget, SessionMessage, merge_relays,
+    Instant, LeaseAction, LeaseRequest, Message, MessageType, Outbox, RecordRequest,
+    RegistrarRefusal, RelayQuery, RetryBudget, SessionMessage, merge_relays,
 };
 
 use crate::discovery::REQUEST_TIMEOUT;
@@ -72,6 +72,8 @@ struct Link {
     /// When the latest request was sent, or else the dial.
     sent_at: Instant,
     is_connected: bool,
+    /// The relay's release answers `Lease`.
+    has_leases: bool,
     action: Option<LeaseAction>,
     /// The parts of the answer that have arrived, or were not requested.
     is_leased: Option<bool>,
@@ -267,6 +269,7 @@ impl LeaseQuorum {
                     connection: outbox.connect(Contact::from_relay(&registrar.relay)),
                     sent_at: now,
                     is_connected: false,
+                    has_leases: false,
                     action: None,
                     is_leased: Some(false),
                     has_records: true,
@@ -319,7 +322,7 @@ impl LeaseQuorum {
             // The answer of a relay without leases still shows on which side of a partition it is.
             let has_leases =
                 Capabilities::from_relay(&registrar.relay).contains(MessageType::from(&message));
-            (link.sent_at, link.action) = (now, action.clone());
+            (link.sent_at, link.action, link.has_leases) = (now, action.clone(), has_leases);
             (link.is_leased, link.has_records) = (Some(false), true);
             if has_leases {
                 link.is_leased = None;
@@ -373,6 +376,19 @@ impl LeaseQuorum {
         };
         registrar.view = (!view.is_empty()).then(|| Vec::from_iter(view));
         merge_relays(&mut self.advertisements, relays, authorities).map(|_| ())
+    }
+
+    /// Records the answer with the records. A relay without leases shows only by its `refusal` that it is in a minority.
+    pub fn handle_records(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        refusal: Option<RegistrarRefusal>,
+    ) {
+        let link = (self.find_registrar(connection)).and_then(|registrar| registrar.link.as_ref());
+        if refusal != Some(RegistrarRefusal::Unknown) || link.is_some_and(|link| link.has_leases) {
+            self.handle_answer(now, connection, None);
+        }
     }
 
     /// Records one part of an answer: `Leases` with its `is_leased`, or with `None` the records.

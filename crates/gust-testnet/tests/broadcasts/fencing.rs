@@ -649,3 +649,27 @@ fn known_issue_lapsed_relays_that_return_to_a_new_partition_fork_paired_encoders
     encoders.network.run_for_seconds(90);
     assert_eq!(encoders.find_fork(), None, "known issue");
 }
+
+#[test]
+fn relays_without_leases_in_a_minority_give_a_paired_primary_no_quorum() {
+    let mut encoders = start_with_short_leases(30);
+    let network = &mut encoders.network;
+    let order = network.get_storage_order(0, get_channel());
+    let cut_off = [&order[..2], &order[11..20]].concat();
+    for &index in &cut_off {
+        network.update_relay(index, |host, _| {
+            let settings = &mut host.settings;
+            let content = settings.advertisement.content().clone();
+            settings.advertisement = gust_log::Signed::sign(content, &settings.key);
+        });
+        network.start_relay(index);
+        network.run_for_seconds(2);
+    }
+    network.run_for_seconds(20);
+    let zone = network.partition_hosts(cut_off);
+    network.set_zone(encoders.clients[0], zone);
+    encoders.network.run_for_seconds(15);
+    assert!(encoders.is_streaming());
+    encoders.network.run_for_seconds(45);
+    assert!(!encoders.is_streaming());
+}
