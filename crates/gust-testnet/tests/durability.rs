@@ -981,6 +981,24 @@ fn receipts_of_departed_relays_do_not_make_a_segment_spread() {
 }
 
 #[test]
+fn restart_after_a_reboot_does_not_await_relays_that_have_departed() {
+    let mut setup = Setup::start(10, 33);
+    let publisher = setup.network.start_publisher(&setup.identity);
+    setup.network.run_for(Duration::from_millis(6300));
+    setup.network.kill_process(publisher);
+    for rank in 7..10 {
+        let index = setup.order[rank];
+        setup.remove_relays(index..index + 1);
+    }
+    let spool = setup.network.get_client(publisher).get_spool().copy_files();
+    let credentials = Credentials::Identity(setup.identity.clone());
+    let config = PublisherConfig::new(setup.network.get_network().clone(), credentials);
+    let second = setup.network.start_publisher_with(config, spool);
+    setup.network.run_for_seconds(10);
+    assert_eq!(setup.wait_for_exit(second).result, Ok(()));
+}
+
+#[test]
 fn finishing_run_spreads_a_show_on_the_relays_that_remain() {
     let mut setup = Setup::start(5, 31);
     setup.set_quotas(3, 0);

@@ -362,10 +362,11 @@ impl Publisher {
         {
             self.remove_relay(now, denial.subject.into());
         }
-        if let ControlRecord::Lease(lease) = record
-            && self.discovery.directory.apply_lease(lease)?
-        {
-            self.remove_relay(now, lease.relay);
+        if let ControlRecord::Lease(lease) = record {
+            self.spool.apply_lease(lease)?;
+            if self.discovery.directory.apply_lease(lease)? {
+                self.remove_relay(now, lease.relay);
+            }
         }
         if let ControlRecord::Advertisement(relay) = record {
             self.discovery.directory.extend_order(vec![relay.clone()])?;

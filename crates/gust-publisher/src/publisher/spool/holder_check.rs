@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, BroadcastId, BroadcastRecord, BroadcastState, ChannelId, Hash, NetworkId, Part,
-    Position, Progress, RECORD_LIFETIME, Rejection, RelayId, SAVED_DOMAIN_COUNT, SaveState,
-    SignedHeader, Statement, count_domains,
+    Advertisement, BroadcastId, BroadcastRecord, BroadcastState, ChannelId, HOME_COUNT, Hash,
+    LeaseStanding, NetworkId, Part, Position, Progress, RECORD_LIFETIME, Rejection, RelayId,
+    RelayLease, SAVED_DOMAIN_COUNT, SaveState, Signed, SignedHeader, Statement, count_domains,
 };
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, Outbox, SegmentId,
+    ArchiveMessage, ConnectionId, ControlMessage, Instant, Listing, MAX_LISTING_LENGTH, Outbox,
+    SegmentId,
 };
 
 use crate::publisher::homes::{Home, Homes};
@@ -57,6 +58,9 @@ pub(super) struct HolderCheck {
     is_copied: bool,
     /// It is, and `possible_holders` still lacks the ranks beyond those that the state names.
     needs_whole_order: bool,
+    /// The possible holders that the whole order lacks, and how many homes have been asked for their leases.
+    unranked_relays: Vec<RelayId>,
+    lease_query_count: usize,
     /// The broadcasts whose end, or one of whose segments, only the holders can confirm.
     doubtful_broadcasts: BTreeSet<BroadcastId>,
     /// Their holders that have yet to answer.
@@ -155,6 +159,8 @@ impl HolderCheck {
             },
             is_copied: !state.possible_holders.is_empty(),
             needs_whole_order: !state.possible_holders.is_empty(),
+            unranked_relays: Vec::new(),
+            lease_query_count: 0,
             doubtful_broadcasts: (records.clone().filter(|record| {
                 Some(record.broadcast) <= last_broadcast && is_doubtful(record, stored)
             }))
@@ -201,8 +207,21 @@ impl HolderCheck {
     /// Adds the untruncated storage `order`, on any relay of which the original of a copy can have saved.
     pub fn add_whole_order(&mut self, order: &[Advertisement]) {
         if std::mem::take(&mut self.needs_whole_order) {
+            self.unranked_relays = self.possible_holders.clone();
+            (self.unranked_relays).retain(|&id| order.iter().all(|relay| relay.id() != id));
             (self.possible_holders).extend(order.iter().map(|relay| relay.id()));
         }
+    }
+
+    /// Stops awaiting a possible holder if `lease` is its departure, by which it hands its video over. A lapse shows nothing.
+    pub fn apply_lease(&mut self, lease: &Signed<RelayLease>) -> Result<(), Rejection> {
+        if lease.standing == LeaseStanding::Departed && self.unranked_relays.contains(&lease.relay)
+        {
+            lease.verify_signature(lease.relay)?;
+            self.unranked_relays.retain(|&id| id != lease.relay);
+            self.possible_holders.retain(|&id| id != lease.relay);
+        }
+        Ok(())
     }
 
     /// Finds the holders that have yet to answer for the doubtful broadcasts and `doubtful_sequences`. The homes answer
@@ -396,6 +415,16 @@ impl HolderCheck {
         if now >= self.next_query_at {
             (self.next_query_at, self.query_count) = (now + QUERY_INTERVAL, self.query_count + 1);
             self.total_query_count += 1;
+            if !self.unranked_relays.is_empty()
+                && self.lease_query_count < HOME_COUNT
+                && let Some(&connection) =
+                    answered.get(self.lease_query_count % answered.len().max(1))
+            {
+                self.lease_query_count += 1;
+                for relay in &self.unranked_relays {
+                    outbox.send_control(connection, ControlMessage::GetChannel(ChannelId(relay.0)));
+                }
+            }
             for &connection in &unanswered {
                 let request = ArchiveMessage::List {
                     channel: self.channel,

@@ -5,8 +5,8 @@
 //! streamer has stated its hash, and is abandoned only if all holders deny it. Otherwise it stays pending.
 
 use gust_log::{
-    Advertisement, ChannelVerifier, Part, Rejection, RelayId, RenditionSet, SaveState,
-    SignedHeader, VerifiedBroadcastRecord,
+    Advertisement, ChannelVerifier, Part, Rejection, RelayId, RelayLease, RenditionSet, SaveState,
+    Signed, SignedHeader, VerifiedBroadcastRecord,
 };
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Listing, SegmentId};
 
@@ -98,6 +98,11 @@ impl Spool {
         if let Some(check) = &mut self.holder_check {
             check.add_whole_order(order);
         }
+    }
+
+    /// See [`HolderCheck::apply_lease`].
+    pub fn apply_lease(&mut self, lease: &Signed<RelayLease>) -> Result<(), Rejection> {
+        (self.holder_check.as_mut()).map_or(Ok(()), |check| check.apply_lease(lease))
     }
 
     /// Notes the verified `head` of a home.
