@@ -102,6 +102,26 @@ fn known_issue_encoders_that_start_seconds_apart_in_one_minority_fork() {
 }
 
 #[test]
+#[ignore = "any change of timing can hide it in this seed"]
+#[should_panic(expected = "known issue")]
+fn known_issue_fetch_of_an_open_show_ends_early_among_slow_clocks_and_colluders() {
+    assert_no_violation(&[5_806_613], &[Class::FetchOmitsSavedVideo]);
+}
+
+#[test]
+#[ignore = "any change of timing can hide it in this seed"]
+#[should_panic(expected = "known issue")]
+fn known_issue_relays_have_no_quorum_after_slow_clocks_a_partition_and_rejoins() {
+    assert_no_violation(
+        &[5_808_813],
+        &[
+            Class::ShowsFailsAfterRecovery,
+            Class::StatusFailsAfterRecovery,
+        ],
+    );
+}
+
+#[test]
 fn gap_has_no_false_reason_if_a_partition_hides_the_records_of_a_revocation() {
     for seed in [801_744, 804_748, 806_258, 900_375] {
         let report = run_seeds(seed..seed + 1, None);
