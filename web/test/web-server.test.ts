@@ -9,6 +9,7 @@ import { waitUntil } from "./support/wait";
 
 /** Where the second read of a recording starts, after under a second of its video. */
 const SECOND_READ_OFFSET = 9 + (384 << 10);
+const EMBED_POLICY = "connect-src 'self' ws:";
 
 describeSuite("nginx", () => {
   testInBothBrowsers("plays recordings and embeds across the server's faults", async (fixture) => {
@@ -40,7 +41,7 @@ describeSuite("nginx", () => {
     const otherOrigin = url.replace("127.0.0.1", "localhost");
     writeFile(
       "embed.html",
-      `<!doctype html><meta http-equiv="Content-Security-Policy" content="connect-src 'self' ws:">
+      `<!doctype html><meta http-equiv="Content-Security-Policy" content="${EMBED_POLICY}">
        <script type="module" src="gust-player.js"></script>
        <gust-player muted src="/show.gust"></gust-player>`,
     );
@@ -84,10 +85,10 @@ describeSuite("nginx", () => {
 
     await runScript(`player.src = "${otherOrigin}show.gust"`);
     await player.waitForReason("download_blocked", "Cannot download");
-    // Firefox reports the blocked requests as errors of the page.
-    const errors = player.errors.splice(0);
-    player.errors.push(...errors.filter(({ name }) => name !== "Content-Security-Policy"));
     await page.goto(`${url}#${otherOrigin}show.gust`);
     await player.waitForState("file");
+    // Firefox reports the requests that the embed's policy blocked as errors, at any later time.
+    const errors = player.errors.splice(0);
+    player.errors.push(...errors.filter(({ message }) => !message.includes(`“${EMBED_POLICY}”`)));
   });
 });
