@@ -19,6 +19,9 @@ What reasoning ruled out before any code ran:
 - **Compensating the control plane.** `gust relay leave` signs a lease by the system clock, which would be older than the relay's own.
 - **The median.** A colluding fifth has 5 of a relay's 8 dialled neighbours at 1.0% of the relays, and 6 at 0.12% (calculated).
 
+A model tester then found that two slow and two right relays swapped their times, so that nothing was saved: each saw two of three neighbours disagree. In such a tie, the later time now stays
+(`two_slow_and_two_right_clocks_settle_on_the_later_time`). Among six or more relays that are split evenly, none compensates or reports, and the later half saves.
+
 **Cost.** Eight pings and pongs for each relay in 5 minutes. Colluders can give 0.12% of the relays a false `clock_wrong` and an error of 5 minutes, at which such a relay
 saves nothing. A relay whose clock stays wrong while all others are corrected notices within 5 minutes.
 

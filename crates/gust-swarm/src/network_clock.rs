@@ -151,13 +151,18 @@ impl Neighbour {
 }
 
 /// Returns the largest offset that two thirds of `offsets` reach in one direction, or `None` if they are too few.
+/// If that is only half of the clocks, the own one included, the later half keeps its time. Both would otherwise move.
 fn compute_common_offset(mut offsets: Vec<i64>) -> Option<i64> {
     if offsets.len() < MIN_NEIGHBOUR_COUNT {
         return None;
     }
     offsets.sort_unstable();
     let outlier_count = offsets.len() / 3;
-    let (low, high) = (outlier_count, offsets.len() - 1 - outlier_count);
+    let majority_index = offsets.len().div_ceil(2);
+    let (low, high) = (
+        outlier_count,
+        (offsets.len() - 1 - outlier_count).max(majority_index),
+    );
     Some(0.clamp(offsets[low], offsets[high]))
 }
 
@@ -167,14 +172,25 @@ mod tests {
 
     #[test]
     fn offset_needs_two_thirds_of_at_least_two_neighbours() {
-        let compute_offset = |wrong_count: usize, count: usize| {
-            let offsets = (0..count).map(|index| -90_000 * i64::from(index < wrong_count));
+        let compute_offset = |wrong_count: usize, count: usize, offset_ms: i64| {
+            let offsets = (0..count).map(|index| offset_ms * i64::from(index < wrong_count));
             compute_common_offset(offsets.collect())
         };
-        assert_eq!(compute_offset(1, 1), None);
-        for (required_count, count) in [(2, 2), (2, 3), (4, 5), (6, 8)] {
-            assert_eq!(compute_offset(required_count - 1, count), Some(0));
-            assert_eq!(compute_offset(required_count, count), Some(-90_000));
+        assert_eq!(compute_offset(1, 1, 90_000), None);
+        // The required counts of later clocks, of earlier clocks, and the number of neighbours.
+        for (later_count, earlier_count, count) in
+            [(2, 2, 2), (2, 3, 3), (3, 3, 4), (4, 4, 5), (6, 6, 8)]
+        {
+            for (required_count, offset_ms) in [(later_count, 90_000), (earlier_count, -90_000)] {
+                assert_eq!(
+                    compute_offset(required_count - 1, count, offset_ms),
+                    Some(0)
+                );
+                assert_eq!(
+                    compute_offset(required_count, count, offset_ms),
+                    Some(offset_ms)
+                );
+            }
         }
     }
 }

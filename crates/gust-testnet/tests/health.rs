@@ -79,6 +79,17 @@ fn relay_with_a_slow_clock_catches_up_on_recent_records_before_it_knows_its_offs
 }
 
 #[test]
+fn two_slow_and_two_right_clocks_settle_on_the_later_time() {
+    let (mut network, (identity, _)) = (start_network(4, 9), create_channel(0));
+    let publisher = network.start_publisher(&identity);
+    network.run_for_seconds(5);
+    (2..4).for_each(|index| network.set_clock_offset(index, -240_000));
+    network.run_for_seconds(30);
+    assert_eq!(list_clock_offsets(&network), [0, 0, 240, 240]);
+    network.wait_until_saved(publisher);
+}
+
+#[test]
 fn clocks_that_are_corrected_in_turn_end_without_an_offset() {
     let mut network = start_network(6, 2);
     (0..6).for_each(|index| network.set_clock_offset(index, -240_000));
