@@ -21,7 +21,8 @@ Real processes, alternately, on a busy machine. The earlier relay is a release b
 | Without the faults, one run | 101 MB | 94 MB | 22, then 24 | None |
 | One channel of 48 Mbit/s without the faults, one run | 106 MB | 111 MB | 7, then 9, within the run | None |
 
-The cost is in the last column: a relay that resumes near its cap drops more of its backlog. Those runs also had a quarter less for deferred messages, which has since been undone.
+The cost is in the last column: viewers of a relay that resumes near its cap get more gaps. The guess that a lower limit on deferred messages caused them was wrong: with that limit
+restored, one further run peaked at 117 MB and had 12. They were not traced.
 
 **Remains.** It is a control loop. Its test fills every buffer in random orders at 1 Gbit/s, and faster input can overshoot for a moment. Records are not shed: 400,000 broadcast records, the limit for
 ungranted channels, take 229 MB. A relay whose records fill its cap reports `memory_low`.
