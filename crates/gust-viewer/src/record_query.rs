@@ -96,6 +96,16 @@ impl RecordQuery {
         }
     }
 
+    /// Draws the introducers of the next [`Self::restart_query`] from `config`.
+    pub fn draw_introducers(&mut self, config: &ViewerConfig) {
+        let (peers, rng) = (&config.known_peers, &mut self.rng);
+        (self.round).set_introducers(peers.order_contacts(
+            &config.bootstrap,
+            config.transport,
+            rng,
+        ));
+    }
+
     /// Reads again. The records are kept, and only new ones are transferred. See [`RegistrarRound::repeat_round`].
     pub fn restart_query(&mut self, now: Instant, outbox: &mut Outbox) {
         match self.phase {

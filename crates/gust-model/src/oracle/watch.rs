@@ -296,7 +296,10 @@ fn is_reported_takeover(check: &ReadCheck, output: &Output, segment: &Segment, g
             && output.hashes.contains(&next.parts[0].1.header.hash())
     };
     let successor = check.log.segments.iter().find(is_successor);
-    matches!(gap.reason, GapReason::Restart | GapReason::Unknown)
+    // A file waits only for a backlog that has a later whole segment.
+    let is_last_segment =
+        gap.reason == GapReason::Unavailable && gap.first.sequence == gap.last.sequence;
+    (is_last_segment || matches!(gap.reason, GapReason::Restart | GapReason::Unknown))
         && !output.is_confirmed
         && successor.is_some_and(|next| {
             check.log.get_run(next.run_index).role != check.log.get_run(segment.run_index).role

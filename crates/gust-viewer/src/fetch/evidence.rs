@@ -215,6 +215,13 @@ impl Evidence {
         })
     }
 
+    /// Returns whether any key counts `sequence` in a broadcast that [`Self::is_open`].
+    pub fn is_in_open_tail(&self, sequence: u64) -> bool {
+        (self.broadcasts.iter_broadcasts(0)).any(|broadcast| {
+            broadcast.sequences().contains(&sequence) && self.is_open(broadcast.id())
+        })
+    }
+
     /// Returns whether a record of a revoked key explains the unvouched segments of revoked keys at `sequence`.
     pub fn has_revoked_record(&self, sequence: u64) -> bool {
         (self.iter_covering(sequence)).any(|broadcast| broadcast.is_revoked)

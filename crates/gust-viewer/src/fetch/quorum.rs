@@ -8,7 +8,7 @@ use gust_wire::{
 };
 
 use super::types::{FetchConfig, FetchMode};
-use crate::RecordQuery;
+use crate::{RecordQuery, ViewerConfig};
 
 /// The delay before a failed read is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -139,6 +139,13 @@ impl QuorumRead {
             }
         };
         self.state = ReadState::Awaited { started_at };
+    }
+
+    /// Draws new introducers from `config` if the latest read has failed. The old ones may all collude or have left.
+    pub fn replace_failed_introducers(&mut self, config: &ViewerConfig) {
+        if let (ReadState::Failed { .. }, Some(query)) = (self.state, &mut self.query) {
+            query.draw_introducers(config);
+        }
     }
 
     /// Repeats a failed read in the background.

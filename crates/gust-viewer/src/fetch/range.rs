@@ -229,6 +229,11 @@ impl RangeFetcher {
         self.update_requests(now.instant, outbox);
     }
 
+    /// Makes the read that follows a failed one begin at the contacts of `config`.
+    pub(crate) fn replace_failed_introducers(&mut self, config: &crate::ViewerConfig) {
+        self.quorum.replace_failed_introducers(config);
+    }
+
     /// Counts the records at hand as a read quorum for the sequences up to `sequence`. A viewer's control relays
     /// confirm that for it.
     pub fn accept_flood_read(&mut self, sequence: u64) {

@@ -217,7 +217,10 @@ impl Surroundings<'_> {
         match status {
             _ if sequence >= self.current.end && !has_later_broadcast => MissingReason::BeyondHead,
             SegmentStatus::Revoked if sequence >= self.current.start => {
-                self.require_denial(MissingReason::Revoked)
+                self.require_denial(match self.evidence.is_in_open_tail(sequence) {
+                    true => MissingReason::Unclosed,
+                    false => MissingReason::Revoked,
+                })
             }
             _ if is_skipped_by_publisher => MissingReason::NeverPublished,
             _ if sequence < self.current.start && !self.has_read_quorum && !self.has_denial => {

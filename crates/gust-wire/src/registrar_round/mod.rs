@@ -235,6 +235,11 @@ impl RegistrarRound {
         }
     }
 
+    /// Sets the introducers of the next [`Self::restart_round`].
+    pub fn set_introducers(&mut self, introducers: Vec<Contact>) {
+        self.introducers = introducers;
+    }
+
     /// Begins again with the same introducers and without links. It keeps the records, which relays do not repeat.
     pub fn restart_round(&mut self, now: Instant, outbox: &mut Outbox) {
         self.close_connections(now, outbox);

@@ -64,7 +64,7 @@ impl Hole {
         self.end =
             (catalog.find_raid_after(self.start)).map_or(self.end, |raid| self.end.min(raid));
         // The record of the playing broadcast may not have reached the viewer's relays.
-        if matches!(self.reason, NeverPublished | BeyondHead)
+        if matches!(self.reason, NeverPublished | BeyondHead | Revoked)
             && (!timeline.is_rewinding() || timeline.last_header().is_some())
             && catalog.follows_unrecorded(self.start)
         {
@@ -185,6 +185,7 @@ impl Archive {
     pub fn request_quorum(&mut self, now: Now, since: Instant, pool: &mut Pool) {
         if !self.has_quorum_since(since) && now.instant >= self.next_quorum_at {
             self.next_quorum_at = now.instant + QUORUM_INTERVAL.mul_f64(1.0 + pool.rng.f64());
+            (self.fetcher).replace_failed_introducers(&pool.build_current_config());
             self.fetcher.request_quorum(now, &mut pool.outbox);
         }
     }

@@ -223,6 +223,11 @@ impl Catalog {
         })
     }
 
+    /// Returns whether the first unrevoked broadcast from `position` on has no record.
+    pub fn has_unrecorded_successor(&self, position: Position) -> bool {
+        (self.find_next_start(position)).is_some_and(|start| self.is_unrecorded(start))
+    }
+
     /// Returns whether the channel has a revocation, and the record of the first broadcast after `position` is overdue.
     pub fn lacks_record_after_revocation(&self, position: Position, now_sequence: u64) -> bool {
         self.floor > 0

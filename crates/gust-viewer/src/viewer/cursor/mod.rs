@@ -383,6 +383,10 @@ impl Cursor {
         {
             self.ending.record_uncertain_gap();
         }
+        // A read quorum counts only together with the records that it brought.
+        if timeline.has_reached_end() {
+            self.import_fetched_records(context);
+        }
         let has_searched_tail = self.find_tail(timeline).is_some()
             && (!needs_quorum(context, timeline)
                 || self
@@ -440,6 +444,15 @@ impl Cursor {
         self.update_archive(context, timeline, missing, last_sequence);
     }
 
+    fn import_fetched_records(&mut self, context: &mut Context) {
+        if let Source::Archive(archive) = &self.source
+            && let records = archive.fetcher().broadcasts().iter_records()
+            && self.catalog.insert_records(records) == Ok(true)
+        {
+            report_shows(context);
+        }
+    }
+
     /// Exchanges records with the fetch, and moves its range.
     fn update_archive(
         &mut self,
@@ -448,14 +461,11 @@ impl Cursor {
         missing: Position,
         last_sequence: u64,
     ) {
+        self.import_fetched_records(context);
         let Source::Archive(archive) = &mut self.source else {
             return;
         };
         let (now, needs_quorum) = (context.now, needs_quorum(context, timeline));
-        if (self.catalog).insert_records(archive.fetcher().broadcasts().iter_records()) == Ok(true)
-        {
-            report_shows(context);
-        }
         let to_seconds = |instant: Instant| {
             (context.estimate_unix_ms() - (now.instant - instant).as_millis() as u64) / 1000
         };
@@ -768,7 +778,12 @@ impl Cursor {
             hole,
             timeout,
         );
-        self.wait = Some(Box::new(wait));
+        // Retention takes a sequence off the awaited hole each second, which must not restart the wait for the rest.
+        let is_expired_prefix = hole.reason == MissingReason::Expired
+            && (self.wait.as_ref()).is_some_and(|previous| previous.hole.end > hole.end);
+        if !is_expired_prefix {
+            self.wait = Some(Box::new(wait));
+        }
         let may_get_vouch = hole.reason == MissingReason::Revoked
             && (self.revoked_at).is_some_and(|instant| now - instant < VOUCH_TIMEOUT);
         // The record of an open broadcast may count none of the video at which a rewind starts.

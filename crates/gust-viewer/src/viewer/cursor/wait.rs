@@ -106,9 +106,7 @@ pub fn compute_timeout(hole: Hole, circumstances: &Circumstances) -> Duration {
     });
     let is_settled = takeover.is_some_and(|(sequence, is_other_directory)| {
         // A file that has waited for a backlog loses little by also waiting for the record that follows it.
-        let is_behind = circumstances.is_file
-            && !circumstances.is_rewinding
-            && get_age(sequence) >= UPLOAD_TIMEOUT;
+        let is_behind = circumstances.is_file && get_age(sequence) >= UPLOAD_TIMEOUT;
         is_other_directory && !is_behind
             || circumstances.is_rewinding && get_age(sequence).as_secs() >= SETTLED_SECONDS
     });
@@ -120,6 +118,15 @@ pub fn compute_timeout(hole: Hole, circumstances: &Circumstances) -> Duration {
         MissingReason::Unreachable if !circumstances.has_silent_holder => UPLOAD_TIMEOUT,
         // The record that closes a broadcast makes its revoked rest pending, until the vouches have arrived.
         MissingReason::Revoked if !catalog.is_open_at(hole.start) => Duration::ZERO,
+        // The record that closes a broadcast arrives no earlier than the first one of its successor.
+        MissingReason::Unclosed
+            if circumstances.is_file
+                && !circumstances.is_rewinding
+                && catalog.is_open_at(hole.start)
+                && catalog.has_unrecorded_successor(hole.start) =>
+        {
+            max_timeout
+        }
         MissingReason::Unclosed | MissingReason::BeyondHead | MissingReason::Revoked
             if is_settled =>
         {

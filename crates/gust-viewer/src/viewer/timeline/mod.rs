@@ -615,7 +615,7 @@ impl Timeline {
         }
         if self.last_header().is_none() && !self.is_rewinding() {
             match keeps_position && self.uncovered_position().is_some() {
-                true => self.playhead.attribute_gap_to_revocation(),
+                true => self.playhead.attribute_gap_to_revocation(events),
                 false => self.playhead.clear_entry(),
             }
         }

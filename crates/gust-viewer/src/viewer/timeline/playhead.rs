@@ -310,7 +310,11 @@ impl Playhead {
     }
 
     /// Makes the revocation the reason of the next gap.
-    pub fn attribute_gap_to_revocation(&mut self) {
+    pub fn attribute_gap_to_revocation(&mut self, events: &mut EventQueue) {
+        // A hole that was given up earlier keeps its own reason.
+        if self.has_released() && self.gap_reason != GapReason::Revoked {
+            self.declare_skips(events);
+        }
         self.gap_reason = GapReason::Revoked;
     }
 
@@ -343,4 +347,20 @@ impl Playhead {
 /// the publisher does after a revocation.
 fn starts_without_link(header: &PartHeader, position: Position) -> bool {
     header.is_broadcast_start() && header.previous.is_none_or(|link| link.position < position)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn revocation_keeps_the_reason_of_an_undeclared_gap() {
+        let mut events = EventQueue::default();
+        let mut playhead = Playhead::new(Some(Position::new(15, 15)));
+        playhead.record_release(1);
+        playhead.skip_hole(Position::new(16, 0), GapReason::Unknown, &mut events);
+        playhead.attribute_gap_to_revocation(&mut events);
+        playhead.declare_skips(&mut events);
+        assert!(playhead.take_unknown_gap());
+    }
 }
