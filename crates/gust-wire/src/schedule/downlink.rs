@@ -40,7 +40,7 @@ pub(super) struct Downlink {
 
 impl Downlink {
     /// Records a part that was asked for. After a restart, earlier slowness no longer counts.
-    /// Its connection needed `latency` for it on a fast link.
+    /// See [`SlowLink::record_part`] for `latency`.
     pub fn record_part(
         &mut self,
         now: Instant,
@@ -71,7 +71,7 @@ impl Downlink {
         }
         let seconds = arrival.duration.as_secs_f32();
         self.max_seconds = (self.max_seconds * (1.0 - seconds / MAX_MEMORY_SECONDS)).max(seconds);
-        self.slow_link.record_part(now, arrival, interval, latency);
+        self.slow_link.record_part(now, arrival, latency);
     }
 
     /// Records that no part was missing before `time`.

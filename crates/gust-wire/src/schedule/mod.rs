@@ -254,6 +254,10 @@ impl Scheduler {
                         || assignment.is_overdue
                         || assignment.progressed_at.is_none()
                 });
+            // A part that was asked for late has not been in transfer since its announcement, and a lost
+            // packet costs a round trip on any link.
+            let asked_at = assignment.map_or(Instant::default(), |assignment| assignment.asked_at);
+            let latency = latency + (asked_at - arrival.announced_at) + round_trip;
             self.downlink.record_part(now, arrival, is_restart, latency);
         }
         let Some(index) = index else {

@@ -14,40 +14,36 @@ pub(super) const FAST_LINK_FACTOR: u32 = 3;
 const LATE_DURATION: Duration = Duration::from_millis(300);
 /// A fast link ends a backlog sooner, even in TCP slow start.
 const MIN_BACKLOG_DURATION: Duration = Duration::from_secs(1);
-/// Time without a late part after which the link no longer counts as slow. It exceeds a keyframe interval.
+/// How long a measurement of a slow link holds. It exceeds a keyframe interval.
 const MEMORY_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct SlowLink {
-    is_slow: bool,
-    /// A single part has shown it. Lost packets on a long path can explain a backlog too.
-    has_slow_part: bool,
-    /// When a part last arrived late.
+    /// When a part last arrived, and when one last arrived late.
+    received_at: Instant,
     late_at: Instant,
+    /// Until when the last slow backlog, and the last slow part, are remembered.
+    slow_backlog_until: Instant,
+    slow_part_until: Instant,
     /// When the current run of late parts began, or the default if none has, and the media time that has arrived since.
     backlog_started_at: Instant,
     backlog_ms: u32,
 }
 
 impl SlowLink {
-    /// Records a part that arrived `interval` after the last one. Its connection needed `latency` on a fast link.
-    pub fn record_part(
-        &mut self,
-        now: Instant,
-        arrival: &Arrival,
-        interval: Duration,
-        latency: Duration,
-    ) {
+    /// Records a part that could have arrived `latency` after its announcement, on a fast link.
+    pub fn record_part(&mut self, now: Instant, arrival: &Arrival, latency: Duration) {
         let (age, duration) = (now - arrival.announced_at, arrival.duration);
+        let interval = now - std::mem::replace(&mut self.received_at, now);
         let transfer_time = interval.min(age.saturating_sub(latency));
-        // Far below the stream's rate, the cause is a peer.
-        let is_large_and_slow = duration >= LATE_DURATION
-            && (duration / FAST_LINK_FACTOR..duration * 3 / 2).contains(&transfer_time);
+        // Far below the stream's rate the cause is a peer, unless other parts compete on a slow link.
+        let is_slow_part = (duration / FAST_LINK_FACTOR..duration * 3 / 2).contains(&transfer_time)
+            || self.has_slow_part() && age >= LATE_DURATION;
+        if is_slow_part && duration >= LATE_DURATION {
+            self.slow_part_until = now + MEMORY_DURATION;
+        }
         let since_late = now - self.late_at;
-        self.is_slow = self.is_slow && since_late < MEMORY_DURATION || is_large_and_slow;
-        self.has_slow_part =
-            self.has_slow_part && since_late < MEMORY_DURATION || is_large_and_slow;
-        if age >= LATE_DURATION || is_large_and_slow {
+        if age >= LATE_DURATION {
             self.late_at = now;
         }
         // Between the late parts of one peer, another may send new ones.
@@ -61,17 +57,20 @@ impl SlowLink {
             let media_duration = Duration::from_millis(std::mem::take(&mut self.backlog_ms).into());
             // A peer that trails the others sends at the stream's rate, on any link.
             let slow_times = media_duration / FAST_LINK_FACTOR..get_transfer_limit(media_duration);
-            self.is_slow |= elapsed.is_some_and(|elapsed| slow_times.contains(&elapsed));
+            if elapsed.is_some_and(|elapsed| slow_times.contains(&elapsed)) {
+                self.slow_backlog_until = now + MEMORY_DURATION;
+            }
             self.backlog_started_at = now;
         }
     }
 
+    /// Returns whether a single part has shown a slow link. Lost packets on a long path can explain a backlog too.
     pub fn has_slow_part(&self) -> bool {
-        self.has_slow_part
+        self.received_at < self.slow_part_until
     }
 
     pub fn is_slow(&self) -> bool {
-        self.is_slow
+        self.received_at < self.slow_backlog_until || self.has_slow_part()
     }
 }
 
@@ -95,7 +94,7 @@ mod tests {
                 announced_at: now - Duration::from_millis(age_ms),
                 is_new: true,
             };
-            link.record_part(now, &arrival, interval, Duration::from_millis(20));
+            link.record_part(now, &arrival, Duration::from_millis(20));
         }
         link.is_slow()
     }

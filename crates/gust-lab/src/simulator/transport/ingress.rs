@@ -86,10 +86,12 @@ impl Transport {
             && end_time <= now + INGRESS_BUFFER;
         if overtakes || (is_idle && end_time <= now) {
             // A frame may be arriving around a single packet, and its sender has already paced it.
-            downlink.idle_time = if is_idle && !overtakes {
-                now
-            } else {
-                end_time.max(now - scheduler.compute_receive_time(MAX_PART_LENGTH as u64))
+            downlink.idle_time = match (is_idle, overtakes) {
+                (true, true) => {
+                    end_time.max(now - scheduler.compute_receive_time(MAX_PART_LENGTH as u64))
+                }
+                (true, false) => now,
+                (false, _) => end_time,
             };
             return Some(packet);
         }
