@@ -269,6 +269,7 @@ impl<N: RelayNode> ServedNode for RelayHost<N> {
     fn handle_load(&mut self, now: Now, load: ServerLoad) {
         self.relay_mut().handle_input_delay(now, load.input_delay);
         self.relay_mut().handle_cpu_load(load.cpu_percent);
+        self.relay_mut().set_uplink_limit(load.uplink_limit);
         let HostStatus { memory, limits, .. } = &mut self.status;
         if let Some(shares) = memory.poll_shares(now.instant, limits.resident_bytes)
             && std::mem::replace(&mut limits.buffer_shares, shares) != shares

@@ -211,6 +211,10 @@ impl Host {
                 timer_delay.max(self.transport.measure_input_delay(time)),
             );
             relay.handle_cpu_load(self.transport.cpu.measure_load_percent(time));
+            relay.set_uplink_limit(
+                self.transport
+                    .update_uplink_limit(time, link.bytes_per_micro),
+            );
             self.transport.client_rate = relay.get_client_rate();
         }
         let mut earliest_timeout = time;

@@ -67,9 +67,18 @@ fn known_issue_small_relays_stall_established_viewers() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_reduced_bandwidth_delays_saves() {
-    assert_promise("known-issues/reduced-bandwidth", |report| {
-        !is_violated(report, Property::P4)
+fn known_issue_recovery_from_reduced_bandwidth_is_slow() {
+    assert_promise_on_seeds("known-issues/reduced-bandwidth", 1..=3, |report| {
+        report.figures.recovery_s.unwrap() <= 5.0
+    });
+}
+
+#[test]
+#[ignore = "simulates large runs"]
+#[should_panic(expected = "known issue")]
+fn known_issue_joiner_among_starved_relays_learns_a_revocation_late() {
+    assert_promise_on_seeds("resilience/starve-most", 201..=208, |report| {
+        !is_violated(report, Property::P6)
     });
 }
 

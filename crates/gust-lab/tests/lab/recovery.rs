@@ -1,8 +1,8 @@
 //! Recovery from overloads and outages at the default part length, in reduced sizes of `scenarios/resilience`.
 
-use gust_check::Report;
+use gust_check::{Property, Report};
 
-use crate::known_issues::{read_scenario, simulate_text};
+use crate::known_issues::{is_violated, read_scenario, simulate_text};
 
 /// Simulates scenario `name` after each replacement of `changes`.
 fn simulate_reduced(name: &str, changes: &[(&str, &str)]) -> Report {
@@ -57,4 +57,10 @@ fn viewers_recover_from_a_power_loss_of_every_relay() {
         ],
     );
     assert!(report.passed, "{report}");
+}
+
+#[test]
+fn reduced_bandwidth_delays_no_save() {
+    let report = simulate_text(&read_scenario("known-issues/reduced-bandwidth"));
+    assert!(!is_violated(&report, Property::P4), "{report}");
 }

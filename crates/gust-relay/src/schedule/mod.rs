@@ -5,7 +5,9 @@
 mod client_limiter;
 mod input_queue;
 mod scheduler;
+mod uplink;
 
 pub use client_limiter::ClientLimiter;
 pub use input_queue::{InputQueue, MAX_INPUT_BYTES, QueuedInput};
 pub use scheduler::{CpuClass, CpuScheduler};
+pub use uplink::{UPLINK_SAMPLE_INTERVAL, UplinkEstimate, UplinkSample};

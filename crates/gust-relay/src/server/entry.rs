@@ -7,6 +7,7 @@ use gust_wire::{ConnectionId, LiveMessage, Message, Priority, SubscriptionMode};
 use super::memory_budget::MemoryCharge;
 use super::rate_limit::MessageLimiter;
 use super::stream::Stream;
+use super::uplink_meter::SocketCounts;
 use gust_transport::Connection;
 
 /// A client that gets no live media and sends again within this time is a newcomer: it is joining,
@@ -36,6 +37,7 @@ pub(super) struct Entry {
     pub message_limiter: MessageLimiter,
     pub memory_charge: MemoryCharge,
     pub is_writable: bool,
+    pub socket_counts: SocketCounts,
     /// The write queue that holds this entry. Its slot in any other queue is stale.
     pub write_queue: Option<WriteQueue>,
 }
@@ -90,6 +92,7 @@ impl Entry {
             message_limiter: MessageLimiter::new(now),
             memory_charge: MemoryCharge::new(now),
             is_writable: false,
+            socket_counts: SocketCounts::default(),
             write_queue: None,
         }
     }

@@ -209,6 +209,7 @@ impl<N: ServedNode> MainLoop<N> {
         let load = ServerLoad {
             cpu_percent: self.metrics.cpu_load_percent.get() as u8,
             input_delay,
+            uplink_limit: self.pool.local.get_uplink_limit(),
         };
         self.node.handle_load(now, load);
     }

@@ -26,6 +26,7 @@ mod rate_limit;
 mod record_readers;
 mod run_queues;
 mod stream;
+mod uplink_meter;
 mod webtransport;
 mod worker;
 
@@ -89,6 +90,8 @@ pub struct ServerLoad {
     pub cpu_percent: u8,
     /// How long the oldest input of those classes, or a timer that is due, has waited.
     pub input_delay: Duration,
+    /// The bytes a second that the uplink carries, if it has lately been full.
+    pub uplink_limit: Option<u64>,
 }
 
 /// A server's limits and environment.

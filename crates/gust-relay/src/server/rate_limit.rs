@@ -18,6 +18,8 @@ const MESSAGE_BURST: Duration = Duration::from_secs(1);
 pub(super) struct EgressLimiter {
     /// 0 if there is no cap.
     bytes_per_second: AtomicU64,
+    /// A further cap, which has been measured. `u64::MAX` if there is none.
+    measured_bytes_per_second: AtomicU64,
     origin: Instant,
     /// Nanoseconds after `origin` at which everything written so far has left at the capped rate.
     idle_time: AtomicU64,
@@ -27,6 +29,7 @@ impl EgressLimiter {
     pub fn new(now: Instant) -> Self {
         Self {
             bytes_per_second: AtomicU64::new(0),
+            measured_bytes_per_second: AtomicU64::new(u64::MAX),
             origin: now,
             idle_time: AtomicU64::new(0),
         }
@@ -34,6 +37,10 @@ impl EgressLimiter {
 
     pub fn set_rate(&self, bytes_per_second: Option<u64>) {
         (self.bytes_per_second).store(bytes_per_second.unwrap_or(0), Relaxed);
+    }
+
+    pub fn set_measured_rate(&self, bytes_per_second: Option<u64>) {
+        (self.measured_bytes_per_second).store(bytes_per_second.unwrap_or(u64::MAX), Relaxed);
     }
 
     /// Returns how long a write of `priority` must wait.
@@ -50,7 +57,14 @@ impl EgressLimiter {
     }
 
     pub fn record_bytes(&self, byte_count: usize, now: Instant) {
-        let rate = self.bytes_per_second.load(Relaxed);
+        let rate = match (
+            self.bytes_per_second.load(Relaxed),
+            self.measured_bytes_per_second.load(Relaxed),
+        ) {
+            (rate, u64::MAX) => rate,
+            (0, measured_rate) => measured_rate,
+            (rate, measured_rate) => rate.min(measured_rate),
+        };
         let Some(cost) = (byte_count as u64 * 1_000_000_000).checked_div(rate) else {
             return;
         };

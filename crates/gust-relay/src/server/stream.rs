@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use gust_log::ControlRecord;
@@ -64,6 +65,24 @@ impl Stream {
         if let Self::Tcp(stream) = self {
             let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
         }
+    }
+
+    /// Returns the written bytes that wait for the network. For QUIC they include those in flight.
+    pub fn count_unsent_bytes(&self) -> u32 {
+        let Self::Tcp(stream) = self else {
+            return self.count_buffered_bytes() as u32;
+        };
+        let mut byte_count: libc::c_int = 0;
+        #[allow(unsafe_code, reason = "SIOCOUTQNSD has no safe wrapper")]
+        // SAFETY: The descriptor is open, and the request writes one `c_int`. After an error that stays 0.
+        unsafe {
+            libc::ioctl(
+                stream.as_raw_fd(),
+                libc::SIOCOUTQNSD as _,
+                &raw mut byte_count,
+            );
+        }
+        byte_count.max(0) as u32
     }
 
     /// Returns the written bytes that this process, and not the kernel, holds until they are acknowledged.

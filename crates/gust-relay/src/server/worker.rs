@@ -26,7 +26,8 @@ use super::metrics::TransportMetrics;
 use super::rate_limit::EgressLimiter;
 use super::run_queues::RunQueues;
 use super::stream::Stream;
-use crate::schedule::{CpuClass, CpuScheduler};
+use super::uplink_meter::UplinkMeter;
+use crate::schedule::{CpuClass, CpuScheduler, UplinkEstimate};
 use gust_transport::read_monotonic_clock;
 use gust_transport::{
     Buffers, Connection, HANDSHAKE_TIMEOUT, LINGER_TIMEOUT, OutgoingFrame, PRIORITIES, PushOutcome,
@@ -109,6 +110,9 @@ pub(super) struct Worker {
     received_messages: Vec<Message>,
     events: Vec<(ConnectionId, WorkerEvent)>,
     egress: Arc<EgressLimiter>,
+    uplink_meter: UplinkMeter,
+    /// Only the first worker has it.
+    uplink_estimate: Option<UplinkEstimate>,
     metrics: TransportMetrics,
 }
 
@@ -129,6 +133,8 @@ impl Worker {
             received_messages: Vec::new(),
             events: Vec::new(),
             egress: Arc::new(EgressLimiter::new(Instant::now())),
+            uplink_meter: UplinkMeter::new(Instant::now()),
+            uplink_estimate: Some(UplinkEstimate::default()),
             metrics,
         })
     }
@@ -138,6 +144,8 @@ impl Worker {
         Ok(Self {
             egress: Arc::clone(&self.egress),
             memory: self.memory.create_sibling(),
+            uplink_meter: self.uplink_meter.create_sibling(),
+            uplink_estimate: None,
             ..Self::new(self.metrics.clone())?
         })
     }
@@ -165,6 +173,11 @@ impl Worker {
     /// Returns the counter of the bytes in the queued broadcasts of all workers.
     pub fn clone_broadcast_total(&self) -> Arc<AtomicUsize> {
         self.memory.clone_broadcast_total()
+    }
+
+    /// See [`UplinkEstimate::limit`].
+    pub fn get_uplink_limit(&self) -> Option<u64> {
+        self.uplink_estimate.as_ref()?.limit()
     }
 
     pub fn registry(&self) -> &Registry {
@@ -245,6 +258,12 @@ impl Worker {
             self.busy_timer.record_turn(CpuClass::Join, now.elapsed());
         }
         self.fire_timers(now);
+        if let Some(sample) = self.uplink_meter.poll_sample(now, &mut self.entries)
+            && let Some(estimate) = &mut self.uplink_estimate
+        {
+            estimate.record_sample(sample);
+            self.egress.set_measured_rate(estimate.limit());
+        }
         Ok(is_listener_readable)
     }
 
@@ -673,6 +692,8 @@ impl Worker {
             })?;
         entry.is_writable = !transfer.is_blocked;
         self.metrics.sent_bytes.add(transfer.byte_count);
+        let written_bytes = &mut entry.socket_counts.written_bytes;
+        *written_bytes = written_bytes.saturating_add(transfer.byte_count as u32);
         self.metrics.writes.add(1);
         self.egress.record_bytes(transfer.byte_count, now);
         if entry.connection.is_finished() {

@@ -68,7 +68,11 @@ pub(super) struct Usage {
 
 #[derive(Debug, Default)]
 pub(super) struct Load {
+    /// The configured bandwidth, in each direction.
+    link_bytes_per_second: u64,
+    /// The same, or what the uplink has been measured to carry if that is less.
     capacity_bytes_per_second: u64,
+    uplink_limit: Option<u64>,
     cache_byte_limit: u64,
     /// The sum over all channels.
     total: Usage,
@@ -100,8 +104,25 @@ impl Load {
     }
 
     pub fn set_limits(&mut self, bandwidth_mbit: u32, cache_byte_limit: u64) {
-        self.capacity_bytes_per_second = convert_mbit(bandwidth_mbit);
+        self.link_bytes_per_second = convert_mbit(bandwidth_mbit);
         self.cache_byte_limit = cache_byte_limit;
+        self.update_capacity();
+    }
+
+    /// Sets the bytes a second that the uplink has been measured to carry.
+    pub fn set_uplink_limit(&mut self, bytes_per_second: Option<u64>) {
+        self.uplink_limit = bytes_per_second;
+        self.update_capacity();
+    }
+
+    fn update_capacity(&mut self) {
+        self.capacity_bytes_per_second =
+            (self.uplink_limit.unwrap_or(u64::MAX)).min(self.link_bytes_per_second);
+    }
+
+    /// Returns `percent` of the configured bandwidth, in bytes a second.
+    fn get_link_share(&self, percent: u64) -> u64 {
+        self.link_bytes_per_second * percent / 100
     }
 
     pub fn total(&self) -> &Usage {
@@ -178,7 +199,7 @@ impl Load {
     }
 
     fn is_downlink_saturated(&self) -> bool {
-        self.received_bytes > self.get_capacity_share(100 - SLACK_PERCENT)
+        self.received_bytes > self.get_link_share(100 - SLACK_PERCENT)
     }
 
     /// Returns whether another `rate` keeps the peaks within `percent` of the uplink, and the CPU has
@@ -243,9 +264,9 @@ impl Load {
         };
         (feed_count < min_count || self.cpu.extrapolate_percent(work) <= cpu_limit)
             && total.fetched_bytes_per_second + rate
-                <= self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT + extra_percent)
+                <= self.get_link_share(CHANNEL_BANDWIDTH_PERCENT + extra_percent)
             && !self.is_downlink_saturated()
-            && (is_requested || egress <= self.get_capacity_share(egress_limit))
+            && (is_requested || egress <= self.get_link_share(egress_limit))
     }
 
     /// Returns how many feeds exceed the capacity of the CPU or of the links.
@@ -254,7 +275,7 @@ impl Load {
             self.total.active_feed_count,
             self.total.fetched_bytes_per_second,
         );
-        let limit = self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100));
+        let limit = self.get_link_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100));
         let egress = self.total.bytes_per_second
             * u64::from(self.total.child_count > self.total.viewer_count);
         let excess = ingress.max(egress).saturating_sub(limit);
@@ -263,7 +284,7 @@ impl Load {
         let by_cpu = feed_count.saturating_sub(MIN_COUNT / 4).div_ceil(5)
             * usize::from(self.cpu.is_saturated());
         let is_downlink_scarce = self.is_downlink_saturated()
-            && ingress > self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT * 3 / 4);
+            && ingress > self.get_link_share(CHANNEL_BANDWIDTH_PERCENT * 3 / 4);
         by_bandwidth
             .max(by_cpu)
             .max(feed_count.div_ceil(8) * usize::from(is_downlink_scarce))
@@ -301,9 +322,9 @@ impl Load {
     /// Returns the bytes a second that the archive may download.
     pub fn compute_spare_downlink(&self) -> u64 {
         let spare = self
-            .get_capacity_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100))
+            .get_link_share(CHANNEL_BANDWIDTH_PERCENT.midpoint(100))
             .saturating_sub(self.total.fetched_bytes_per_second);
-        spare.max(self.get_capacity_share(2 * READER_PERCENT))
+        spare.max(self.get_link_share(2 * READER_PERCENT))
     }
 
     /// Returns what is left for the archive's readers in `interval`.

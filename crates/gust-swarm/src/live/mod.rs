@@ -214,6 +214,10 @@ impl Live {
         self.table.load.record_cpu_load(now, percent);
     }
 
+    pub fn set_uplink_limit(&mut self, bytes_per_second: Option<u64>) {
+        self.table.load.set_uplink_limit(bytes_per_second);
+    }
+
     pub fn get_client_rate(&self) -> Option<u64> {
         self.table.load.get_client_rate()
     }

@@ -314,6 +314,11 @@ impl Relay {
         }
     }
 
+    /// Sets the bytes a second that the uplink has been measured to carry. They apply if fewer than configured.
+    pub fn set_uplink_limit(&mut self, bytes_per_second: Option<u64>) {
+        self.live.set_uplink_limit(bytes_per_second);
+    }
+
     /// Records that the oldest unhandled input has waited for `delay`.
     pub fn handle_input_delay(&mut self, now: Now, delay: Duration) {
         self.context

@@ -270,6 +270,7 @@ impl Transport {
         let start = first_start + duration * (weight - 1) / 2;
         self.egress_idle_time = first_start + duration * weight;
         self.usage.sent_bytes += u64::from(frame.length) * weight as u64;
+        self.uplink_meter.sent_bytes += u64::from(frame.length) * weight as u64;
         let packet_count = frame.length.div_ceil(PACKET_LENGTH) as i32;
         let is_lost =
             path.loss > 0.0 && self.rng.random::<f32>() >= (1.0 - path.loss).powi(packet_count);

@@ -7,6 +7,7 @@ mod ingress;
 mod packed_time;
 mod receive;
 mod table;
+mod uplink_meter;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -117,6 +118,7 @@ pub(super) struct Transport {
     /// When to sort the viewers' backlog, unless it is empty before.
     sort_time: Option<Time>,
     egress_idle_time: Time,
+    uplink_meter: uplink_meter::UplinkMeter,
     downlink: Downlink,
     /// Allocated when input first has to wait.
     receive_queue: Option<Box<ReceiveQueue>>,
@@ -162,6 +164,7 @@ impl Transport {
             is_egress_scheduled: false,
             sort_time: None,
             egress_idle_time: Time::MIN,
+            uplink_meter: Default::default(),
             downlink: Downlink::default(),
             receive_queue: None,
             abandoned_connections: BTreeSet::new(),
