@@ -76,6 +76,8 @@ Relays send each byte four times to the other homes and about three times as sha
 
 ## Less bandwidth than configured (open)
 
+[measured-uplink.md](measured-uplink.md) continues from here.
+
 The commit "Limit a relay to the rate that its blocked writes measure" has the attempt, and the next removes it. When three quarters of a relay's writes block for a second, it takes what it sent as its capacity, and probes upward later.
 
 | Run | Without | With |

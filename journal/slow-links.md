@@ -19,7 +19,7 @@ All figures below use the corrected model.
 ## The design
 
 Only slowness is evidence, since TCP delivers many parts at once after a loss on any link. A link is slow once one large part, or a backlog of a second, has arrived at under three times the stream's rate.
-It stays so until no part has been late for 10 s. A slow link gets no trials and no early hedges. Only the large part also extends deadlines.
+It stays so for 10 s. A slow link gets no trials and no early hedges. Only the large part also extends deadlines.
 
 Simulated, seeds 1 to 8, each row without one change. The rows are from a version in which a backlog extended deadlines too.
 
@@ -46,7 +46,7 @@ Real, the tester's script: all 30 viewers of six runs with keyframes, and all 20
 | One hedge at a time on a slow link | No effect |
 | Leaving the first keyframe out of the rate | The next one doubled the estimate for a second |
 
-**Cost.** A colluder that sends one large part slowly earns about a second more before it is hedged. A join whose first two sources both withhold asks a third up to 300 ms later.
+**Cost.** A colluder that sends large parts slowly earns about a second more before it is hedged. A join whose first two sources both withhold asks a third up to 300 ms later.
 
 ## A step up in quality
 
@@ -69,3 +69,11 @@ On seed 11 it waited 1.3 s more after they had accepted. Relays then need up to 
 
 The corrected model drew new runs, and one of the 24 seeds of `sudden_cpu_starvation_stalls_no_viewer` failed. In its trace the publisher sent every part to three starved homes for over a second.
 It now sends no backup copies while three homes ask for long parts. On 96 seeds, the time not live fell from 0.007 to 0.004%. Two of those seeds miss 99.9% either way.
+
+## Two regressions of the first version
+
+Both were found in scenarios whose expected failures went on failing, by comparing their figures.
+
+- Any late part renewed the verdict of a slow link. On long lossy paths the first large part of a join set it for good, and `withholding-homes` went from 1.3% to 4.2% not live. Each verdict now lasts 10 s from its own
+  evidence, and allows for a late request and one lost packet. That scenario has 1.8% on eight seeds, against 1.3% before any change.
+- The corrected model let small packets postpone a queued frame that was longer than a part. Established viewers of `small-relays` went from 2% to 51% not live, and are back at 3%.

@@ -13,3 +13,19 @@ Every expected failure still fails.
 
 Three pushes in these traces were cancelled within 300 ms of their first part, because an overdue push expires 2 s after its request. A longer life for a push whose relay has accepted and is still fetching is the next thing to try.
 `volunteers.toml`, seed 207, was not run: it simulates 760 s, and any change of a message draws a new run.
+
+## A second look
+
+Simulated, after [the changes for slow links](slow-links.md). None of these attempts was kept, since none is beyond the spread between seeds.
+
+| Scenario | Finding | Attempt | Not live, without and with it |
+|---|---|---|---|
+| `withholding-homes`, 8 seeds | Not traced again | A new primary is proven only if the three parts before are replicated too | 1.76%, 1.83% |
+| | | A home asks the publisher for a skipped part after 300 ms, not 700 | 1.76%, 1.69% |
+| `overlapping-faults`, 8 seeds | In the trace of seed 1, an eclipsed viewer dialled a dozen relays in 4 s. Only a colluder delivered, until it was banned, and play resumed when the eclipse ended | An overdue push lives for 4 s, not 2 s | 0.17%, 0.14% |
+| `small-relays`, 4 seeds, established viewers | Not traced again | A relay whose uplink is fully committed sends other relays nothing before the newest keyframe | 3.0%, 3.8% |
+| `one-way-partition`, seed 1 | The longest outages are not at the partition's start. The revocation that was made inside it reaches the viewers outside 22 s later, at the heal, and the first part under a new key follows after 1.7 s | None | |
+| `wide-storage`, one slow rewind | Three colluding holders in a row answered `Busy`, which took 0.2 to 0.4 s each. The search widened only after a second | None | |
+
+`starve-most` on seed 201 recovers in 4.6 s, and a joiner still learns the revocation after 11.6 s. `surge-and-raid` on seed 8802 recovers in 5.2 s. Neither had a new attempt.
+`file-viewer-recovers-slowly.py` still fails for all four viewers, which play a sixth to a third of what they receive, so hedges of keyframes are not its cause.
