@@ -161,7 +161,7 @@ fn known_issue_colluders_delay_the_start_of_a_rewind() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_failover_on_a_slow_link_stalls_viewers() {
-    assert_promise_on_seeds("known-issues/slow-link-failover", 10..=13, |report| {
+    assert_promise_on_seeds("known-issues/slow-link-failover", 10..=21, |report| {
         let mut violations = report.violations.iter();
         assert!(
             violations.all(|violation| violation.property == Property::P5b),

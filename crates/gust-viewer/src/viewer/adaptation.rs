@@ -396,7 +396,9 @@ impl Adaptation {
             let overlap = self.overlap.take().filter(|_| renditions.is_overlapping());
             // A silent relay does not show that the link is too slow for the playing rendition.
             let known_rate = self.get_rate(renditions.index()) * HEADROOM_PERCENT / 100;
-            self.needs_reconnect |= !self.is_refused()
+            // A relay that has not refused this step has room for the viewer's new connection.
+            self.needs_reconnect |= !(self.is_refused()
+                && self.explained_at >= Some(self.probed_at))
                 && self.fills_socket_buffers(higher)
                 && self.overloads_link(
                     higher,
