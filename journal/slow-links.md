@@ -51,7 +51,8 @@ Real, the tester's script: all 30 viewers of six runs with keyframes, and all 20
 ## A step up in quality
 
 A hedge during the overlap of two renditions asked a second relay for the higher one, on the link that it was overloading. One seed in 16 of `steady-slow-links` lost 3.6 s by that.
-No peer is asked now until the overdue push has ended the step up, and none of 24 seeds has an outage.
+No peer is asked now until the overdue push has ended the step up, and none of 24 seeds had an outage.
+A later draw showed a second cause: after any earlier refusal of a step up, a failed one left the higher rendition's parts in flight. The connection is now replaced unless that same step was refused.
 
 ## The loss of all five homes
 
