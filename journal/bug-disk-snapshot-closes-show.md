@@ -16,7 +16,8 @@ The relays' answers are exactly those after a kill with three other relays down.
 | The boot ID in `state.toml` | Misses a rollback without a reboot |
 | **An empty file in `/dev/shm`, named by the inode and time of the newest `state.toml`** | Chosen. Each write replaces it, and no snapshot of a disk has it |
 
-- **Fix:** a state without its marker waits for all but two of the whole storage order. After four hours the run stops asking, and signs no close.
+- **Fix:** a state without its marker waits for all but two of the whole storage order. After four hours a run asks for only 10 s, and signs no close without the answers.
+  At first it did not ask at all then, so a show stayed open after a long power loss. Rewinds waited for it in 1% of the model's seeds with leases.
   It first also awaited relays that had left, as a model tester found. It now asks for the leases of those without a rank, and drops the signed departures.
 - **Tests:** `restart_after_a_reboot_does_not_await_relays_that_have_departed`, `restored_state.rs` in `gust-testnet`, and `a_copy_or_a_snapshot_of_the_state_file_is_recognized`.
 - **Cost:** a reboot or a new container looks like a restore. The killed show then stays open, and runs exit 4 for up to four hours, while three of the first 64 relays are down: 3% of such restarts with 1% absent, and 63% with 5% (calculated for 64 relays or more).

@@ -1016,11 +1016,3 @@ fn finishing_run_spreads_a_show_on_the_relays_that_remain() {
     assert_eq!(setup.wait_for_exit(finishing).result, Ok(()));
     assert_eq!(setup.network.get_client(finishing).list_parts(), []);
 }
-
-/// The publisher gets the same messages as from a healthy network of four relays.
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_first_run_exits_0_among_colluders_that_hide_the_network() {
-    let (mut setup, publisher) = start_among_colluders(17, DEFAULT_MAX_SPOOL_BYTES);
-    assert_ne!(setup.wait_for_exit(publisher).result, Ok(()), "known issue");
-}

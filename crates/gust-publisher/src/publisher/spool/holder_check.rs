@@ -227,7 +227,8 @@ impl HolderCheck {
     /// Finds the holders that have yet to answer for the doubtful broadcasts and `doubtful_sequences`. The homes answer
     /// for one that `has_left`, unless three last holders are silent: beyond a partition they could have saved video that
     /// no home has repaired. So could any three relays, if the state is a copy. A small network, where a holder may be
-    /// silent, assumes a copy once one is. None is asked for a broadcast that is older at `unix_ms` than any record or copy lasts.
+    /// silent, assumes a copy once one is. For a broadcast that is older at `unix_ms` than any record lasts, they get
+    /// only [`MAX_QUERY_COUNT`] queries.
     pub fn update_awaited_holders(
         &mut self,
         doubtful_sequences: impl Iterator<Item = u64>,
@@ -259,7 +260,9 @@ impl HolderCheck {
                     needed.extend(silent);
                 }
             }
-            if id.compute_sequences(&self.stored_progress[id]).end > min_sequence {
+            if id.compute_sequences(&self.stored_progress[id]).end > min_sequence
+                || self.total_query_count < MAX_QUERY_COUNT
+            {
                 awaited.extend(needed);
             } else if !needed.is_empty() {
                 self.findings.unconfirmed_broadcasts.insert(*id);
