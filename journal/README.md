@@ -47,6 +47,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Starting while most relays are down](relay-discovery.md)
 - [Operating a fleet](fleet-operation.md)
 - [Traffic quotas and relays without storage](traffic-quota.md)
+- [A relay compensates for its clock error](network-clock.md)
 
 ## Live delivery
 
@@ -65,6 +66,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Taking over from a silent source](silent-sources.md)
 - [Load by bandwidth](load-by-bandwidth.md)
 - [Why viewers with an honest path stall](stalls-with-an-honest-path.md)
+- [Viewers on slow links](slow-links.md)
 
 ## Outages and overload
 
@@ -112,6 +114,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Messages without video](idle-messages.md)
 - [The cost of a process's start](process-start.md)
 - [What a viewer's other connections cost](viewer-cost.md)
+- [One budget for a relay's memory](memory-budget.md)
 
 ## Video
 
@@ -152,6 +155,7 @@ The `bug-*.md` files are not listed. Each records one fixed or accepted bug, and
 - [Testing the tutorial](tutorial-test.md)
 - [Finding the races in the command-line tests](flaky-command-tests.md)
 - [Checking the publisher's duty](checking-the-publishers-duty.md)
+- [The wrong answers that the model test accepts](model-limits.md)
 
 ## Measurements
 
