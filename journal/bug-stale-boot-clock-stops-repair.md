@@ -7,3 +7,5 @@
   or that precedes the stored video, is no jump.
 - **Tests:** `start_with_a_stale_clock_after_an_outage_does_not_end_repair` and `relay_that_was_off_alone_and_boots_with_a_stale_clock_brings_no_expired_video_back`.
 - **Cost:** a relay whose clock jumps after its first 15 minutes cannot tell that it was alone, and so may offer video that the others have expired.
+
+**Follow-up.** A model tester set all clocks four hours ahead for 2 s. The stored jump put the relay's start in the future, which hid a later outage of three hours, and repair stopped. A start now retracts every outage that ends after it (`a_jump_into_the_future_is_retracted_with_its_start`).

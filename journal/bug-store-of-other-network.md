@@ -6,3 +6,5 @@
 - **Fix:** the start fails if a stored broadcast record names another network. Records outlive their video, so that needs no new file and covers existing directories. Setting the video aside was rejected,
   since it would take disk space for good and hide a wrong `network.toml`.
 - **Test:** `data_directory_with_shows_of_another_network_is_refused`.
+
+**Follow-up.** A model tester upgraded relays that had already saved shows in their second network, and they could start under neither file. Only a store without any record of its own network is refused now. A mixed one still offers the foreign shows until they expire.

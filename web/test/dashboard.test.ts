@@ -185,7 +185,7 @@ describeSuite("dashboard", () => {
     const { page } = player;
     page.on("dialog", (dialog) => void dialog.accept());
     await cluster.generateIdentity();
-    await cluster.runCommand("ip address add 192.0.2.1/32 dev lo");
+    await cluster.runCommand("ip address replace 192.0.2.1/32 dev lo");
     const options = `--state-directory state ${SYNTHETIC} --dashboard 192.0.2.1:0`;
     const publisher = await openDashboard(fixture, options);
     await waitForText(page, "#saved", /Up to date/);

@@ -103,10 +103,10 @@ describeSuite("directory", () => {
     await waitForText(page, ".message", /more than 100 characters/);
     await waitForText(page, ".notice.failed", /invalid channel/);
 
-    // Each answer takes longer than the time between two polls, and the second never comes.
+    // The first answer takes longer than the time between two polls, and no later one comes.
     let requestCount = 0;
     await page.route("**/api/channels?*", (route) => {
-      if (++requestCount !== 2)
+      if (++requestCount === 1)
         setTimeout(() => void route.continue().catch(() => undefined), 6000);
     });
     await page.goto(url);

@@ -51,3 +51,22 @@ fn rewind_replaces_the_introducers_of_a_failed_read() {
 fn known_issue_revoked_gap_of_a_pipe_covers_a_broadcast_that_it_never_saw() {
     assert_no_violation(&[73_000_297]);
 }
+
+#[test]
+fn recovered_broadcast_stays_in_its_show() {
+    assert_no_violation(&[71_002_325]);
+}
+
+#[test]
+#[ignore = "any change of timing can hide it in these seeds"]
+#[should_panic(expected = "EarlyDeletion")]
+fn known_issue_publisher_takes_video_for_spread_too_early() {
+    assert_no_violation(&[71_007_164, 73_000_206]);
+}
+
+#[test]
+#[ignore = "any change of timing can hide it in this seed"]
+#[should_panic(expected = "FalseAbandonment")]
+fn known_issue_publisher_abandons_a_segment_that_only_colluders_saved() {
+    assert_no_violation(&[71_009_058]);
+}

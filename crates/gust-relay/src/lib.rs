@@ -218,7 +218,9 @@ impl<N: RelayNode> RunningRelay<N> {
         } = environment;
         let broadcasts = broadcast_store.load_stored()?;
         // A record outlives its video. Peers would take this relay for a forger if it served either.
-        if (broadcasts.records.values()).any(|record| record.network != identity.network.id()) {
+        // An earlier release may have added this network's shows, which must not be given up.
+        let mut networks = broadcasts.records.values().map(|record| record.network);
+        if !broadcasts.records.is_empty() && !networks.any(|id| id == identity.network.id()) {
             return Err(RelayError::OtherNetwork(config.data_directory.clone()));
         }
         let free_bytes = (store_options.file_system).measure_free_bytes(&config.data_directory);

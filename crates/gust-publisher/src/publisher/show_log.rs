@@ -100,12 +100,14 @@ impl ShowLog {
                     .iter()
                     .all(|content| content.broadcast != broadcast)
             {
-                contents.push(create_record(
-                    &key,
-                    network,
-                    broadcast,
-                    stored.state.broadcast,
-                ));
+                // An earlier run may have settled it as part of a show.
+                let mut content = create_record(&key, network, broadcast, stored.state.broadcast);
+                let mut records = stored.journal.iter_records();
+                if let Some(settled) = records.find(|record| record.broadcast == broadcast) {
+                    (content.show, content.previous) = (settled.show, settled.previous);
+                    content.title.clone_from(&settled.title);
+                }
+                contents.push(content);
             }
         }
         let recover_entry = |content: BroadcastRecord| {

@@ -110,10 +110,11 @@ async fn data_directory_with_shows_of_another_network_is_refused() {
     let config = &installation.config;
     let own_network = Network::read_file(&config.network).unwrap().id();
     let key = gust_log::SessionKey::from_identity(&fixtures::derive_key("identity", 0));
-    for network in [own_network, gust_log::NetworkId([7; 32])] {
+    // The second start has records of both networks.
+    for (sequence, network) in [(1, gust_log::NetworkId([7; 32])), (2, own_network)] {
         let state = gust_log::BroadcastState::Open;
         let record = key.sign_record(fixtures::create_broadcast_record(
-            &key, network, 1, 0, state,
+            &key, network, sequence, 0, state,
         ));
         let record = gust_log::VerifiedBroadcastRecord::from_own_storage(record);
         let write = gust_swarm::broadcasts::BroadcastWrite {

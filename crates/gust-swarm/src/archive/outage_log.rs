@@ -70,6 +70,7 @@ impl OutageLog {
         retention_seconds: u64,
     ) -> Option<Self> {
         let mut log = recovered.outage_log.clone().unwrap_or_default();
+        log.retract_future_outages(now_seconds);
         let running_seconds = recovered.clock_seconds.saturating_sub(log.clock_seconds);
         let stopped_at_seconds = estimate_stop_time(recovered)?
             .max(log.started_at_seconds.saturating_add(running_seconds));
@@ -79,6 +80,13 @@ impl OutageLog {
         (log.outages).retain(|outage| relevant_times.contains(&outage.end));
         log.record_downtime(stopped_at_seconds..now_seconds, recovered.clock_seconds);
         Some(log)
+    }
+
+    /// A clock that was briefly ahead has left an outage, and a start, after `now_seconds`. They would hide a downtime.
+    fn retract_future_outages(&mut self, now_seconds: u64) {
+        while let Some(outage) = self.outages.pop_if(|outage| outage.end > now_seconds) {
+            self.started_at_seconds = self.started_at_seconds.min(outage.start);
+        }
     }
 
     /// Adds `downtime`, which may be empty, as the last outage. Its end becomes the latest start, at the retention
@@ -143,6 +151,15 @@ mod tests {
         let jumps =
             readings.map(|(running, unix)| detector.detect_jump(create_time(running, unix)));
         assert_eq!(jumps, [None, None, None, None, Some(5151..9000)]);
+    }
+
+    #[test]
+    fn a_jump_into_the_future_is_retracted_with_its_start() {
+        let mut log = OutageLog::default();
+        log.record_downtime(100..200, 0);
+        log.record_downtime(1000..15_000, 800);
+        log.retract_future_outages(12_000);
+        assert_eq!((log.started_at_seconds, log.outages.len()), (1000, 1));
     }
 
     #[test]
