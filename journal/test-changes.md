@@ -856,11 +856,72 @@ A model tester who had not written the change gave each verdict, unless the row 
 
 | Change | Verdict |
 |---|---|
-| The model's checker accepts a vouched junction, a kept tail, pending video and a side that lost its disks | Less strict at first, in three of the four. They were tightened as the tester asked, and not read again |
+| The model's checker accepts a vouched junction, a kept tail, pending video and a side that lost its disks | Less strict at first, in three of the four. They were tightened as the tester asked, and read again below |
 | The slow readers acknowledge as real clients do | Justified. Any `Sent` then counted as the segment's end, so the test now requires the last |
 | The expected failure of a saturated pause also judges saves | A stricter promise, but the expected failure is easier to satisfy |
 | In `count_gossip_before_a_fork`, the dropping homes are honest as contacts | **Weaker.** The original fault is back in the test of substitutes. The other test misses its count with it, although the fork is found, and is now an expected failure beside the narrower test. Its author traced that to both origins drawing a dropping contact |
 | `repeated_want_is_answered_once` ignores gossip. The substitute's test expects one home fewer. The starvation's expected failure became a test | As strict |
-| The probe times of an unanswered request follow the new schedule. The spool's listing skips spread files | Not checked by a second reader |
-| An MPEG-TS picture is yielded with the first packet of the next, not with its own last. Five expected failures of ingest became tests | Not checked by a second reader. The old test required the guess that lost pictures |
-| The expected failure of long round trips has seed 2 | Not checked by a second reader. Seed 1 began to pass, and seeds 2 to 7 show the bug |
+| The probe times of an unanswered request follow the new schedule. The spool's listing skips spread files | Read later: see below |
+| An MPEG-TS picture is yielded with the first packet of the next, not with its own last. Five expected failures of ingest became tests | Read later: see below. The old test required the guess that lost pictures |
+| The expected failure of long round trips has seed 2 | Read later: see below. Seed 1 began to pass, and seeds 2 to 7 show the bug |
+
+## From c4f6bfad: the rows that had no second reader
+
+| Change | Verdict |
+|---|---|
+| The model's checker accepts a vouched junction, a kept tail and a side that lost its disks, as tightened | Accepted. The junction needs a vouch before the read, for that run. The tail needs the identity key and a saved rival. The side needs every publisher to stop before the heal, and its share is capped |
+| The model gives a segment that "may not be saved" five more minutes | Accepted. That is the documented wait, and the viewers must then have exited |
+| The probe times of an unanswered request follow the new schedule | Accepted, with a cost. The times are exact, and the first is the same. A relay that answers it and then dies gets the second 3 s later |
+| The spool's listing skips spread files | Accepted. Those are kept by design. The spool must still be empty, and the torn write still hits its newest file |
+| An MPEG-TS picture is yielded with the first packet of the next | Accepted. The old test required a guess. The new one is exact at every packet, where the old one allowed 11 late pictures |
+| Five expected failures of ingest became tests | The same inputs and assertions |
+| The expected failure of long round trips has seed 2 | Accepted. The new seed keeps an open bug visible, and makes no promise pass. Seeds 3 to 7 were not rerun |
+
+No duration that this range added deletes data, signs a statement or confirms an answer.
+
+| Purpose | Constants |
+|---|---|
+| Compare media timestamps, not a clock | `MAX_JITTER_MS`, `MAX_OVERLAP_MS`, `MAX_PRIMING_MS` |
+| Pace work | `MAX_PACING_INTERVAL`, `GROUP_INTERVAL`, `BUSY_INTERVAL`, `MAX_BACKLOG_PAUSE`, `REBUILD_INTERVAL`, `MAX_HEDGE_DELAY`, `CHECKPOINT_JITTER` |
+| Probe or keep links | `ANSWER_HOLDOFF`, `ESCALATION_DELAY`, `PROBE_TIMEOUT`, `MIN_REPROBE_INTERVAL`, `MAX_PONG_DELAY`, and `UNUSED_TIMEOUT` from 10 to 28 s |
+| Choose sources, or estimate load | `MIN_TRIAL_GAIN`, `FIRST_TRIAL_INTERVAL`, `COLD_RELAY_COST`, `MIN_BACKLOG_DURATION`, `MIN_STANDBY_DURATION`, `WAITING_DELAY`, `WAITING_INTERVAL`, `MIN_PAUSE`, `ANSWER_MARGIN`, `LARGE_PEER_LIFETIME`, `SEGMENT_DURATION`, `AVERAGING_DURATION` |
+| Decide that a directory's show is not live | `MIN_SILENCE_MS`. It needs an answer 15 s after the head, so silence alone decides nothing |
+
+## From 405744d5
+
+| Change | Verdict |
+|---|---|
+| The expected failure of small audiences became a test of the bound that pages show | Weaker at first, since lying relays still move `viewer_count` and the order of lists. It is back unchanged, beside the new test |
+| The simulator charges a large frame once if a single packet arrives during it | Accepted, with a cost. The double charge was wrong, and the long-term rate holds. Single packets can now burst by one part on an idle link. The model errs low on the one real comparison, 17% not live against 25%, and earlier figures of slow links are not comparable |
+| The lab's streams can have large keyframes | As strict. The defaults give the same sizes |
+| The expected failure of a failover on a slow link tries seeds 10 to 21 | Accepted. A stricter promise, so the expected failure is easier to satisfy. Each seed that runs must keep the other properties |
+| The unit test of a slow backlog moved to `SlowLink`, and its backlog must last 1 s, not 300 ms | Looser, for a reason: the short one misjudged fast links. A new scenario with keyframes checks the effect on four seeds |
+| The oracle excuses two lost disks if the publisher exited `NotSpread` with that segment in its spool | Less strict, and accepted. That is the documented limit, the file must exist, and the share is capped |
+| The oracle allows exit 4 for an open show once a thief's revocation is submitted | Accepted. The relays may have it, and the show beneath must really be open |
+| The oracle compares a kept tail only with the overlapping broadcast | Accepted. Earlier broadcasts are no rivals. No seed in the suite pins the case |
+| `gust-model` runs the default part length | Accepted. The suite's seeds keep their workload. The release check no longer runs parts of 200 ms or 1 s |
+| Half of the model's lease seeds from 1,000 on are new scenarios | Weaker at first: the pinned seed 47110153 was among them, and lost its case. They now end at 40,000,000, so every earlier pinned seed has its scenario |
+| The model's clients get up to five successors of relays that have left | Accepted. Only the new scenarios have such relays |
+| The test spool recognizes a snapshot once the original writes again, and a power loss clears that marker | Accepted. A unit test shows the same on real files. A snapshot that includes the machine's memory is not modelled |
+| Four expected failures became tests: a disk snapshot, an earlier release's video, departed holders and a returned primary | Stricter. The set-ups are the same, and the exit codes are exact |
+| The test of a copied state file also restores a hard link | Stricter. It no longer passes vacuously without creation times |
+| The sum of a relay's memory limits became a simulation of the measured budget | Accepted. It adds the smallest limit and three buffers. It assumes growth of at most 1 Gbit/s, and measures no real process |
+| The dial limiter's test allows four dials, not three, to a failing relay | Accepted. That relay now also lies to probes, and the seven dials are bounded in every 300 s of a longer outage |
+| The phone test waits for the controls to fade, not the bars | Accepted. The old test required the bug, and the bars must now stay |
+| The transcoder's test adds open GOPs and intra refresh. `gust list` must state a bound. "Replay" must disappear | Stricter |
+| Helpers are split or shared; the quota takes two clocks; renamed constants and messages | As strict |
+| The expected failure of a clip's late video became a test | The same input and assertion |
+| The expected failure of ambiguous timestamps has seed 506766 for 506385 | Accepted. The old seed is fixed, and is now in an ordinary test |
+| The browser test of an expired moment waits for a 200 ms timer in the page, not for under 4 s | Stricter. The page's own poll runs first on any machine |
+| Two browser tests pause before a rename, wait for an end marker, and seek by the published media | Accepted. These are preconditions, and one assertion is added |
+| The dashboard's SRT passphrase has a `!`. A segment that no record counts must not be registered | Stricter |
+| The nginx test discards Firefox's reports of blocked requests at its end | Accepted. They arrive at any time, and only those that name the embed's policy are discarded |
+| The test of a clock that steps back also restarts the relays. The memory test doubles a limit with the product. One more fixed timeline seed | Stricter |
+| The test of a revocation in an overload gives the checker 10 s, not the scenario's 2 s | **Looser, and accepted.** The limit changed after a failure. But the promise and the test's own assertion are 10 s, and the old run failed a viewer that left uninformed after 3 s. It now also requires P6. Such short sessions are no longer judged |
+| The oracle excuses an `unavailable` gap within one sequence before a takeover | Less strict, and accepted. The documented limit covers it: the segment is unsaved, the exit is not 0, and the share is capped |
+| The simulator gives relays samples of their uplink | Accepted, with a cost. It reports a full link only below the configured rate, which a real relay cannot know. So no simulated test can show a false limit on a healthy link |
+| The expected failure of saves under reduced bandwidth became a test | The same scenario and assertion, on those samples. The slow recovery has a new expected failure |
+| The test of a common clock offset needs three earlier clocks of three, not two | Accepted. That is the new rule for ties, and both directions are now exact |
+| One of two expected failures of a first run among colluders is deleted | Accepted. The other has the same set-up, and also requires that no honest relay has the video |
+| The test of another network's store starts with the foreign record, and then accepts a store with both | Not checked by a second reader. Its first version required the refusal that a tester found to be a regression |
+| The front page's test answers no request after its first, and the remote dashboard's uses the machine's own address | Not checked by a second reader. Both answer the reader's warnings, and the assertions stand |

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { networkInterfaces } from "node:os";
 import { describeSuite, type Fixture, testPlayer } from "./support/fixture";
 import { waitForText, waitUntil } from "./support/wait";
 
@@ -185,8 +186,10 @@ describeSuite("dashboard", () => {
     const { page } = player;
     page.on("dialog", (dialog) => void dialog.accept());
     await cluster.generateIdentity();
-    await cluster.runCommand("ip address replace 192.0.2.1/32 dev lo");
-    const options = `--state-directory state ${SYNTHETIC} --dashboard 192.0.2.1:0`;
+    const { address } = Object.values(networkInterfaces())
+      .flatMap((entries) => entries ?? [])
+      .find(({ family, internal }) => family === "IPv4" && !internal)!;
+    const options = `--state-directory state ${SYNTHETIC} --dashboard ${address}:0`;
     const publisher = await openDashboard(fixture, options);
     await waitForText(page, "#saved", /Up to date/);
     assert.ok(await page.isHidden("#capture"));
