@@ -363,3 +363,8 @@ a full machine do not recover, because each is late without being busy. In the s
 
 **Question.** Do the changes to hedges, quorums and a relay's memory keep every property of `gusthaven` on seed 707 and an unseen one, and of the tenth at 50 ms on three?
 It needs 32 idle cores and 64 GB, so one separate machine of that size answers it. The same machine runs 10,000 unseen seeds of the model test.
+
+Simulated, between fbf5becf and fd8e0ff9, with the fix of the simulator's downlink and before the measured uplink. The tenth keeps every property on seeds 30101 to 30103, with worst cohorts of 598, 983 and 569 ms.
+A first run of `gusthaven` ran out of memory after 15 simulated seconds, since its build lacked the feature `system-allocator`. With it, seed 707 reached 58 of 72 s in 61 GiB, and ran out too. So the question is open for the whole target, and the next run needs swap.
+
+The model test had violations in 19 of the seeds `71000000..71010000` at b086a0b3. After the fixes that those led to, it has them in 12 of `74000000..74010000`.

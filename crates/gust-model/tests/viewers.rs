@@ -1,4 +1,4 @@
-//! Seeds in which a file or a rewind once failed. `gust-model replay SEED` shows each run.
+//! Seeds of the default part length that fail, or once did. `gust-model replay SEED` shows each run.
 
 use gust_model::{PartLength, run_seeds_with};
 
@@ -54,7 +54,7 @@ fn known_issue_revoked_gap_of_a_pipe_covers_a_broadcast_that_it_never_saw() {
 
 #[test]
 fn recovered_broadcast_stays_in_its_show() {
-    assert_no_violation(&[71_002_325]);
+    assert_no_violation(&[71_002_325, 74_008_075]);
 }
 
 #[test]
@@ -69,4 +69,18 @@ fn known_issue_publisher_takes_video_for_spread_too_early() {
 #[should_panic(expected = "FalseAbandonment")]
 fn known_issue_publisher_abandons_a_segment_that_only_colluders_saved() {
     assert_no_violation(&[71_009_058]);
+}
+
+#[test]
+#[ignore = "any change of timing can hide it in this seed"]
+#[should_panic(expected = "LostSegment")]
+fn known_issue_saved_segment_is_lost_in_a_rare_seed() {
+    assert_no_violation(&[74_003_425]);
+}
+
+#[test]
+#[ignore = "any change of timing can hide it in these seeds"]
+#[should_panic(expected = "Holds")]
+fn known_issue_readers_answer_wrongly_in_rare_seeds() {
+    assert_no_violation(&[74_007_745, 74_000_425, 74_004_087, 74_001_126, 74_003_978]);
 }
