@@ -925,3 +925,4 @@ No duration that this range added deletes data, signs a statement or confirms an
 | One of two expected failures of a first run among colluders is deleted | Accepted. The other has the same set-up, and also requires that no honest relay has the video |
 | The test of another network's store starts with the foreign record, and then accepts a store with both | Not checked by a second reader. Its first version required the refusal that a tester found to be a regression |
 | The front page's test answers no request after its first, and the remote dashboard's uses the machine's own address | Not checked by a second reader. Both answer the reader's warnings, and the assertions stand |
+| The WebTransport outage test requires probes during the outage, and an answer to a probe of its own | Not checked by a second reader. It required that the player's probe was answered by the first frame, and failed twice. By reading, the limiter's occasional dial without a probe can succeed first. The unit test still requires that a dial follows an answer |
